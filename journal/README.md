@@ -40,6 +40,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Many readers, and lost packets](many-readers.md) | Close unopened what has waited; retry a hub before asking another |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | | [One fitness](one-fitness.md) | Test the evaluator against a reference; a vote on results failed |
+| | [The run owns its inputs](snapshot.md) | Copy the project and declare the rest, in place of guessing |
 | | [The budget](budget.md) | Shares from a hub that first freezes the peers; credits for former members |
 | | [The stall rule](stall-rule.md) | A count for each place on the ring; every awaited peer confirms |
 | | [Twins](twins.md), [a bug stops the peer](crash-on-a-bug.md) | The incumbent wins; exit without saving |
@@ -95,7 +96,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Editing a search](editing-a-search.md) | Points and earlier results enter as a fork's do |
 | | [The history](history.md), [a noisy winner](noisy-winner.md) | Gzipped JSON lines on two machines; successive halving, then a fresh measurement |
 | | [Upgrades](upgrades.md), [true alarms](true-alarms.md) | Pin what is stored, not what is sent; a deadband in the gauge |
-| | [What `minimize` cannot see](what-minimize-cannot-see.md) | The open cases, and why each stays |
+| | [What `minimize` cannot see](what-minimize-cannot-see.md) | What was closed, and why the rest stays |
 | | [The manual](manual.md) | By task, with its examples run; the guarantees' exceptions, counted |
 | | [The size of the protocol](size.md) | It was to shrink by a tenth and grew by a seventh; the cuts that were weighed |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |

@@ -1,22 +1,13 @@
 # What `minimize` cannot see
 
-These cases are open. `tests/known_issues/test_calls.py` shows each kind.
+A call has no project to copy: its function is memory, and its folder is the caller's. So it keeps a fingerprint, and notes what Python reads. [The snapshot's entry](snapshot.md#what-cannot-be-known) has the limits that it shares with rings.
 
-## At a resume or with `start_from`
-
-| Case | Result | Why it stays |
+| Case | Before | Now |
 |---|---|---|
-| An environment variable changes some scores | Old scores are kept, unless one of the four that are evaluated again differs | Hashing the variables that the code names would end every search that reads a job's id or `TMPDIR`, at each requeue |
-| With `defaults`, a helper is edited that the script reaches only through its own code that names the new parameter | Likewise | Such a helper has no hash of its own in the folder. It is part of its caller's, which is excused |
-| A library's pickle holds an address | The search begins anew, names the value and advises a `version` | An address looks like any other number. `optimize/states.py` knows the common libraries |
-
-A second edit inside code that `defaults` excuses is outside the promise, as docs/python.md says.
-
-## During a noisy call
-
-| Case | Result | Why it stays |
-|---|---|---|
-| A data file is added where the function writes files with its suffix, or while a program runs whose evaluation then reads it; or every evaluator is replaced before it reads the file | Old and new scores mix | An output looks the same, and listings are each evaluator's own |
-| A file is removed during the only evaluation that has read it, which has named it to a program; or it was copied in with its old date during the call | Likewise | The function's own removal looks the same |
-| A file is changed and restored within an evaluation, after it was touched under two earlier ones of that evaluator | That score is kept | Repeating without end would stop a search whose data is rewritten with the same content all the time |
-| A program that was not given its name deletes a file that is older than the call, which the function has read. Or a program makes a file in a listed folder, and the call compares its data when only other evaluations have read such a file | The call raises, unless it has a `version` | The user's own removal or addition looks the same |
+| An environment variable changes some scores | Old scores were kept. Hashing the variables that the source names was rejected, as a job's id would end every search at a requeue | The variables that the user's code is seen to read are compared, except those of a launch, by exact name |
+| With `defaults`, a helper is edited that only code naming the new parameter calls | It was part of its caller's hash, which is excused | Each function has a hash of its own too |
+| In a noisy call, data is added beside outputs | It looked like an output | It still does, unless `inputs=` and `outputs=` say which is which |
+| A file is changed and restored within an evaluation | Missed after two harmless changes | Counted for each evaluation, and without limit for a declared input |
+| A script deletes a file that the function has read | The call raised | A file that goes during a call is no change by itself |
+| A Hydra config | It caches the time of the start, so no script resumed | It counts by its resolved values |
+| A library's pickle holds an address | The search begins anew, names the value and advises a `version` | The same. An address looks like any other number, and to skip numbers that might be one would keep wrong scores. `optimize/states.py` knows the common libraries |

@@ -12,6 +12,11 @@ settings.register_profile("untimed", deadline=None, suppress_health_check=[Healt
 settings.load_profile("untimed")
 
 
+@pytest.fixture(scope="session", autouse=True)
+def own_operator_key(tmp_path_factory):
+    os.environ["XDG_CONFIG_HOME"] = str(tmp_path_factory.mktemp("config"))
+
+
 def pytest_addoption(parser):
     parser.addoption("--only-skips", metavar="REGEX", help="fail every test that skips for another reason")
 

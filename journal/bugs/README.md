@@ -100,6 +100,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A variable whose name began like a volatile one was not compared](variable-ignored-by-prefix.md)
 - [An object of the space kept what earlier evaluations had set](space-object-keeps-settings.md)
 - [A parameter inside a dataclass was not searched](parameter-in-an-object-is-not-searched.md)
 - [The caller's decimal precision coarsened a step](callers-decimal-precision-coarsens-steps.md)

@@ -13,6 +13,7 @@ from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.samples import Samples
+from evoring.evaluate.workspace import Workspace
 from evoring.model.search import ProblemSettings, Reference
 from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluated, Failed
 from tests.host.support import a_run, on_uvloop, until
@@ -61,15 +62,18 @@ def put(home, value):
 
 
 @contextlib.contextmanager
-def a_pool(home, is_checked=False):
-    settings = ProblemSettings(factory="sum:Sum", directory=str(home))
+def a_pool(home, is_checked=False, pinned=None):
+    """`pinned` is a run with a snapshot."""
+    settings = pinned.problem if pinned else ProblemSettings(factory="sum:Sum", directory=str(home))
+    workspace = Workspace(pinned or a_run())
     run = a_run(problem=settings, reference=Reference(structure="{}", fitness=3.0))
     network = SimpleNamespace(address="here", host="here", send=None, attach=lambda *_: None)
     check = Check(run, network, [], lambda *_, **__: None, (Passes(), Samples()), lambda _: None, False)
-    process = WorkerProcess(settings, {"EVORING_TRIALS": str(home / "trials")})
+    process = WorkerProcess(settings, workspace.environment | {"EVORING_TRIALS": str(home / "trials")})
     identity = process.wait_until_loaded()
     with contextlib.closing(WorkerPool([process], identity, home / "spool", check if is_checked else None)) as pool:
         yield pool
+    workspace.close()
 
 
 async def through(home, *values):

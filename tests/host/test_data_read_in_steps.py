@@ -46,10 +46,10 @@ async def test_reports_in_a_folder_that_is_read_in_two_goes_set_off_no_checks(tm
 
 
 @on_uvloop
-async def test_data_that_was_still_being_copied_is_loaded_again(tmp_path):
+async def test_data_that_was_still_being_copied_is_refused(tmp_path):
     (tmp_path / "a").write_text("12")
     half_copied = 'os.system("if [ -e copying ]; then rm copying; printf 1 > a; fi")'
     run = await a_noisy_run(tmp_path, "self.value", f'{half_copied}; self.value = Path("a").read_text()')
     (tmp_path / "copying").touch()
     with a_machine(run, tmp_path, lambda: put(tmp_path / "a", "12")) as evaluate:
-        assert await evaluate() == 12
+        assert "It differs in a." in str(await evaluate())

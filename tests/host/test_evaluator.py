@@ -287,24 +287,24 @@ async def test_a_new_worker_never_runs_a_changed_problem(tmp_path, monkeypatch, 
 
 
 READER = """
-import ctypes
 from evoring import Result
 
 class Reader:
     random = breed = print
+    data = open("data.bin").read()
 
     def evaluate(self, structure, parents):
         with open("calls.log", "a") as log:
-            print(ctypes.CDLL(None).open("native.bin".encode(), 0), file=log)
+            print(open("data.bin").read(), file=log)
         return Result(0)
 """
 
 
-@pytest.mark.parametrize(("touched", "is_change"), [("calls.log", False), ("native.bin", True), ("reader.py", True)])
+@pytest.mark.parametrize(("touched", "is_change"), [("calls.log", False), ("data.bin", True), ("reader.py", True)])
 @on_uvloop
 async def test_inputs_are_what_the_problem_reads_and_not_what_it_writes(tmp_path, touched, is_change):
     (tmp_path / "reader.py").write_text(READER)
-    (tmp_path / "native.bin").touch()
+    (tmp_path / "data.bin").touch()
     inputs = []
     for _ in range(2):
         await asyncio.sleep(0.02)

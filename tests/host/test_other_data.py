@@ -1,4 +1,4 @@
-"""A noisy run is held to its data wherever that lies, however it is read, and whenever it changes."""
+"""A noisy run is held to the undeclared data that Python reads, wherever that lies and whenever it changes."""
 
 import asyncio
 import contextlib
@@ -12,14 +12,16 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from evoring.cli.init import new_run
 from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.inputs import is_checkpoint
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.samples import Samples
+from evoring.evaluate.workspace import Workspace
+from evoring.launch.creation import create_run
 from evoring.model.files import load_search
 from evoring.peer.ports import Evaluated
+from evoring.results.reference import with_reference
 from tests.host.support import on_uvloop
 from tests.host.test_trial import job
 from tests.ring.harness import write_search
@@ -53,9 +55,10 @@ def put(path, text):
 
 
 async def a_noisy_run(home, value, loading="pass"):
+    """It has no snapshot, so all its files are undeclared."""
     search = write_search(home, problem="noisy = true")
     (home / "hill.py").write_text(PROBLEM.format(value=value, loading=loading))
-    return await asyncio.to_thread(new_run, load_search(search), None)
+    return await asyncio.to_thread(with_reference, create_run(load_search(search), None, {}))
 
 
 @contextlib.contextmanager
@@ -63,7 +66,8 @@ def a_machine(run, home, after_loading=lambda: None):
     """Gives a function that evaluates one structure: its fitness, or the refusal."""
     network = SimpleNamespace(address="here", host="here", send=None, attach=lambda *_: None)
     check = Check(run, network, [], lambda *_, **__: None, (Passes(), Samples()), lambda _: None, False)
-    process = WorkerProcess(run.problem, {})
+    workspace = Workspace(run, home.parent)
+    process = WorkerProcess(run.problem, workspace.environment)
     identity = process.wait_until_loaded()
     after_loading()
 
@@ -76,7 +80,10 @@ def a_machine(run, home, after_loading=lambda: None):
                         return each.record.fitness
         return check.refusal
 
-    with contextlib.closing(WorkerPool([process], identity, home / "spool", check)) as pool:
+    with (
+        contextlib.closing(workspace),
+        contextlib.closing(WorkerPool([process], identity, home / "spool", check)) as pool,
+    ):
         yield evaluate
 
 
@@ -109,10 +116,8 @@ async def test_a_listed_folder_that_the_problem_adds_to_is_no_input(tmp_path):
 
 
 @on_uvloop
-@pytest.mark.parametrize("place", ["/dev/shm", ".cache"])
-async def test_data_in_memory_or_in_a_hidden_folder_that_the_source_names_is_compared(tmp_path, place, request):
-    (tmp_path / place).mkdir(exist_ok=True)
-    folder = Path(tempfile.mkdtemp(dir=tmp_path / place))
+async def test_data_in_memory_is_compared(tmp_path, request):
+    folder = Path(tempfile.mkdtemp(dir="/dev/shm"))
     request.addfinalizer(lambda: shutil.rmtree(folder))
     put(folder / "a.csv", "1")
     run = await a_noisy_run(home := tmp_path / "project", SUM.format(folder))
@@ -139,29 +144,11 @@ async def test_a_refusal_names_the_source_that_was_edited(tmp_path):
 
 
 @on_uvloop
-async def test_a_worker_that_loaded_other_data_than_is_there_now_loads_again(tmp_path):
+async def test_a_worker_that_loaded_other_data_than_is_there_now_is_refused(tmp_path):
     put(tmp_path / "a", "1")
     run = await a_noisy_run(tmp_path, "self.value", 'self.value = Path("a").read_text()')
     put(tmp_path / "a", "2")
     with a_machine(run, tmp_path, lambda: put(tmp_path / "a", "1")) as evaluate:
-        assert await evaluate() == 1
-
-
-@on_uvloop
-@pytest.mark.parametrize(
-    ("value", "loading"),
-    [
-        ('os.popen("cat " + "a").read()', "pass"),
-        ('os.popen("sh run.sh").read()', "pass"),
-        ("self.data[:]", 'self.data = mmap.mmap(os.open("a", os.O_RDONLY), 0, access=mmap.ACCESS_READ)'),
-    ],
-)
-async def test_a_named_or_mapped_file_that_changes_under_a_worker_stops_it(tmp_path, value, loading):
-    put(tmp_path / "a", "1"), put(tmp_path / "run.sh", 'cat "a"')
-    (tmp_path / "a").chmod(0o644 if "mmap" in loading else 0o444)  # or it might be an output
-    with a_machine(await a_noisy_run(tmp_path, value, loading), tmp_path) as evaluate:
-        assert [await evaluate() for _ in range(3)] == [1, 1, 1]
-        (tmp_path / "a").chmod(0o644), put(tmp_path / "a", "2")
         assert "It differs in a." in str(await evaluate())
 
 
@@ -187,22 +174,12 @@ async def test_a_file_that_the_run_file_calls_an_output_may_differ(tmp_path):
 
 
 @on_uvloop
-async def test_a_cache_that_is_listed_mapped_and_touched_is_no_data(tmp_path):
+async def test_a_cache_that_is_listed_mapped_and_touched_stops_nobody(tmp_path):
     put(tmp_path / "cache" / "a.bin", "1")
     loading = '(path,) = glob.glob("cache/*"); self.file = open(path); os.utime(path); self.calls = iter(range(9))'
     run = await a_noisy_run(tmp_path, "next(self.calls)", loading)
-    assert not run.reference.files
     with a_machine(run, tmp_path) as evaluate:
         assert [await evaluate() for _ in range(2)] == [0, 1]
-
-
-@on_uvloop
-@pytest.mark.parametrize("name", ["a.sh", "a.db"])
-@pytest.mark.parametrize("path", ['Path(__file__).parent / "tools" / "{}"', 'os.path.join("tools", "{}")'])
-async def test_a_file_that_is_named_by_a_joined_path_is_in_the_hash(tmp_path, name, path):
-    put(tmp_path / "tools" / name, "1")
-    run = await a_noisy_run(tmp_path, f'os.popen("cat " + str({path.format(name)})).read()')
-    assert run.reference.data_files == (f"tools/{name}",)
 
 
 @on_uvloop

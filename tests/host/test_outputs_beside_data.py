@@ -6,9 +6,7 @@ from msgspec.structs import replace
 
 from tests.host import test_trial
 from tests.host.support import on_uvloop
-from tests.host.test_changing_inputs import PROBLEM
 from tests.host.test_other_data import a_machine, a_noisy_run, put
-from tests.host.test_wrong_data import READS, cut_short, home, resumed  # noqa: F401
 
 CASES = 'sum(float(Path(each).read_text()) for each in glob.glob("cases/case_*.txt"))'
 COUNTED = "next(self.calls)"
@@ -86,15 +84,6 @@ async def test_reports_beside_listed_cases_set_off_no_checks(tmp_path):
 
 
 @on_uvloop
-async def test_reports_beside_cases_that_the_constructor_lists_lock_nobody_out(tmp_path):
-    put(tmp_path / "cases" / "case_1.txt", "1")
-    run = await a_noisy_run(tmp_path, "self.total", f"self.total = {CASES}")
-    put(tmp_path / "cases" / "report_1.txt", "5")
-    with a_machine(run, tmp_path) as evaluate:
-        assert await evaluate() == 1
-
-
-@on_uvloop
 async def test_an_evaluation_that_stops_halfway_through_a_listing_leaves_it_an_input(tmp_path):
     for name in ("case_1.txt", "case_2.txt"):
         put(tmp_path / "cases" / name, "1")
@@ -103,16 +92,6 @@ async def test_an_evaluation_that_stops_halfway_through_a_listing_leaves_it_an_i
         assert [await evaluate(), await evaluate(first=1), await evaluate()] == [2, 1, 2]
         put(tmp_path / "cases" / "case_3.txt", "1")
         assert "cases/*.txt" in str(await evaluate())
-
-
-@on_uvloop
-async def test_reports_beside_listed_cases_cost_no_checkpoints(home):  # noqa: F811
-    put(home / "cases" / "case_1.txt", "1")
-    first = f"import glob; cases = {CASES}; trial = evoring.trial()"
-    (home / "sum.py").write_text(PROBLEM.replace("trial = evoring.trial()", first).replace(READS, "cases"))
-    await cut_short(home)
-    put(home / "cases" / "report_1.txt", "5")
-    assert await resumed(home) == (3, 1)
 
 
 READS_COUNTED = """

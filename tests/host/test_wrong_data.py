@@ -4,9 +4,11 @@ import os
 
 import pytest
 
+from evoring.evaluate.snapshot import with_snapshot
+from evoring.model.search import ProblemSettings
 from evoring.peer.ports import Evaluated
 from tests.host import test_trial
-from tests.host.support import on_uvloop, until
+from tests.host.support import a_run, on_uvloop, until
 from tests.host.test_changing_inputs import PROBLEM, a_pool, hold, put, through
 from tests.host.test_evaluator import collect
 from tests.host.test_trial import job
@@ -35,10 +37,10 @@ def home(tmp_path):
     return tmp_path
 
 
-async def resumed(home):
+async def resumed(home, pinned=None):
     for step in (1, 2, 3):
         (home / f"hold-{step}").unlink(missing_ok=True)
-    with a_pool(home) as pool:
+    with a_pool(home, pinned=pinned) as pool:
         pool.submit([job(waits=True)])
         (output,) = await collect(pool, 1)
     return output.record.fitness, output.record.open().metrics["resumed"]
@@ -63,25 +65,6 @@ async def test_reports_prune_only_those_with_the_same_data(home, monkeypatch, ea
 
 
 @on_uvloop
-async def test_checkpoints_are_held_to_data_that_is_opened_for_update(home):
-    (home / "sum.py").write_text(PROBLEM.replace(READS, 'open(Path("data", "value"), "r+").read()'))
-    with a_pool(home) as pool:
-        pool.submit([job(waits=True)])
-        await through(home, 5)
-    put(home, 1)
-    assert await resumed(home) == (3, 0)
-
-
-@on_uvloop
-async def test_checkpoints_are_held_to_named_data_that_another_program_reads(home):
-    (home / "sum.py").write_text(PROBLEM.replace(READS, 'os.popen("cat " + "data/value").read()'))
-    put(home, 5)
-    await cut_short(home)
-    put(home, 1)
-    assert await resumed(home) == (3, 0)
-
-
-@on_uvloop
 async def test_checkpoints_are_held_to_every_byte_of_a_large_file(home):
     (home / "sum.py").write_text(PROBLEM.replace(READS, 'Path("data", "large").read_bytes()[300_000]'))
     for value in (5, 1):
@@ -93,10 +76,26 @@ async def test_checkpoints_are_held_to_every_byte_of_a_large_file(home):
 
 
 @on_uvloop
-async def test_a_named_file_that_another_program_rewrites_costs_the_checkpoints_once(home):
+async def test_a_named_file_that_another_program_rewrites_costs_no_checkpoints(home):
     rewrites = 'os.system("date +%N > " + "last.txt"); saved.write_text'
     (home / "sum.py").write_text(PROBLEM.replace("saved.write_text", rewrites))
     (home / "last.txt").write_text("none")
     await cut_short(home)
-    await cut_short(home)
     assert await resumed(home) == (3, 1)
+
+
+@on_uvloop
+@pytest.mark.parametrize("reads", ['open("data/value", "r+").read()', 'os.popen("cat data/val*").read()'])
+@pytest.mark.parametrize(("inputs", "expected"), [((), (3, 2)), (("data",), (3, 0))], ids=["snapshot", "declared"])
+async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(home, reads, inputs, expected):
+    reports = "trial.report(step, total)\n            if total < 0"
+    (home / "sum.py").write_text(PROBLEM.replace(READS, reads).replace("if total < 0", reports))
+    marks = tuple(f"hold-{step}" for step in (1, 2, 3))
+    problem = ProblemSettings(factory="sum:Sum", directory=str(home), inputs=inputs, outputs=marks)
+    (home / "sum.py").write_text((home / "sum.py").read_text().replace('f"at-', f'f"{home}/at-'))
+    run = with_snapshot(a_run(problem=problem))
+    with a_pool(home, pinned=run) as pool:
+        pool.submit([job(waits=True)])
+        await through(home, 5)
+    put(home, 1)
+    assert await resumed(home, run) == expected

@@ -5,7 +5,6 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -40,20 +39,6 @@ def test_no_structure_gets_the_score_of_another():
     found = evoring.minimize(loss, {"x": Float(1, 2)}, evaluations=8, workers=2, progress=False, **options)
     scores = [(each.structure["x"], each.fitness) for each in found.top]
     demand(all(x == fitness for x, fitness in scores), scores)
-
-
-@known("only the refusal that names a shared file marks the folder", strict=False)
-def test_a_search_that_the_older_check_refused_for_a_clash_loads_no_wrong_score():
-    Path("simulate.sh").write_text("echo $1 > $$.tmp; mv $$.tmp input.txt; sleep 0.2; cat input.txt")
-
-    def simulated(x):
-        return float(subprocess.check_output(["sh", "simulate.sh", repr(x)]))
-
-    with suppress(evoring.EvoringError):
-        evoring.minimize(simulated, Float(0, 100), evaluations=60, workers=4, progress=False, dir="search")
-    with suppress(evoring.EvoringError):
-        scores = [(each.structure, each.fitness) for each in evoring.load("search").top]
-        demand(all(x == fitness for x, fitness in scores), scores)
 
 
 GUARDED = """

@@ -5,6 +5,7 @@ import itertools
 import os
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -115,3 +116,16 @@ def test_misses_that_are_far_apart_are_flukes():
     assert not policy.note_miss()
     assert dues(policy, 64)
     assert policy.note_miss()
+
+
+def test_a_search_that_the_older_check_refused_for_a_clash_loads_no_wrong_score():
+    Path("simulate.sh").write_text("echo $1 > $$.tmp; mv $$.tmp input.txt; sleep 0.2; cat input.txt")
+
+    def simulated(x):
+        return float(subprocess.check_output(["sh", "simulate.sh", repr(x)]))
+
+    with suppress(evoring.EvoringError):
+        evoring.minimize(simulated, Float(0, 100), evaluations=60, workers=4, progress=False, dir="search")
+    with suppress(evoring.EvoringError):
+        scores = [(each.structure, each.fitness) for each in evoring.load("search").top]
+        assert all(x == fitness for x, fitness in scores), scores

@@ -24,15 +24,6 @@ def test_the_call_names_the_file(evaluations):
         evoring.minimize(loss, evoring.Float(0, 1), evaluations=evaluations, workers=1, noisy=True)
 
 
-def test_that_search_is_not_resumed_once_the_file_is_restored():
-    subprocess.run("echo 100 > data; touch -d yesterday data", shell=True, check=True)
-    with pytest.raises(evoring.EvoringError, match="data changed during the search"):
-        evoring.minimize(loss, evoring.Float(0, 1), evaluations=40, workers=1, noisy=True, dir="search")
-    subprocess.run("echo 100 > data; touch -d yesterday data", shell=True, check=True)
-    with pytest.raises(evoring.EvoringError, match=r"of two functions\. Give a new dir"):
-        evoring.minimize(loss, evoring.Float(0, 1), evaluations=40, workers=1, noisy=True, dir="search")
-
-
 def test_a_file_that_the_function_reads_and_deletes_is_no_change():
     def tidy(x):
         if Path("stale").exists():

@@ -2,7 +2,6 @@
 
 import random
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -29,8 +28,6 @@ def search(before, after):
             value = float(data.read())
         if call in after:
             shell(after[call])
-        while not Path("search/function.json").read_text().count('"sha256"'):
-            time.sleep(0.01)
         return value + x + random.random() / 100
 
     return evoring.minimize(loss, evoring.Float(0, 1), evaluations=40, workers=1, noisy=True, dir="search")

@@ -46,12 +46,22 @@ def search(commands, use=lambda: None, **options):
         {10: "rm data/b.txt"},
         {10: "mv data/b.txt .", 15: "mv b.txt data"},
         {10: "echo 3 > data/c.txt"},
-        {10: "mkdir data/d; echo 3 > data/d/c.txt; touch -d yesterday data/d/c.txt"},
     ],
 )
 def test_the_call_names_the_file(commands):
-    with pytest.raises(evoring.EvoringError, match=r"[bc]\.txt changed during the search"):
+    with pytest.raises(evoring.EvoringError, match=r"data/\*\.txt changed during the search"):
         search(commands)
+
+
+@pytest.mark.parametrize("command", ["echo 3 > data/c.txt", "mkdir data/d; echo 3 > data/d/c.txt"])
+def test_a_file_that_is_added_to_a_declared_folder_is_seen_even_beside_outputs(command):
+    def use():
+        Path("data/last.txt").write_text("0")
+
+    with pytest.raises(evoring.EvoringError, match=r"c\.txt changed during the search"):
+        search({10: command}, use, inputs=["data"], outputs=["data/last.txt"])
+    with pytest.raises(evoring.EvoringError, match=r"the input data/.*c\.txt changed"):
+        search({10: command}, use, inputs=["data"], outputs=["data/last.txt"])
 
 
 def test_a_file_that_it_does_not_read_or_has_written_is_no_change():
@@ -61,15 +71,14 @@ def test_a_file_that_it_does_not_read_or_has_written_is_no_change():
     assert search({10: "touch data/notes.md"}, use).evaluations == 30
 
 
-def test_the_scores_of_two_versions_are_neither_loaded_nor_kept(capfd):
-    commands = {28: "echo 2.0 > data/b.txt"}
+def test_no_score_of_a_second_version_is_kept():
+    commands = {28: "echo -9 > data/b.txt"}
     with pytest.raises(evoring.EvoringError, match="changed during the search"):
         search(commands)
+    with pytest.raises(evoring.EvoringError, match=r"b\.txt changed\. Give a new dir"):
+        search(commands)
     shell("echo 2 > data/b.txt")
-    with pytest.raises(evoring.EvoringError, match=r"of two functions\. `start_from` evaluates its best again"):
-        evoring.load("search")
-    search(commands, dir="next", start_from="search")
-    assert "of two functions. Evaluating its best 7 again" in capfd.readouterr().err
+    assert (found := search(commands)).evaluations == 30 and min(found.history()["fitness"]) >= 3
 
 
 def test_a_comment_in_a_module_that_it_imports_is_no_change(monkeypatch, tmp_path):
@@ -78,7 +87,9 @@ def test_a_comment_in_a_module_that_it_imports_is_no_change(monkeypatch, tmp_pat
 
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
-    commands = {10: "until grep -q late.py search/function.json; do sleep 0.01; done; echo '# A comment' >> late.py"}
+    commands = {
+        10: "until grep -q late.py search/peer-0/check.passes; do sleep 0.01; done; echo '# A comment' >> late.py"
+    }
     assert search(commands, use).evaluations == 30
     assert search(commands, use, evaluations=32).evaluations == 32
     shell("echo 'GAIN = 2' > late.py")

@@ -4,16 +4,16 @@ from pathlib import Path
 
 import evoring
 from evoring import Float
-from evoring.optimize.inputs import MOST_FILES
+from evoring.evaluate.inputs import LATE_FILES
 
 
 def test_a_cache_that_is_written_after_many_reads_is_no_data():
-    for name in ("cache", *range(MOST_FILES)):
+    for name in ("cache", *range(LATE_FILES)):
         Path(f"{name}.txt").write_text("1")
 
     def loss(point):
         before = Path("cache.txt").read_text()
-        total = sum(int(Path(f"{name}.txt").read_text()) for name in range(MOST_FILES))
+        total = sum(int(Path(f"{name}.txt").read_text()) for name in range(LATE_FILES))
         Path("cache.txt").write_text(before + "1")
         return total + point["x"]
 

@@ -9,8 +9,6 @@ from pathlib import Path
 import pytest
 
 import evoring
-from evoring.optimize import inputs
-from evoring.optimize.listings import kind_of
 from tests.optimize.test_files_come_and_go import data, shell  # noqa: F401
 
 EVALUATIONS = 12
@@ -74,16 +72,6 @@ def test_it_may_use_up_files_that_are_older_than_the_call(remove):
     passes(read)
 
 
-def test_data_that_has_outlasted_a_program_that_was_given_it_may_not_go():
-    def read(call):
-        value = float(Path("data/a.txt").read_text()) if call == 1 else 1
-        shell({1: "cat data/a.txt", 10: "rm data/a.txt"}.get(call, "true"))
-        return value
-
-    with pytest.raises(evoring.EvoringError, match=r"a\.txt changed during the search"):
-        search(read)
-
-
 @pytest.mark.parametrize("lists_first", [True, False])
 def test_it_may_derive_files_beside_its_data(lists_first):
     def read(call):
@@ -96,12 +84,3 @@ def test_it_may_derive_files_beside_its_data(lists_first):
         return min(1, sum(len(Path("data", each).read_text()) for each in names))
 
     passes(read)
-
-
-def test_a_file_is_not_added_data_if_its_maker_reads_it_after_another_has(tmp_path):
-    path = str(tmp_path / "data/derived.txt")
-    with (tmp_path / "inputs.jsonl").open("ab", buffering=0) as shared:
-        inputs._append(shared.fileno(), path, inputs.MIXED)
-        before = inputs.gathered(tmp_path, inputs.Read())
-        inputs._append(shared.fileno(), kind_of(path), None)
-    assert (before.files, inputs.gathered(tmp_path, before).files) == ({path: inputs.MIXED}, {})

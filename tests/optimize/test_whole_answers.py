@@ -84,7 +84,7 @@ def test_old_results_of_a_training_function_are_evaluated_again_if_that_is_cheap
 
     assert (difference(11), difference(3600)) == ("other scores", None)
     change()
-    assert difference(3600) == "other scores"
+    assert difference(3600).endswith("train.sh changed" if use == "script" else "other scores")
 
 
 SCRIPT = """

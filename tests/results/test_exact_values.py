@@ -30,6 +30,7 @@ class Echo:
 """
 SEARCH = """
 [problem]
+outputs = ["calls"]
 factory = "echo:Echo"
 [problem.options]
 cap = inf

@@ -4,9 +4,11 @@ import asyncio
 import tempfile
 from pathlib import Path
 
+from evoring.evaluate.workspace import Workspace
 from evoring.model.search import ProblemSettings
 from evoring.peer.ports import Evaluate
 from evoring.results.trial import do, one_evaluator
+from tests.host.support import a_run
 
 PROBLEM = """\
 import time
@@ -29,7 +31,10 @@ class Slow:
 
 def test_the_folder_of_a_killed_evaluation_is_removed(tmp_path, monkeypatch):
     async def give_up():
-        async with one_evaluator(ProblemSettings(factory="slow:Slow", directory=str(tmp_path))) as (pool, _):
+        async with one_evaluator(ProblemSettings(factory="slow:Slow", directory=str(tmp_path)), Workspace(a_run())) as (
+            pool,
+            _,
+        ):
             job = asyncio.create_task(do(pool, Evaluate(1, bytes(16), b"{}", (), urgent=True)))
             while not (tmp_path / "saved").exists():
                 assert not job.done(), job.result()

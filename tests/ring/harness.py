@@ -11,6 +11,8 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from evoring.client import Client
 from evoring.host.folder import DATABASE
 from evoring.host.stopped import untouched
@@ -18,12 +20,14 @@ from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
 from evoring.launch.process import PeerCommand, spawn
 from evoring.model.errors import NotFound, Unsure
-from evoring.model.files import load_run
+from evoring.model.files import load_run, write_run
+from evoring.model.search import Snapshot
 from evoring.peer.saved.store import read_everything
+from evoring.results.reference import with_reference
 
 PATIENCE_S = 90.0
 
-# For a problem's module. Peers work in the run file's folder, where `Ring.held` puts the file.
+# For a problem's module. `Ring.held` puts the file in the project, so a search with a snapshot lists it in `outputs`.
 HOLD = """\
 import time
 from pathlib import Path
@@ -58,13 +62,14 @@ class Hill:
 )
 
 
-def write_search(folder, stop="", problem="", population=8):
+def write_search(folder, stop="", problem="", population=8, outputs=()):
     """A cheap search whose module lies beside its file."""
     folder.mkdir(exist_ok=True)
-    (folder / "hill.py").write_text(PROBLEM)
+    (folder / "hill.py").write_text(PROBLEM.replace('"hold"', ascii(str(folder / "hold"))))
     path = folder / "search.toml"
+    declared = f"outputs = {json.dumps(outputs)}\n" if outputs else ""  # earlier releases lack the key
     path.write_text(
-        f'[problem]\nfactory = "hill:Hill"\n{problem}\n'
+        f'[problem]\nfactory = "hill:Hill"\n{declared}{problem}\n'
         f"[islands]\ncount = 1\npopulation = {population}\n[archive]\nsize = 20\n[stop]\n{stop}\n"
     )
     return path
@@ -150,6 +155,11 @@ class Ring:
             self.anyone = self._held.enter_context(Client(self.run, self.http, patience_s=30))
         self.at = [self.run_file, *(word for address in self.http for word in ("--at", address))]
         return added
+
+    def drop_the_snapshot(self):
+        """The peers then work in the project's own folder, and all its files are undeclared."""
+        self.run = with_reference(replace(self.run, snapshot="", project=Snapshot(), operator=""))
+        write_run(self.run, self.run_file, update=True)
 
     def free_address(self):
         return f"127.0.0.1:{reserve('127.0.0.1', 0, self._held)}"

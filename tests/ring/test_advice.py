@@ -149,7 +149,7 @@ def test_a_run_whose_disks_are_all_gone(tmp_path, new_ring):
 
 
 def test_a_ring_whose_machines_ail(tmp_path, new_ring):
-    search = write_search(tmp_path, problem="options.sleep_s = 0.01")
+    search = write_search(tmp_path, problem="options.sleep_s = 0.01", outputs=["ailment-1", "ailment-2"])
     (tmp_path / "hill.py").write_text(PROBLEM + AILING)
     search.write_text(search.read_text().replace(":Hill", ":Ailing"))
     ring = new_ring(search, 3)

@@ -19,7 +19,7 @@ class Logging(Hill):
 
 
 def test_the_history_has_the_checks_and_top_has_the_reference(tmp_path):
-    search, where = write_search(tmp_path, "evaluations = 15"), ("--dir", tmp_path / "ring")
+    search, where = write_search(tmp_path, "evaluations = 15", outputs=["calls.log"]), ("--dir", tmp_path / "ring")
     (tmp_path / "hill.py").write_text((tmp_path / "hill.py").read_text() + LOGGING)
     search.write_text(search.read_text().replace(":Hill", ":Logging"))
     evoring("run", search, "--peers", 1, *where)

@@ -65,7 +65,7 @@ def test_a_late_task_finds_an_early_one_among_stale_addresses_and_strangers(tmp_
 
 def test_a_peer_comes_back_with_its_data_file(tmp_path, launch):
     (data := tmp_path / "peak.txt").write_text("2")
-    command = init(tmp_path, 1, problem='[problem.options]\npeak_file = "peak.txt"')
+    command = init(tmp_path, 1, problem='ignore = ["peak.txt"]\n[problem.options]\npeak_file = "peak.txt"')
     data.unlink()
     away = (tmp_path / "run.toml").rename(tmp_path / "away")
     launcher = launch(*command, "--ids", 0, "--patience-s", "inf", dir=tmp_path / "ring")

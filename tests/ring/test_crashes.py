@@ -18,6 +18,7 @@ from tests.ring.harness import HOLD, ask, evoring, is_of_an_intact_disk, saved_a
 PITCH = """
 [problem]
 factory = "pitch:Held"
+outputs = ["hold"]
 [problem.options]
 cost_s = 0.05
 sleep_s = 0.7

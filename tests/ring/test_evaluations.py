@@ -20,7 +20,7 @@ import ctypes, os
 class Fatal(Hill):
     def evaluate(self, structure, parents):
         for name, fault in (("spin", lambda: sum(range(10**15))), ("segfault", lambda: ctypes.string_at(0))):
-            if os.environ["EVORING_PEER"] == "0" and (order := Path(__file__).with_name(name)).exists():
+            if os.environ["EVORING_PEER"] == "0" and (order := Path("orders", name)).exists():
                 order.unlink()
                 fault()
         return super().evaluate(structure, parents)
@@ -36,7 +36,9 @@ def search_with(folder, name, code, **settings):
 
 def test_no_island_shares_a_random_stream_and_none_is_replayed_after_a_loss(tmp_path, new_ring):
     """With nine peers, four that lose their disks take every copy of the first one's islands with them."""
-    search = search_with(tmp_path, "Noted", NOTE_EVERY_DRAW, problem="options = {sleep_s = 0.2}", population=1000)
+    search = search_with(
+        tmp_path, "Noted", NOTE_EVERY_DRAW, problem="options = {sleep_s = 0.2}", population=1000, outputs=["draws"]
+    )
     ring, victims = new_ring(search, 9), ring_order(9)[:4]
     ring.start()
     ring.kill(*victims)
@@ -51,10 +53,10 @@ def test_no_island_shares_a_random_stream_and_none_is_replayed_after_a_loss(tmp_
 
 
 def test_a_peer_stays_in_the_ring_while_its_evaluator_spins_or_segfaults(tmp_path, new_ring):
-    ring = new_ring(search_with(tmp_path, "Fatal", NOW_AND_THEN_FATAL, problem="timeout_s = 6"), 3)
+    ring = new_ring(search_with(tmp_path, "Fatal", NOW_AND_THEN_FATAL, problem="timeout_s = 6", outputs=["orders/"]), 3)
     ring.start()
     for failures, fault in enumerate(("spin", "segfault"), 1):
-        (tmp_path / fault).touch()
+        (tmp_path / "orders" / fault).touch()
         until(lambda count=failures: len(ring.events(0, "evaluation_failed")) == count, f"the {fault} to fail")
         ring.await_evaluations(0, 3)
     assert not [event for peer in ring.ids for event in ring.events(peer, "peer_down")]

@@ -1,4 +1,4 @@
-"""Edits to a problem's code and data, met by real evaluators."""
+"""Edits to a problem's code and data outside a snapshot, met by real evaluators."""
 
 import json
 import os
@@ -49,6 +49,7 @@ def search_of(tmp_path, problem=PROBLEM, noisy=False):
 
 def ring_of(tmp_path, new_ring, **problem):
     ring = new_ring(search_of(tmp_path, **problem), 1)
+    ring.drop_the_snapshot()
     ring.start()
     ring.await_evaluations(0, 5)
     return ring
@@ -113,7 +114,7 @@ def test_init_does_not_wait_for_a_long_evaluation(tmp_path, monkeypatch):
     search, began = load_search(search_of(tmp_path, PROBLEM.replace("sleep(0.05)", "sleep(3600)"))), time.monotonic()
     found = new_run(search, None).reference
     assert time.monotonic() - began < 30
-    assert found.hashes and found.data_files == ("offset",) and found.record() is None
+    assert found.hashes and found.record() is None
 
 
 def test_a_comment_costs_one_check_and_shows_in_each_results_origin(tmp_path, new_ring):

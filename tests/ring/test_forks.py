@@ -50,12 +50,14 @@ class Hill:
 """
 
 
-def write_search(folder, evaluations=1, peak=0.25, slope=1, code=PROBLEM, rescore_s=0):
+def write_search(folder, evaluations=1, peak=0.25, slope=1, code=PROBLEM, rescore_s=0, for_release=False):
     folder.mkdir(exist_ok=True)
     for name, text in {"hill.py": code, "peak": peak, "rescore_s": rescore_s, "rescored": ""}.items():
         (folder / name).write_text(str(text))
+    declared = "" if for_release else 'outputs = ["rescored"]\nignore = ["rescore_s", "events-*.jsonl", "out-*"]\n'
     (folder / "search.toml").write_text(
-        f'[problem]\nfactory = "hill:Hill"\noptions = {{ slope = {slope} }}\n[islands]\ncount = 1\npopulation = 40\n'
+        f"[problem]\n{declared}"
+        f'factory = "hill:Hill"\noptions = {{ slope = {slope} }}\n[islands]\ncount = 1\npopulation = 40\n'
         f"[archive]\nsize = 10\n[stop]\nevaluations = {evaluations}\n"
     )
     return folder / "search.toml"

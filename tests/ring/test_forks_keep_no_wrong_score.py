@@ -24,6 +24,9 @@ def rescores(old, name):
 def test_a_change_of_data_outside_the_project_has_everything_scored_again(tmp_path):
     (data := tmp_path / "elsewhere").write_text("0.25")
     search = noisy_search(tmp_path / "project", code=PROBLEM.replace('Path("peak")', f"Path({str(data)!r})"))
+    evoring("init", search, "--out", undeclared := tmp_path / "undeclared.toml")
+    assert rescores(undeclared, "unsure.toml")
+    search.write_text(search.read_text().replace("[problem]\n", f'[problem]\ninputs = ["{data}"]\n'))
     evoring("init", search, "--out", old := tmp_path / "old.toml")
     assert not rescores(old, "same.toml")
     data.write_text("5")
@@ -31,7 +34,13 @@ def test_a_change_of_data_outside_the_project_has_everything_scored_again(tmp_pa
 
 
 def test_so_has_a_run_whose_release_recorded_no_hashes(tmp_path, release):
-    evoring("init", write_search(tmp_path / "project"), "--out", old := tmp_path / "old.toml", env=release("ec17ae2"))
+    evoring(
+        "init",
+        write_search(tmp_path / "project", for_release=True),
+        "--out",
+        old := tmp_path / "old.toml",
+        env=release("ec17ae2"),
+    )
     assert rescores(old, "new.toml")
 
 
@@ -43,14 +52,13 @@ def test_and_a_noisy_one_of_which_init_saw_no_evaluation_end(tmp_path, search):
     assert rescores(slow, "new.toml") == run.problem.noisy
 
 
-@pytest.mark.parametrize("name", ["sets/29.txt", "late.py", "zoo/deep.py"])
+@pytest.mark.parametrize("name", ["sets/29.txt", "late.py", "zoo/deep.py", "set_fine"])
 def test_so_has_a_change_of_what_only_some_structures_read(tmp_path, name):
     code = PROBLEM + '\ndef rarely(k):\n    import late, zoo.deep\n    return Path("sets", f"{k}.txt").read_text()\n'
     search = write_search(tmp_path / "project", code=code)
     (changed := search.parent / name).parent.mkdir(exist_ok=True)
     changed.write_text("VALUE = 1")
     evoring("init", search, "--out", old := tmp_path / "old.toml")
-    (search.parent / "unrelated.py").write_text("VALUE = 2")
     assert not rescores(old, "same.toml")
     changed.write_text("VALUE = 2")
     assert rescores(old, "changed.toml")

@@ -66,9 +66,9 @@ def test_its_folder_is_refused_with_no_run_file_beside_it(tmp_path, launch):
 
 
 def test_so_is_one_that_the_last_release_left_half_done(tmp_path, release, launch, monkeypatch):
-    search, old, new = write_search(tmp_path / "project", 40), tmp_path / "old", tmp_path / "new"
+    search, old, new = write_search(tmp_path / "project", 40, for_release=True), tmp_path / "old", tmp_path / "new"
     evoring("run", search, "--peers", 1, "--dir", old, env=release("ec17ae2"))
-    write_search(tmp_path / "project", slope=2, rescore_s=3)
+    write_search(tmp_path / "project", slope=2, rescore_s=3, for_release=True)
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", release("ec17ae2")["PYTHONPATH"])
         fork = launch("run", search, "--from", old, "--peers", 1, "--evaluators", 1, dir=new)
@@ -85,9 +85,9 @@ def test_so_is_one_that_the_last_release_left_half_done(tmp_path, release, launc
 
 def upgraded_after_a_drain(tmp_path, release, launch, monkeypatch):
     """A fork that the last release had imported wholly. Peer 3 has left it."""
-    search, old, new = write_search(tmp_path / "project", 40), tmp_path / "old", tmp_path / "new"
+    search, old, new = write_search(tmp_path / "project", 40, for_release=True), tmp_path / "old", tmp_path / "new"
     evoring("run", search, "--peers", 4, "--dir", old, env=release("ec17ae2"))
-    write_search(tmp_path / "project", 1_000_000)
+    write_search(tmp_path / "project", 1_000_000, for_release=True)
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", release("ec17ae2")["PYTHONPATH"])
         fork = launch("run", search, "--from", old, "--peers", 4, "--evaluators", 1, dir=new)
@@ -107,7 +107,7 @@ def test_a_whole_fork_of_the_last_release_stays_whole_though_a_peer_has_left(tmp
 
 @pytest.mark.parametrize(("age_s", "shows"), [(60, False), (0, True)])
 def test_a_copy_from_the_middle_of_an_import_counts_unless_it_is_stale(tmp_path, release, age_s, shows):
-    search, old, new = write_search(tmp_path / "project", 20), tmp_path / "old", tmp_path / "new"
+    search, old, new = write_search(tmp_path / "project", 20, for_release=True), tmp_path / "old", tmp_path / "new"
     evoring("run", search, "--peers", 1, "--dir", old, env=release("ec17ae2"))
     evoring("run", search, "--from", old, "--peers", 1, "--dir", new, env=release("ec17ae2"))
     ring = RingFolder(new)
@@ -121,7 +121,7 @@ def test_a_copy_from_the_middle_of_an_import_counts_unless_it_is_stale(tmp_path,
 
 
 def fork_of_the_last_release_without_a_folder(tmp_path, release):
-    search, old, new = write_search(tmp_path / "project", 20), tmp_path / "old", tmp_path / "new"
+    search, old, new = write_search(tmp_path / "project", 20, for_release=True), tmp_path / "old", tmp_path / "new"
     evoring("run", search, "--peers", 2, "--dir", old, env=release("ec17ae2"))
     shutil.rmtree(old / "peer-1")
     evoring("run", search, "--from", old, "--peers", 1, "--dir", new, env=release("ec17ae2"))
@@ -137,7 +137,11 @@ def test_an_upgraded_fork_owes_the_folder_that_the_last_release_did_without(tmp_
 
 def test_an_upgraded_fork_owes_no_peer_that_had_left_the_old_run(tmp_path, release, launch, monkeypatch):
     """The first folder is of a peer that left before that one did."""
-    search, old, new = write_search(tmp_path / "project", 1_000_000), tmp_path / "old", tmp_path / "new"
+    search, old, new = (
+        write_search(tmp_path / "project", 1_000_000, for_release=True),
+        tmp_path / "old",
+        tmp_path / "new",
+    )
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", release("ec17ae2")["PYTHONPATH"])
         first = launch("run", search, "--peers", 5, "--evaluators", 1, dir=old)
@@ -147,6 +151,6 @@ def test_an_upgraded_fork_owes_no_peer_that_had_left_the_old_run(tmp_path, relea
         evoring("stop", "--dir", old)
         first.process.wait()
         shutil.rmtree(old / "peer-4")
-        evoring("run", write_search(tmp_path / "project"), "--from", old, "--peers", 1, "--dir", new)
+        evoring("run", write_search(tmp_path / "project", for_release=True), "--from", old, "--peers", 1, "--dir", new)
     evoring("run", "--dir", new)
     assert not is_half_imported(load_run(new / "run.toml"), RingFolder(new).all_data())

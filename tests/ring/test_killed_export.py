@@ -17,7 +17,7 @@ Hill.assess = _hang
 
 
 def test_the_process_that_scores_again_ends_with_the_command(tmp_path):
-    search = write_search(tmp_path, stop="evaluations = 5")
+    search = write_search(tmp_path, stop="evaluations = 5", outputs=["inspector"])
     (tmp_path / "hill.py").write_text((tmp_path / "hill.py").read_text() + HANGS)
     evoring("run", search, "--peers", 1, "--dir", tmp_path / "ring")
     with subprocess.Popen(argv("export", "--dir", tmp_path / "ring", "--out", tmp_path / "export")) as export:

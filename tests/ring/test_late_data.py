@@ -20,6 +20,7 @@ def test_wrong_data_that_arrives_during_an_evaluation_is_refused(tmp_path, new_r
     os.utime(tmp_path / "late" / "a", (1e9, 1e9))
     (tmp_path / "late").rename(late)
     ring = new_ring(search, 1)
+    ring.drop_the_snapshot()
     ring.start()
     ring.await_evaluations(0, 1)
     late.rename(tmp_path / "late")

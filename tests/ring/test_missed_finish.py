@@ -80,9 +80,10 @@ def test_a_watch_that_nobody_answers_gives_up_and_claims_no_finish(tmp_path, new
 
 
 def test_a_peer_that_is_loading_its_problem_keeps_saying_so(tmp_path, new_ring):
-    ring = new_ring(write_search(tmp_path), 2)
+    search = write_search(tmp_path)
     with (tmp_path / "hill.py").open("a") as module:
         module.write("wait_while_held()\n")
+    ring = new_ring(search, 2)
     (tmp_path / "hold").touch()
     other = Handshake(ring.run, [], None, lambda: True)
     with socket.socket(type=socket.SOCK_DGRAM) as seed:
@@ -96,9 +97,10 @@ def test_a_peer_that_is_loading_its_problem_keeps_saying_so(tmp_path, new_ring):
 
 
 def test_one_that_has_no_seed_says_so_to_a_peer_that_calls_it(tmp_path, new_ring):
-    ring = new_ring(write_search(tmp_path), 2)
+    search = write_search(tmp_path)
     with (tmp_path / "hill.py").open("a") as module:
         module.write("wait_while_held()\n")
+    ring = new_ring(search, 2)
     (tmp_path / "hold").touch()
     ring.spawn(command := replace(ring.command(0), join=()), "slow")
     other = Handshake(ring.run, [], None, lambda: True)

@@ -1,4 +1,4 @@
-"""A noisy run is held to all the code and data that its evaluations use, and to nothing that they write."""
+"""A noisy run without a snapshot is held to the code and data that Python is seen to read, and to no output."""
 
 import os
 import shutil
@@ -12,7 +12,7 @@ from evoring.evaluate.memory import recall
 from evoring.evaluate.protocol import OUTPUT
 from evoring.model.files import load_search, write_run
 from evoring.results import reference
-from tests.ring.harness import evoring, until, write_search
+from tests.ring.harness import ask, evoring, until, write_search
 
 PROBLEM = """\
 import os, subprocess, sys, time
@@ -66,15 +66,11 @@ def project(tmp_path, *others):
 
 def slow_ring(tmp_path, new_ring, monkeypatch, *others, peers=1):
     """`init` has seen no evaluation end."""
-    ring = new_ring(search := project(tmp_path, *others), peers)
-    if not others:
-        for name in LOGS:
-            (search.parent / name).unlink()
+    ring = new_ring(project(tmp_path, *others), peers)
     with monkeypatch.context() as patch:
         patch.setattr(reference, "SLOW_REFERENCE_S", 0.1)
         patch.setenv("SLEEP", "3600")
-        ring.run = replace(ring.run, reference=new_run(load_search(search), None).reference)
-    write_run(ring.run, ring.run_file, update=True)
+        ring.drop_the_snapshot()
     if peers == 1:
         ring.start()
     return ring
@@ -97,7 +93,7 @@ def join_from_a_copy(ring, tmp_path, edited):
     return peer
 
 
-@pytest.mark.parametrize("edited", FILES)
+@pytest.mark.parametrize("edited", ["late.py", "train.py", "data/45", "../sets/a"])
 def test_a_newcomer_with_another_file_is_refused(tmp_path, new_ring, monkeypatch, edited):
     ring = slow_ring(tmp_path, new_ring, monkeypatch)
     peer = join_from_a_copy(ring, tmp_path, edited)
@@ -120,7 +116,6 @@ def test_a_founder_is_held_to_the_data_that_another_has_read_first(tmp_path, new
 
 def test_the_problems_own_log_locks_nobody_out(tmp_path, new_ring, monkeypatch):
     ring = slow_ring(tmp_path, new_ring, monkeypatch, *LOGS)
-    assert set(LOGS) <= set(ring.run.reference.data_files)
     until(lambda: recall(ring.data(0), Passes).files.get("epochs.log") == OUTPUT, "the last output to be known")
     ring.kill(0)
     ring.boot(0, env=os.environ | {"HOSTNAME": "another"})
@@ -131,8 +126,9 @@ def test_the_problems_own_log_locks_nobody_out(tmp_path, new_ring, monkeypatch):
 
 def test_a_script_that_is_edited_under_a_running_peer_stops_it(tmp_path, new_ring):
     ring = new_ring(search := project(tmp_path), 1)
+    ring.drop_the_snapshot()
     ring.start()
-    (search.parent / "model.py").write_text("2\n")
+    (search.parent / "train.py").write_text("2\n")
     assert ring.processes[0].wait(30) == 2
 
 
@@ -141,11 +137,12 @@ def test_a_run_whose_first_structures_are_infeasible_has_a_hash(tmp_path, monkey
     assert new_run(load_search(project(tmp_path)), None).reference.hashes
 
 
-def test_reevaluate_refuses_other_code(tmp_path):
+def test_reevaluate_uses_the_runs_own_code(tmp_path):
     search, dir = write_search(tmp_path, "evaluations = 10", "noisy = true"), tmp_path / "ring"
     evoring("run", search, "--peers", 1, "--dir", dir)
     source = (tmp_path / "hill.py").read_text()
     (tmp_path / "hill.py").write_text("# a comment\n" + source)
     evoring("reevaluate", "--dir", dir, "--evaluations", 8)
     (tmp_path / "hill.py").write_text(source.replace("sign=1", "sign=-1"))
-    assert "code or data" in evoring("reevaluate", "--dir", dir, "--evaluations", 8, code=2).stderr
+    winner = ask("reevaluate", "--dir", dir, "--evaluations", 8)["reevaluated"][0]
+    assert winner["mean"] == pytest.approx(winner["archived_fitness"])

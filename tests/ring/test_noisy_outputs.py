@@ -1,14 +1,8 @@
-"""What a noisy problem writes is told from what it reads, however late and in whatever mode it opens a file."""
+"""What a noisy problem writes in its folder has no machine refused, however late it writes that."""
 
 import os
 
-import pytest
-
-from evoring.cli.init import new_run
-from evoring.evaluate.protocol import OUTPUT
-from evoring.model.files import load_search
-from evoring.results import reference
-from tests.ring.harness import evoring, write_search
+from tests.ring.harness import evoring, until, write_search
 
 PROBLEM = """\
 import os, time
@@ -39,37 +33,23 @@ def project(home, line, loading="pass"):
     return search
 
 
-def reference_of(search):
-    return new_run(load_search(search), None).reference
+def test_reevaluate_without_the_folders_is_not_misled_by_a_rare_output(tmp_path, new_ring):
+    line = 'Path("file").read_text(); "EVORING_TRIALS" in os.environ and Path("file").write_text("2")'
+    ring = new_ring(project(tmp_path / "home", line), 1)
+    ring.start()
+    ring.await_finish()
+    evoring("reevaluate", *ring.at, "--evaluations", 8)
+    ring.processes[0].terminate()
+    assert ring.processes[0].wait(60) == 0 and (tmp_path / "home" / "file").read_text() == "1"
+    assert [each.read_text() for each in ring.data(0).glob("written/*/file")] == ["2"]
 
 
-def test_reevaluate_knows_the_outputs_that_peers_have_noted(tmp_path):
-    search = project(
-        tmp_path, 'Path("file").read_text(); "EVORING_TRIALS" in os.environ and Path("file").write_text("2")'
-    )
-    evoring("run", search, "--peers", 1, "--dir", tmp_path / "ring")
-    assert (tmp_path / "file").read_text() == "2"
-    evoring("reevaluate", "--dir", tmp_path / "ring", "--evaluations", 8)
-
-
-@pytest.mark.parametrize("place", ["line", "loading"])
-@pytest.mark.parametrize("use", ["read()", "write('2')"])
-def test_a_file_that_is_open_for_update_is_data_unless_it_changes(tmp_path, use, place):
-    lines = {"line": "pass", place: f'with open("file", "r+") as file: file.{use}'}
-    assert ("file" in reference_of(project(tmp_path, **lines)).data_files) == (use == "read()")
-
-
-def test_a_log_that_grows_during_a_slow_init_is_an_output(tmp_path, monkeypatch):
-    async def cut_short(pool):
-        (tmp_path / "file").write_text("1\n2\n")
-        return [], True
-
-    monkeypatch.setattr(reference, "_some_outputs", cut_short)
-    found = reference_of(project(tmp_path, 'open("file", "a")'))
-    assert (found.data_files, found.files) == ((), {"file": OUTPUT})
-
-
-def test_a_cache_that_is_written_once_and_then_read_is_an_output(tmp_path, monkeypatch):
-    monkeypatch.setattr(reference, "QUICK_S", 60)
-    line = 'Path("cache").exists() or Path("cache").touch() or os.utime("cache", (1, 1)); Path("cache").read_text()'
-    assert reference_of(project(tmp_path, line)).files == {"cache": OUTPUT}
+def test_a_log_that_the_first_evaluation_has_just_written_locks_nobody_out(tmp_path, new_ring):
+    line = f'"EVORING_TRIALS" in os.environ and os.system("echo >> file; touch {tmp_path}/grown; sleep 600")'
+    ring = new_ring(project(tmp_path / "home", line), 1)
+    ring.boot(0)
+    evoring("start", *ring.at, "--wait", 60)
+    until((tmp_path / "grown").exists, "the log to grow")
+    ring.boot(*ring.add(1))
+    until(lambda: ring.events(1, "fitness_differs") or ring.events(1, "joined"), "a verdict")
+    assert not ring.events(1, "fitness_differs")

@@ -50,7 +50,7 @@ def test_a_fork_without_an_old_folder_finishes_once_that_is_given_up(tmp_path, l
 
 
 def test_a_fork_of_the_last_release_goes_on_without_its_old_folder(tmp_path, release):
-    search, old, new = write_search(tmp_path / "project", 20), tmp_path / "old", tmp_path / "new"
+    search, old, new = write_search(tmp_path / "project", 20, for_release=True), tmp_path / "old", tmp_path / "new"
     evoring("run", search, "--peers", 2, "--dir", old, env=release("ec17ae2"))
     evoring("run", search, "--from", old, "--dir", new, env=release("ec17ae2"))
     shutil.rmtree(old)

@@ -154,5 +154,6 @@ def test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace(tmp_path, lau
     assert "another run" in refusal(
         "launch", tmp_path / "other.toml", *options[2:], "--ids", 2, "--dir", tmp_path / "a"
     )
-    (tmp_path / "hill.py").unlink()
-    assert "No module named 'hill'" in refusal(*options, "--ids", 2, "--dir", tmp_path / "a")
+    for copy in list(tmp_path.rglob("hill.py")):
+        copy.unlink()
+    assert "lacks or differs in hill.py" in refusal(*options, "--ids", 2, "--dir", tmp_path / "a")

@@ -32,7 +32,7 @@ def test_a_wrong_search_or_problem_creates_nothing(tmp_path, command, text, word
 
 def test_a_peer_refuses_a_taken_port_another_runs_folder_and_other_data(tmp_path, new_ring):
     (peak := tmp_path / "peak.txt").write_text("0.5")
-    search = write_search(tmp_path, problem='options = {peak_file = "peak.txt"}')
+    search = write_search(tmp_path, problem='ignore = ["peak.txt"]\noptions = {peak_file = "peak.txt"}')
     ring = new_ring(search, 1)
     ring.start()
     elsewhere = replace(ring.command(0), listen=ring.free_address(), http=ring.free_address(), options=())
@@ -55,8 +55,9 @@ def test_a_peer_refuses_a_taken_port_another_runs_folder_and_other_data(tmp_path
 
     peak.write_text("0.6")
     assert "'peak' is '0.6' here and '0.5' in the run" in peer_refusal(elsewhere)
-    (tmp_path / "hill.py").unlink()
-    assert "No module named 'hill'" in peer_refusal(elsewhere)
+    for copy in list(tmp_path.rglob("hill.py")):
+        copy.unlink()
+    assert "lacks or differs in hill.py" in peer_refusal(elsewhere)
     assert contents(ring.data(0)) == stored
 
 

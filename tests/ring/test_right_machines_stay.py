@@ -2,28 +2,26 @@
 
 import os
 
+import pytest
+
 from tests.ring import test_noisy_outputs
 from tests.ring.harness import evoring, until
-from tests.ring.test_noisy_inputs import boot_a_copy, slow_ring
+from tests.ring.test_noisy_inputs import boot_a_copy, project
 
 
-def test_a_right_founder_stays_though_a_wrong_one_reads_the_data_first(tmp_path, new_ring, monkeypatch):
-    ring = slow_ring(tmp_path, new_ring, monkeypatch, peers=2)
-    (gate := tmp_path / "gate").touch()
-    boot_a_copy(ring, 1, tmp_path, "data/45")
-    os.utime(tmp_path / "copy-1" / "project" / "data" / "45", (1e9, 1e9))
-    ring.boot(0, env=os.environ | {"GATE": str(gate)})
-    until(lambda: all(client.status() for client in ring.clients), "both to listen")
-    evoring("start", *ring.at)
-    until(lambda: ring.events(1, "fitness_differs") or ring.evaluations(1), "the wrong one's first result")
-    gate.unlink()
-    until(lambda: any(ring.events(peer, "fitness_differs") for peer in ring.ids), "a verdict")
-    assert not ring.events(0, "fitness_differs")
+@pytest.mark.parametrize("edited", ["data/45", "model.py", "labels.txt"])
+def test_a_right_founder_stays_though_a_wrong_one_starts_first(tmp_path, new_ring, edited):
+    ring = new_ring(project(tmp_path), 2)
+    boot_a_copy(ring, 1, tmp_path, edited)
+    assert ring.processes[1].wait(60) == 2 and f"differs in {edited}." in (tmp_path / "peer-1.log").read_text()
+    boot_a_copy(ring, 0, tmp_path, None)
+    until(lambda: ring.events(0, "fitness_verified"), "the right one to pass")
 
 
 def test_a_cache_that_another_peer_is_rebuilding_stops_nobody(tmp_path, new_ring):
     line = '"REBUILDS" in os.environ and (Path("file").write_text("2"), time.sleep(600)); Path("file").read_text()'
     ring = new_ring(test_noisy_outputs.project(tmp_path / "home", line), 1)
+    ring.drop_the_snapshot()
     ring.boot(0, env=os.environ | {"REBUILDS": "1"})
     evoring("start", *ring.at, "--wait", 60)
     until(lambda: (tmp_path / "home" / "file").read_text() == "2", "the new cache")

@@ -106,16 +106,17 @@ def test_an_edit_of_the_run_file_under_launch_takes_effect_or_is_refused(tmp_pat
     assert contents(ring.path) == before
 
 
-def test_a_run_that_becomes_noisy_needs_hashes_and_then_refuses_other_code(tmp_path, old, launch):
+def test_a_run_that_becomes_noisy_needs_hashes_and_then_refuses_other_code(tmp_path, old, release, launch):
     search, run_file = write_search(tmp_path, stop="evaluations = 5000"), tmp_path / "run.toml"
     evoring("init", search, "--peers", 1, "--out", run_file, env=old)
     for each in (search, run_file):
         edit(each, "[problem]", "[problem]\nnoisy = true")
     peer = ("peer", run_file, "--id", 0, "--data", tmp_path / "d", "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0")
-    assert "`evoring init" in refusal("launch", run_file, *LAUNCH, "--dir", tmp_path / "ring")
-    assert "`evoring init" in refusal(*peer)
+    assert "`evoring fork" in refusal("launch", run_file, *LAUNCH, "--dir", tmp_path / "ring")
+    assert "`evoring fork" in refusal(*peer)
+    evoring("fork", run_file, "--out", tmp_path / "forked.toml")
 
-    evoring("init", search, "--out", tmp_path / "new.toml")
+    evoring("init", search, "--out", tmp_path / "new.toml", env=release("c58b34c"))  # the step that 0.3.0 advised
     tables = re.findall(r"(?ms)^\[reference.*?(?=^\[|\Z)", (tmp_path / "new.toml").read_text())
     run_file.write_text("\n".join([run_file.read_text(), *tables]))
     launcher = launch("launch", run_file, *LAUNCH, dir=tmp_path / "ring")

@@ -45,7 +45,7 @@ def test_rules_that_end_the_run_at_once_are_confirmed(tmp_path, new_ring):
 def test_a_retired_peer_is_no_member_and_returns_under_a_new_id(tmp_path, new_ring):
     search = write_search(tmp_path)
     with (tmp_path / "hill.py").open("a") as module:
-        module.write("import os\nPath(f'loaded-by-{os.environ.get(\"EVORING_PEER\")}').touch()\n")
+        module.write(f"import os\nPath('{tmp_path}', " + "f'loaded-by-{os.environ.get(\"EVORING_PEER\")}').touch()\n")
     ring = new_ring(search, 4)
     ring.start()
     ring.kill(3)

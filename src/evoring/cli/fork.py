@@ -7,21 +7,19 @@ from typing import Annotated
 from cyclopts import Parameter
 from msgspec.structs import replace
 
-from evoring.cli.init import new_run
+from evoring.cli.init import new_run, write_new_run
 from evoring.evaluate.seeding import without_seeds
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import as_written
 from evoring.launch.share import local_peers
-from evoring.migrate.documents import recorded_hashes_at_init
 from evoring.model.errors import InvalidInput
-from evoring.model.files import is_run_file, load_run, load_search, refuse_existing, write_run
+from evoring.model.files import is_run_file, load_run, load_search, refuse_existing
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import is_backup
 from evoring.results.fork import folders
 from evoring.results.fork.cost import cost_of
 from evoring.results.fork.part import PROBES
-from evoring.results.nearby import is_any_edited
 from evoring.system.terminal import say
 
 CODE_DIGITS = 12
@@ -74,7 +72,7 @@ def fork(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
     )
     cost = describe(run, folders_in or (run_file if is_backup(run_file) else None))
-    write_run(run, out)
+    write_new_run(run, out)
     say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {cost}")
     if drop_peer and old.fork.run_id and not old.fork.rescore:
         say(
@@ -135,14 +133,20 @@ def _forked(old: Run, search: Search, peers: int | None) -> Run:
 
 
 def _is_known_to_score_alike(run: Run, old: Run) -> bool:
-    """`init` sees only what an evaluation reads in its first seconds. With noise, no sample makes up for that."""
-    if not recorded_hashes_at_init(old.format_at_init):
-        return False
+    """A problem that is seen to read undeclared data may read more of it unseen. `init` sees only what an evaluation
+    reads if that ends in time, and with a noisy fitness no sample can make up for that."""
+    from evoring.results.trial import undeclared_files
+
     is_unseen = run.problem.noisy and max(run.reference.seconds, old.reference.seconds) >= SLOW_REFERENCE_S
-    has_same_hash = bool(run.reference.all_files) and not set(run.reference.hashes).isdisjoint(old.reference.hashes)
-    is_alike = has_same_hash and not is_unseen and _fitness_of(run) == _fitness_of(old)
-    return is_alike and not is_any_edited(run.problem.directory, old.reference.nearby)
+    if is_unseen or not old.reference.hashes or undeclared_files(run) or undeclared_files(old):
+        return False
+    has_same_packages = all(
+        old.reference.packages.get(name, each) == each for name, each in run.reference.packages.items()
+    )
+    return has_same_packages and _fitness_of(run) == _fitness_of(old)
 
 
 def _fitness_of(run: Run) -> Sequence[object]:
-    return run.problem.factory, as_written(run.problem).options, without_seeds(run.identity), run.reference.all_files
+    variables = {name: each for name, each in run.reference.files.items() if name.startswith("$")}
+    problem = run.problem.factory, as_written(run.problem).options, without_seeds(run.identity)
+    return run.snapshot, problem, run.reference.sources, variables

@@ -5,11 +5,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.cli.reading import with_record_of_split
+from evoring.evaluate import snapshot
+from evoring.evaluate.updates import operator_key
 from evoring.host.footprint import describe
 from evoring.launch.creation import create_run
+from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, refuse_existing, write_run
 from evoring.model.search import Run, Search
-from evoring.system.terminal import say
+from evoring.system.terminal import say, warn
 
 
 def init(search_file: Path, /, *, peers: int | None = None, out: Path = Path("run.toml")) -> None:
@@ -27,7 +30,7 @@ def init(search_file: Path, /, *, peers: int | None = None, out: Path = Path("ru
     search = load_search(search_file)
     refuse_existing(out)
     run = new_run(search, peers)
-    write_run(run, out)
+    write_new_run(run, out)
     size = f" of {peers} peers" if peers else ""
     say(f"Wrote {out}: run {run.run_id}{size}. Keep it private; `evoring client-file` makes one to hand out.")
     say(describe(run, evaluators=1))
@@ -51,4 +54,20 @@ def new_run(search: Search, peers: int | None, old: Run | None = None) -> Run:
     from evoring.results.reference import with_reference
 
     search = replace(search, problem=with_record_of_split(search.problem, old))
-    return with_reference(create_run(search, peers, {}))
+    run = snapshot.with_snapshot(create_run(search, peers, {}))
+    if run.problem.has_project:
+        try:
+            run = replace(run, operator=operator_key().public_key().public_bytes_raw().hex())
+        except InvalidInput as error:
+            warn(f"{error}. So `evoring update` cannot change this run's code")
+    return with_reference(run, say)
+
+
+def write_new_run(run: Run, path: Path) -> None:
+    """The snapshot's files go beside it."""
+    write_run(run, path)
+    try:
+        snapshot.store(run, path.parent)
+    except (OSError, InvalidInput) as error:
+        path.unlink()
+        raise InvalidInput(f"cannot store the run's snapshot beside {path}: {error}") from None

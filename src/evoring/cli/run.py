@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from evoring.cli import fork, words
 from evoring.cli.board import Board
-from evoring.cli.init import new_run
+from evoring.cli.init import new_run, write_new_run
 from evoring.cli.reading import repeat_assumptions
 from evoring.client import Client, dashboard_link
+from evoring.evaluate import snapshot, updates, workspace
 from evoring.evaluate.hashing import lacks_hashes
 from evoring.host.footprint import describe
 from evoring.launch import resume
@@ -96,6 +97,7 @@ def run(
             _record_hashes(folder)
         if resuming:
             repeat_assumptions(folder.load_run().problem)
+            _warn_of_edits(folder)
         has_same_rules = not search or not (told := resume.told(folder)) or told.stop == search.stop
         ended = resuming and has_same_rules and not folder.any_running() and FinishedRing.open(the_run, folder)
         say(f"{'Resuming the' if resuming else 'Starting a'} ring of {len(plan.peers)} in {dir}. Ctrl-C pauses it.")
@@ -114,8 +116,14 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
         _record_hashes(folder)
+        _warn_of_edits(folder)
         say(f"Continuing the ring of {len(plan.peers)} in {folder.path}. Ctrl-C pauses it.")
         return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
+
+
+def _warn_of_edits(folder: RingFolder) -> None:
+    if edits := snapshot.edits_in_words(updates.latest(folder.load_run())):
+        warn(edits)
 
 
 def _record_hashes(folder: RingFolder) -> None:
@@ -123,8 +131,7 @@ def _record_hashes(folder: RingFolder) -> None:
     if lacks_hashes(run := folder.load_run()):
         from evoring.results.reference import with_reference
 
-        reference = replace(with_reference(run).reference, all_files=run.reference.all_files)  # a fork trusts those
-        write_run(replace(run, reference=reference), folder.run_file, update=True)
+        write_run(replace(run, reference=with_reference(run).reference), folder.run_file, update=True)
 
 
 def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:
@@ -143,7 +150,7 @@ def _create(folder: RingFolder, search: Search | None, peers: int | None, evalua
     created = search if isinstance(search, Run) else new_run(search or BUILT_IN, peers)
     room_for(created, folder, list(range(created.peers)), evaluators)  # refused before there is a run to resume
     folder.create()
-    write_run(created, folder.run_file)
+    write_new_run(created, folder.run_file)
     return created
 
 
@@ -169,6 +176,8 @@ def _see_through(
     except KeyboardInterrupt:
         say(f"The peers have stopped. `evoring run --dir {plan.folder.path}` starts them again where they were.")
         raise
+    if kept := next(filter(Path.exists, (data / workspace.WRITTEN for data in plan.folder.all_data())), None):
+        say(f"Each peer keeps the files that evaluations wrote outside `problem.outputs`, as in {kept}.")
     return status
 
 

@@ -9,6 +9,7 @@ from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from evoring.cli.target import Json
+from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.footprint import describe
 from evoring.launch.creation import create_run
 from evoring.launch.share import local_peers
@@ -41,8 +42,8 @@ def trial(
         The size of the ring for which to estimate a peer's disk and memory. Default: that of `evoring run` here.
     """
     search = load_search(search_file) if search_file else Search()
-    run = create_run(search, local_peers(search) if peers is None else peers, {})
-    found = run_trial(search.problem, count, seed, (lambda _: None) if json else _show)
+    run = with_snapshot(create_run(search, local_peers(search) if peers is None else peers, {}))
+    found = run_trial(run, count, seed, (lambda _: None) if json else _show)
     print_json(found) if json else say(_summary(found, run))
     if failed := [attempt for attempt in found.attempts if attempt.error]:
         raise EvaluationFailed(f"{len(failed)} of {count} failed; the first: {failed[0].error}")
@@ -75,6 +76,7 @@ def _summary(found: Trial, run: Run) -> str:
             f"Distinct   {len({attempt.id for attempt in good})} of {len(good)} structures",
             f"Repeats    {repeats}",
         ]
+    lines += (f"{'' if index else 'Inputs':<11}{text}" for index, text in enumerate(found.inputs))
     lines.append(f"Errors     {len(failed) or 'none'}")
     traceback = failed[0].traceback if failed else ""
     return "\n".join(lines + (["", traceback.rstrip()] if traceback else []))

@@ -5,6 +5,7 @@ It tests workers, and needs no other peer's opinion:
 - A worker with new inputs takes no job until it has reproduced the run's reference. If the code or the data has
   changed, it must reproduce one of the best results too. One worker passes for all that have the same inputs.
 - An outcome under which an input changed is still in flight until the worker has passed again.
+- A declared input must have the digest that the run file gives it.
 - Where an evaluation cannot be the test, as it is noisy or slow, the hash is. Peers note the digests of files that
   `init` did not see, and a machine on which one of those differs has another hash.
 - Now and then, and after a record by a wide margin, a worker reproduces the reference between two jobs.
@@ -27,7 +28,17 @@ from typing import NoReturn, Protocol
 import msgspec
 
 from evoring.evaluate import clashes
-from evoring.evaluate.hashing import Digests, advice_for, announce, hash_for, known_files, which_files, with_news
+from evoring.evaluate.contents import Digests
+from evoring.evaluate.hashing import (
+    BROKEN_ADVICE,
+    advice_for,
+    announce,
+    comparable,
+    hash_for,
+    known_files,
+    which_files,
+    with_news,
+)
 from evoring.evaluate.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
 from evoring.evaluate.margins import Margins
 from evoring.evaluate.problem import ANY_SCORE, is_close
@@ -111,7 +122,9 @@ class Check:
         self._problem, self._sign, self._run = run.problem, run.problem.sign, run.reference
         self._reference = run.reference.record()
         self._is_slow = run.reference.seconds >= SLOW_REFERENCE_S
+        self._whole_run = run
         self._notes_files = bool(run.reference.hashes) and (run.problem.noisy or self._is_slow)
+        self._notes_files |= run.problem.is_a_call and "version" not in run.identity  # the next call compares them
         self._log = log
         self._keep = keep
         self._is_applicant = is_applicant
@@ -128,7 +141,7 @@ class Check:
         self._noise_sought_at = math.inf  # the size of the best then
         self._compared: Digests = {}  # files that have been read here, and were the run's
         self._unsettled: Digests = {}  # told before they are noted, or two first readers would each keep their own
-        self._hashed = Hashed("", ())  # the last
+        self._hashed = Hashed("")  # the last
         self._confirmed = 0
         self._unchecked_s = 0.0
         self._saved_at, self._is_saved = -math.inf, True
@@ -163,7 +176,7 @@ class Check:
                 if not self.trusts(inputs):
                     inputs = await self._examine(worker, inputs)
         if self._notes_files:
-            await announce(self._run, self._passes.files, worker.hash)
+            await announce(self._whole_run, self._passes.files, worker.hash)
         if self._notes_files and not set(inputs) <= set(self._passes.fingerprints):
             async with self._turn:
                 if not await self._has_the_rings_files(worker):
@@ -284,7 +297,7 @@ class Check:
         is_same = self._is_known(hash) and not has_new_data
         is_new = inputs[0] not in passes.fingerprints and self._samples.seconds > 0
         if self._problem.noisy:
-            if self._run.hashes and hash not in self._run.hashes:
+            if hash not in self._run.hashes and (self._run.hashes or found.differing):
                 await self._refuse_hash("noisy scores cannot show")
         elif self._is_doubted or (is_new and self._can_wait()) or not (is_same and self._is_slow):
             self._log("fitness_checking")
@@ -340,12 +353,14 @@ class Check:
 
     def note_files(self, seen: Digests) -> None:
         if self._notes_files:
-            self._passes = msgspec.structs.replace(self._passes, files=with_news(self._run, self._passes.files, seen))
+            self._passes = msgspec.structs.replace(
+                self._passes, files=with_news(self._whole_run, self._passes.files, seen)
+            )
         self._keep(self._passes)
 
     async def _has_the_rings_files(self, worker: Subject) -> bool:
         """Notes those that an evaluation has read for the first time. Founders could not compare them before."""
-        known = known_files(self._run, self._passes.files)
+        known = known_files(self._whole_run, self._passes.files)
         outputs = {name: each for name, each in known.items() if each == OUTPUT}
         seen = (await worker.hash(Hash((), given=self._compared | outputs))).files
         self._unsettled |= seen
@@ -353,17 +368,20 @@ class Check:
         for answer in await self.network.survey(within_s) if seen.keys() - known else ():
             self.note_files(answer.files)
         self.note_files(seen)
-        known = known_files(self._run, self._passes.files)
-        self._compared |= {name: each for name, each in seen.items() if known[name] in (each, OUTPUT)}
+        known = known_files(self._whole_run, self._passes.files)
+        wrong = {name for name in comparable(seen).keys() & comparable(known) if seen[name] != known[name]}
+        self._compared |= {name: each for name, each in seen.items() if name not in wrong}
         return seen.keys() <= self._compared.keys()
 
     async def _hash(self, worker: Subject) -> Hashed:
         for failures in itertools.count(1):
-            found = self._hashed = await hash_for(self._run, self._passes.files, worker.hash, self._notes_files)
-            if found.hash or not self._problem.noisy:
+            found = self._hashed = await hash_for(self._whole_run, self._passes.files, worker.hash)
+            if found.broken:
+                await self._refuse("its data is not as it was when the run began", BROKEN_ADVICE)
+            if found.broken is not None and (found.hash or not self._problem.noisy):
                 break
-            missing = [name for name in found.data_files if name not in found.files]
-            self.complain(Failed(COMPLAINT, f"cannot read {', '.join(missing or found.data_files)}", "", 0.0))
+            missing = [name for name in self._run.data_files if name not in found.files]
+            self.complain(Failed(COMPLAINT, f"cannot read {', '.join(missing or self._problem.inputs)}", "", 0.0))
             await asyncio.sleep(min(failures**2 / 2, LONGEST_PAUSE_S))
         return found
 

@@ -1,98 +1,122 @@
-"""Digests of a problem's files that are the same on every machine, and the files that its source names.
+"""The states and digests of files. A state is cheap to take and holds on one machine; a digest holds on all.
 
-A *listing*, such as `data/*.csv`, stands for a file that holds the names of those files.
+A *listing*, such as `data/*.csv`, stands for a file that holds the names of the files that match it.
 """
 
+import fcntl
 import hashlib
 import importlib.util
 import io
 import os
-import re
 import stat
+import time
 import tokenize
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
+from evoring.evaluate.audit import Unwatched
 from evoring.model.record import FINGERPRINT_BYTES
 
-FILE_CLOCK_S = 0.01  # by which the times of files lag
-_QUOTED = re.compile(rb"""["']([\w./-]+)["']""")
+CACHED_FROM_BYTES = 4_000_000
+FOLDER = "/**"  # follows the name of a folder that was listed
+NAMES_SHOWN = 5
+_CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 
-State = tuple[int, int]  # of a file: its size and time
+State = tuple[int, int, int]  # a file's size, mtime and ctime. No tool sets the last back
+Digests = dict[str, str]  # by a file's name
 
 
-class Unwatched(str):
-    """A path that evoring opens, and not the problem."""
-
-    __slots__ = ()
+def file_clock_ns() -> int:
+    return time.clock_gettime_ns(_CLOCK_OF_FILES)
 
 
 def state_of(path: str) -> State | None:
-    with suppress(OSError):
-        if stat.S_ISREG((found := os.stat(path)).st_mode):
-            return found.st_size, found.st_mtime_ns
-    return (len(names), -zlib.crc32(names)) if (names := _listed(path)) else None
+    with suppress(OSError, ValueError):
+        if stat.S_ISREG((found := os.stat(path.removesuffix(FOLDER))).st_mode) or path.endswith(FOLDER):
+            return found.st_size, found.st_mtime_ns, found.st_ctime_ns
+    return (len(names), zlib.crc32(names), 0) if (names := _listed(path)) else None
 
 
 def listing_of(path: str) -> str:
     return os.path.join(os.path.dirname(path), "*" + os.path.splitext(path)[1])
 
 
-def opened(path: str) -> io.BufferedIOBase:
-    return io.BytesIO(names) if (names := _listed(path)) else open(Unwatched(path), "rb")
-
-
-def files_in(listing: str) -> list[str]:
-    folder, suffix = os.path.dirname(listing), os.path.splitext(listing)[1]
-    with suppress(OSError), os.scandir(Unwatched(folder)) as entries:
-        alike = (each for each in entries if os.path.splitext(each.name)[1] == suffix)
-        return [each.path for each in alike if each.is_file() and not each.name.startswith(".")]
+def names_in(listing: str) -> list[str]:
+    with suppress(OSError), os.scandir(Unwatched(os.path.dirname(listing))) as entries:
+        names = [each.name for each in entries if listing_of(each.path) == listing and each.is_file()]
+        return sorted(name for name in names if not name.startswith("."))
     return []
 
 
 def _listed(path: str) -> bytes:
-    is_listing = "*" in path and path == listing_of(path)
-    return os.fsencode("/".join(sorted(map(os.path.basename, files_in(path))))) if is_listing else b""
+    return os.fsencode("/".join(names_in(path))) if "*" in path else b""
+
+
+def walk(path: str, skips: Callable[[str], bool], above: tuple[str, ...] = ()) -> Iterator[str]:
+    """The path and all that lies under it. Links are followed, unless they lead back to a folder above."""
+    yield path
+    if os.path.isdir(path):
+        above = (*above, os.path.realpath(path) + "/")
+        for each in sorted(os.path.join(path, name) for name in os.listdir(Unwatched(path))):
+            leads_to = os.path.join(os.path.realpath(each), "") if os.path.islink(each) else None
+            if not (skips(each) or (leads_to and any(folder.startswith(leads_to) for folder in above))):
+                yield from walk(each, skips, above)
 
 
 def digest(value: object, size: int = FINGERPRINT_BYTES // 2) -> bytes:
     return hashlib.blake2b(ascii(value).encode(), digest_size=size).digest()
 
 
-def source_digest(source: bytes) -> bytes:
-    return digest(_without_comments(source), 8)
+def variable_digest(name: str, value: str | None) -> str:
+    """The hash is a slow one, because the value may be a password."""
+    return hashlib.scrypt(ascii(value).encode(), salt=os.fsencode(name), n=4096, r=8, p=1, dklen=8).hex()
 
 
-def file_digest(path: str) -> bytes:
-    with opened(path) as file:
-        return source_digest(file.read()) if path.endswith(".py") else hashlib.file_digest(file, "sha256").digest()
+def file_digest(path: str) -> str:
+    """SHA-256. The user's cache keeps that of a large file, so that a machine reads it once for all its processes."""
+    if (before := state_of(path)) and before[0] >= CACHED_FROM_BYTES and before[2] < file_clock_ns():
+        folder = os.path.join(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "evoring", "digests")
+        with suppress(OSError):
+            os.makedirs(folder, exist_ok=True)
+            name = digest((os.path.realpath(path), os.stat(path).st_ino, before), 16).hex()
+            with open(Unwatched(os.path.join(folder, name)), "a+", errors="replace") as entry:
+                fcntl.flock(entry, fcntl.LOCK_EX)
+                entry.seek(0)
+                if len(found := entry.read()) != 64:
+                    found = _sha256(path)
+                    entry.truncate(0)
+                    entry.write(found * (state_of(path) == before))
+                return found
+    return _sha256(path)
 
 
-def read(path: str) -> bytes:
-    with suppress(OSError), open(Unwatched(path), "rb") as file:
-        return file.read()
-    return b""
+def _sha256(path: str) -> str:
+    with io.BytesIO(names) if (names := _listed(path)) else open(Unwatched(path), "rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
-def quoted_files(text: bytes) -> Iterator[str]:
-    return existing(name.decode() for name in _QUOTED.findall(text))
-
-
-def quoted_folders(text: bytes) -> Iterator[str]:
-    names = (name.decode() for name in dict.fromkeys(_QUOTED.findall(text)) if name.strip(b"./"))
-    return map(os.path.abspath, filter(os.path.isdir, names))
-
-
-def existing(names: Iterable[str]) -> Iterator[str]:
-    return map(os.path.abspath, filter(os.path.isfile, dict.fromkeys(names)))
-
-
-def _without_comments(source: bytes) -> list[str]:
+def source_digest(path: str) -> str:
+    """A digest of Python source without its comments and blank lines."""
+    with open(Unwatched(path), "rb") as file:
+        source = file.read()
     lines = source.decode(errors="replace").split("\n")
     with suppress(tokenize.TokenError, SyntaxError, UnicodeError):  # a file that is not Python
         lines = importlib.util.decode_source(source).split("\n")
         for token in tokenize.tokenize(io.BytesIO(source).readline):
             if token.type == tokenize.COMMENT:
                 lines[token.start[0] - 1] = lines[token.start[0] - 1][: token.start[1]]
-    return [line.rstrip() for line in lines if line.strip()]
+    return digest([line.rstrip() for line in lines if line.strip()], 8).hex()
+
+
+def data_digest(path: str) -> str:
+    return source_digest(path) if path.endswith(".py") else file_digest(path)
+
+
+def differing(one: Digests, other: Digests) -> list[str]:
+    return sorted(name for name in one | other if one.get(name) != other.get(name))
+
+
+def some_of(names: list[str]) -> str:
+    more = len(names) - NAMES_SHOWN
+    return ", ".join(names[:NAMES_SHOWN]) + f" and {more:,} more" * (more > 0)

@@ -1,74 +1,54 @@
-"""Notes what a problem's results can depend on, so that a peer knows when to check its workers.
+"""What one worker's results depend on, so that its peer knows when to check it.
+
+The contract is that the fitness depends only on the snapshot and on what the run declares. This module watches the
+declared inputs. As a net for a broken contract, it also notes the other files and variables that `audit` sees read.
 
 A *fingerprint* is 8 bytes: 4 name an input, and 4 its state. The first stands for the machine, the environment and
-every file that was read while the problem loaded. The others are for files that it first read later, and for
-those that its source or its options name, since what native code opens is not seen. A change only ever leads to a
-check, so a needless one costs an evaluation or two. A file that changed under one evaluation has two fingerprints.
-If it reads all the files of one kind in a folder that it has listed, their names are an input too.
+every file that was read while the problem loaded. An input that changed under one evaluation has two fingerprints.
+A change only ever leads to a check, so a needless one costs an evaluation or two.
 
-The *hash* is of contents, so it is the same on every machine that has the same code, comments apart, and the same data.
+The *hash* is of the contents of code and data outside the snapshot, so it is the same on every machine that has them.
 """
 
-import functools
-import importlib.util
-import math
 import os
 import re
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
-from itertools import starmap
-from pathlib import Path
-from typing import NamedTuple
 
-from evoring.evaluate import contents
-from evoring.evaluate.contents import FILE_CLOCK_S, State, digest, listing_of, state_of
-from evoring.evaluate.listings import Listings
-from evoring.evaluate.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, Hash, Hashed
-from evoring.evaluate.scripts import SUFFIXES, joined_files, path_parts, scripts_of
-from evoring.evaluate.watched import Watched
+from evoring.evaluate import audit, contents, snapshot, workspace
+from evoring.evaluate.audit import Use
+from evoring.evaluate.contents import FOLDER, State, digest, file_clock_ns, listing_of, state_of
+from evoring.evaluate.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
 
 LATE_FILES = 1000
-RESTLESS_AFTER = 4  # tries of one job under which a file changes; then a program of theirs writes it
-FILE_EVENTS = ("open", "os.rename")  # of audit hooks
-FOLDER_EVENTS = ("os.listdir", "os.scandir")
-LOOKS = 2  # the first evaluations of a worker, which show the named files that it writes
-_VOLATILE = frozenset((  # these differ from one launch to the next
-    "EVORING_PEER", "EVORING_PEER_PID", "EVORING_SLOT", "EVORING_TRIALS", "EVORING_TRIALS_SCRATCH",
+RESTLESS_AFTER = 4  # tries of one job under which an undeclared file changes; then it is watched no longer
+LOOK_S_PER_FILE, ALWAYS_LOOKED_AT = 0.0005, 16  # more declared files are looked at for about 1% of the time
+DECLARED = "\0declared"  # stands for all of them, in place of a path
+VOLATILE = frozenset((  # these differ from one launch to the next
+    "EVORING_PEER", "EVORING_PEER_PID", "EVORING_SLOT", "EVORING_TRIALS", "EVORING_TRIALS_SCRATCH", "EVORING_CHECK",
     "CUDA_VISIBLE_DEVICES", "_", "OLDPWD", "PWD", "SHLVL", "TERM", "TMP", "TMPDIR", "TMUX", "TMUX_PANE",
     "SSH_AUTH_SOCK", "SSH_CLIENT", "SSH_CONNECTION", "SSH_TTY", "XDG_SESSION_ID", "DBUS_SESSION_BUS_ADDRESS",
     "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "PBS_JOBID", "LSB_JOBID", "SLURM_JOBID", "SLURM_JOB_ID",
-    "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID",
+    "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID", workspace.VARIABLE,
+    "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS",
 ))  # fmt: skip
-_PYTHON = tuple(os.path.join(prefix, "") for prefix in (sys.prefix, sys.base_prefix))
-_OURS = os.path.join(Path(__file__).parents[1], "")  # an upgrade is no change to the problem
-_OUTPUT = b"\xff" * len(SETUP)  # the state of a file that the problem names or reads, but also writes
-_SYSTEM = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
-_HIDDEN = re.compile(r"/(\.[^/]*)(?=/([^/]*)|$)")  # with what follows it
-_TEMPORARY = ("/tmp", "/var/tmp", "/dev/shm")
-_MACHINES = ("/etc/", "/usr/", "/lib/", "/run/", *_PYTHON, _OURS)  # may differ where the fitness does not
+BUILT_IN_HASH = digest([], 8).hex()  # of a problem that has no code or data outside its snapshot
+_MACHINES = ("/etc/", "/usr/", "/lib/", "/bin/", "/run/", os.path.join(sys.prefix, "bin", ""))
+HIDDEN = re.compile(r"/\.[^./]")  # such folders hold settings and caches
 
 Fingerprints = tuple[bytes, ...]
 
 
-class Use(NamedTuple):
-    """Of a data file, by an evaluation."""
-
-    path: str
-    state: State | None  # None: it is written
-    is_unsure: bool  # it may be written unseen
-
-
 def changed(inputs: Fingerprints, known: Fingerprints) -> bool:
-    """A file that is read for the first time is no change, and nor is one that the problem writes."""
+    """A file that is read for the first time is no change."""
     passed = set(known)
-    new = [each[: len(SETUP)] for each in inputs if each not in passed and not each.endswith(_OUTPUT)]
-    names = {SETUP, *(each[: len(SETUP)] for each in passed)}
-    return any(name in names and name + _OUTPUT not in passed for name in new) or bool(new and is_torn(inputs))
+    new = [each[: len(SETUP)] for each in inputs if each not in passed]
+    return not {SETUP, *(each[: len(SETUP)] for each in passed)}.isdisjoint(new) or bool(new and is_torn(inputs))
 
 
 def last_states(inputs: Fingerprints) -> Fingerprints:
@@ -76,359 +56,280 @@ def last_states(inputs: Fingerprints) -> Fingerprints:
 
 
 def is_torn(inputs: Fingerprints) -> bool:
-    """Whether a file changed under the evaluation."""
+    """Whether an input changed under the evaluation."""
     return len(last_states(inputs)) < len(inputs)
 
 
-def portable_name(path: str, home: str = os.curdir) -> str:
-    """A file in or near the problem's folder moves with it."""
+def portable_name(path: str, home: str) -> str:
+    """A file in or near the project moves with it."""
     near = os.path.relpath(path, home)
     return path if near.startswith("../../../") else near
 
 
 def is_checkpoint(path: str) -> bool:
-    return path.startswith(_spellings(os.environ.get(TRIALS))) or f"/{SCRATCH_PREFIX}" in path
-
-
-@functools.cache
-def _spellings(folder: str | None) -> tuple[str, ...]:
-    return (folder, os.path.realpath(folder)) if folder else ()
-
-
-def file_use(event: str, arguments: tuple[object, ...]) -> tuple[str, bool] | None:
-    """The path, and whether it is written. So it is when a draft is renamed to it."""
-    name, flags = (arguments[0], arguments[2]) if event == "open" else (arguments[1], os.O_WRONLY)
-    if isinstance(name, str | bytes | os.PathLike) and not isinstance(name, contents.Unwatched):
-        with suppress(OSError, ValueError):
-            return os.path.abspath(os.fsdecode(name)), isinstance(flags, int) and flags & os.O_ACCMODE != os.O_RDONLY
-    return None
+    trials = os.environ.get(TRIALS)
+    return f"/{SCRATCH_PREFIX}" in path or bool(trials and path.startswith((trials, os.path.realpath(trials))))
 
 
 class Inputs:
-    """Make it before the problem is loaded, and call `loaded` after."""
+    """Make it before the problem is loaded, and call `loaded` after. It enters the folder in which to load.
 
-    def __init__(self) -> None:
+    Files go by their portable names, as seen from the project.
+    """
+
+    def __init__(self, settings: ProblemSettings) -> None:
+        self._settings, self._project = settings, settings.path_of(".")
+        self._root = os.environ.get(workspace.VARIABLE)
+        self._plan = plan = workspace.plan_in(self._root)
+        self.snapshot = plan.snapshot
         self.code = ""  # a hash of the problem's own source, the same on every machine that has it
-        self.hash_of_code = ""  # the same, without comments
-        self._environment = sorted(item for item in os.environ.items() if item[0] not in _VOLATILE)
-        self._opened: dict[str, State] = {}  # as they were before the last read
-        self._torn: dict[str, State] = {}  # and before the first, where that differs
-        self._tears = Counter[str]()
-        self._written: set[str] = set()
-        self.folders_written: set[str] = set()  # by this evaluation
-        self._setup = b""
-        self._late: dict[str, State] = {}  # as last read
-        self._fingerprints: dict[str, bytes] = {}
-        self._latest: Fingerprints = ()
-        self._sources: dict[str, bytes] = {}  # their digests
-        self._scripts: set[str] = set()  # which another process reads
-        self._data: dict[str, State] = {}  # as first read
-        self._named: dict[str, State | None] = {}  # that Python has not opened; see `_look_at_named`
-        self._named_by_source: set[str] = set()
-        self._looks = 0
-        self._watched = Watched(can_test=False)
-        self._listings = Listings()
-        self._path_parts: set[str] = set()  # in the source and the options
-        self._folders: tuple[str, ...] = ()
-        self._loaded: dict[str, State] = {}
-        self._began_loading = time.time()
-        self._fresh: dict[str, str] = {}  # the digests, as read, of files that were written during the load
-        self._stale_sources: list[str] = []
-        self._unread: set[str] = set()
-        self.on_output: Callable[[str], None] = lambda name: None  # for one that the run takes for an input
-        self._only_named: set[str] = set()  # any of which may be another program's log
-        self._updated: dict[str, State | None] = {}  # as they were when first opened for update
-        self._made: set[str] = set()  # by earlier evaluations
+        self.sources: dict[str, str] = {}  # the digests of those outside the snapshot, without their comments
+        self.outputs: set[str] = set()  # undeclared files that the problem writes
+        self.on_output: Callable[[str], None] = lambda name: None
+        self.on_read: Callable[[str], None] = lambda name: None  # for each state, before the problem reads it
+        self.on_shared_folder: Callable[[], None] = lambda: None  # a fork is about to work in its server's folder
+        self.states: dict[str, object] = {}  # as last read
+        self._environment = {name: value for name, value in os.environ.items() if name not in VOLATILE}
+        declared = map(settings.path_of, (*settings.inputs, *settings.outputs))
+        self._exempt = tuple(f"{each}/" for path in declared for each in (path, os.path.realpath(path)))
+        self._loading: dict[str, State | None] | None = {}  # every file that the load has read, by path
+        self._loaded: set[str] = set()
+        self._unsure: set[str] = set()
         self._expected: set[str] = set()  # inputs of the run, however new they are here
-        self._outputs: set[str] = set()
-        self._digests: dict[tuple[str, State | None], str] = {}
-        self._follower: Callable[[Use], None] | None = None
-        self.began = math.inf  # the evaluation; a new file that was written since is its output
-        sys.addaudithook(self._audit)
+        self._variables: set[str] = set()
+        self._opened: dict[str, object] = {}  # as this evaluation first read them
+        self._listed: dict[str, State] = {}  # the folders that this evaluation has listed
+        self._names: dict[str, list[str]] = {}  # in each listing, when it was last read
+        self._tears = Counter[str]()
+        self._digests: dict[tuple[str, object], str] = {}
+        self._latest: Fingerprints = ()
+        self._runs_programs = self._has_news = False
+        self._is_watching, self._next_look = bool(plan.linked or (self._root and settings.inputs)), 0.0
+        self._began_ns, self._loader = file_clock_ns(), os.getpid()
+        self._folder = self._load_folder = self._enter(plan.template)
+        audit.listen(self._note)
 
-    def loaded(self, settings: ProblemSettings) -> Fingerprints:
-        self._look_at_updated()
-        written, files = self._written, self._take()
-        package = sys.modules[settings.factory.partition(":")[0].partition(".")[0]]
+    def _enter(self, original: str) -> str:
+        self._folder = ""  # the copying is no use of files by the problem
+        self._links: dict[str, str] = {}  # to the declared outputs
+        if not self._plan.template:
+            os.chdir(self._project)
+            return self._project
+        folder = workspace.enter_a_copy(original)
+        links = (os.path.abspath(name) for name in self._settings.outputs)
+        self._links = {link: os.readlink(link) for link in links if link.startswith(folder) and os.path.islink(link)}
+        return folder
+
+    def enter_worker(self) -> None:
+        """A fork of the process that has loaded the problem gets a folder of its own."""
+        if os.getpid() != self._loader and self._plan.template:
+            inner = os.path.relpath(os.getcwd(), self._load_folder)  # the constructor may have changed folders
+            self._folder = self._enter(self._load_folder)
+            os.chdir(inner)
+
+    def loaded(self) -> Fingerprints:
+        files, self._loading = self._loading or {}, None
+        package = sys.modules[self._settings.factory.partition(":")[0].partition(".")[0]]
         home = tuple(getattr(package, "__path__", [package.__file__ or ""]))
-        own = [path for path in files if path.startswith(home) or not path.startswith(_PYTHON)]
-        sources = {path: contents.read(path) for path in own if path.endswith(".py")}
-        users = {path: source for path, source in sources.items() if not path.startswith(_OURS)}
-        self._sources = {path: contents.source_digest(source) for path, source in users.items()}
-        self._data = {path: files[path] for path in own}
-        self.code = digest(sorted(digest(source, 8) for source in sources.values()), 6).hex()
-        self.hash_of_code = digest(sorted(self._sources.values()), 8).hex()
-        state = (os.uname(), sys.version, self._environment, settings.threads, self.code, sorted(files.items()))
-        self._latest = (setup := SETUP + digest(state),)
-        self._setup, options = setup, ascii(settings.options).encode()
-        scripts = scripts_of({"": options} | users) - files.keys() - written
-        quoted = _quoted_data([options, *sources.values()])
-        quoted |= {path for path in joined_files(users) if not path.endswith(SUFFIXES)}
-        indirect = _quoted_data(map(contents.read, scripts))
-        for path in (quoted | indirect) - scripts - files.keys() - written:
-            self._named[path] = state_of(path)
-        self._named_by_source, self._only_named = quoted, set(self._named)
-        self._path_parts, self._watched = path_parts([options, *users.values()]), Watched(not settings.noisy)
-        folders = contents.quoted_folders(b"".join([options, *users.values(), *map(contents.read, scripts)]))
-        folders = (each for each in folders if each not in _TEMPORARY and not _SYSTEM.match(each + "/"))
-        self._folders = tuple(portable_name(each) for each in folders if self._is_data(each + "/"))
-        self._loaded = {path: files[path] for path in own if path not in sources}
-        self._stale_sources = [path for path in users if state_of(path) != files[path]]
-        self._watched.add_those_held_open(each for each in self._loaded.items() if self._is_data(each[0]))
-        for path in sorted((quoted | indirect | scripts) - written):
-            if path in files:
-                self._data[path] = files[path]
-            else:
-                self._note(path, writes=False)
-        inputs, self._scripts = self.fingerprints(), scripts
-        return inputs
-
-    def follow(self, follower: Callable[[Use], None]) -> None:
-        """It is told of the uses so far, and then of each before it happens."""
-        self._follower = follower
-        for use in self.uses():
-            follower(use)
-
-    def uses(self) -> list[Use]:
-        read = [*(self._data | self._late | self._torn).items(), *self._opened.items()]
-        return list(filter(None, starmap(self._use, [*read, *dict.fromkeys(self._written).items()])))
-
-    def mark(self) -> object:
-        """Quicker than `uses`, and differs whenever that does."""
-        named = [state_of(path) for path in self._only_named & self._named_by_source]
-        written = {path for path in self._written if path in self._data or path in self._opened}
-        read = [dict(each) for each in (self._late, self._torn, self._opened)]
-        return len(self._data), len(self._outputs), len(self._updated), named, written, read
-
-    def outputs(self) -> set[str]:
-        return set(map(portable_name, filter(self._is_data, self._outputs)))
-
-    def partly_read(self) -> set[str]:
-        """Listings, so far."""
-        return set(map(portable_name, self._listings.partly_read()))
-
-    def stale(self, request: Hash) -> str | None:
-        """One of those files that is no longer as it was loaded, so that its digest says nothing of this worker.
-
-        One that was written during the load, before it was read, is compared by contents: it may be half a copy, or
-        the constructor's work, which other workers do again.
-        """
-        paths = {os.path.abspath(name) for name in (*(request.data_files or ()), *(request.others or ()))}
-        paths -= self._outputs.union(map(os.path.abspath, request.given))
-        touched = (path for path in paths & self._loaded.keys() if state_of(path) != self._loaded[path])
-        stale = (path for path in touched if self._fresh.get(path) != self._digest(portable_name(path)))
-        return next(map(portable_name, [*self._stale_sources, *stale]), None)
-
-    def hash(self, request: Hash) -> Hashed:
-        """This reads all the data, so it is asked for only if a fingerprint is new."""
-        self._expected.update(map(os.path.abspath, request.others or ()))
-        self._unread.update(map(os.path.abspath, request.unread))
-        if self.began == math.inf:  # a constructor does not stop halfway, as an evaluation may
-            self._outputs |= self._listings.partly_read() & self._expected
-        now = {path: state_of(path) for path in self._data}
-        read = [path for path in now.keys() - self._outputs if self._is_data(path) and now[path] == self._data[path]]
-        with_data = {listing_of(path) for path in read if path != listing_of(path)}  # and not only caches
-        names = sorted(portable_name(path) for path in read if path != listing_of(path) or path in with_data)
-        inside = tuple(name for name in names if not name.startswith(("../", "/")))
-        data_files = inside if request.data_files is None else request.data_files
-        wanted = dict.fromkeys([*data_files, *(names[:LATE_FILES] if request.others is None else request.others)])
-        files = {name: found for name in wanted if (found := request.given.get(name) or self._digest(name))}
-        digests = [*self._sources.values(), *(bytes.fromhex(files.get(name, "")) for name in data_files)]
-        states = (_fingerprint(path, state) for path in self._late.keys() - self._outputs if (state := now[path]))
-        return Hashed(
-            digest(sorted(digests), 8).hex() if all(digests) else "",
-            data_files,
-            files | dict.fromkeys(self.outputs(), OUTPUT),
-            (self._setup, *states, *(self._fingerprints[path] for path in self._outputs & self._fingerprints.keys())),
-            {portable_name(path): each.hex() for path, each in self._sources.items() if path.isprintable()},
-            self._folders,
-            tuple(digest(os.path.abspath(name)) for name in request.others or () if name in files),
-        )
+        own = [path for path in files if files[path] and (path.startswith(home) or not audit.is_installed(path))]
+        sources = [path for path in own if path.endswith(".py") and os.path.exists(path)]
+        self.code = digest(sorted(map(contents.file_digest, sources)), 6).hex()
+        for path in sources:
+            if not path.startswith(audit.OURS) and (name := self._name_of(path)):
+                self.sources[name] = contents.source_digest(path) if state_of(path) == files[path] else UNSURE
+        imported = (vars(each).get("__file__") for each in list(sys.modules.values()) if type(each) is type(sys))
+        self._exempt += tuple(f"{path}/" for path in imported if path and not audit.is_installed(path))  # tracebacks
+        self.states = {name: state for name, state in self.states.items() if state_of(self._path_of(name))}
+        self._loaded, self._opened = set(self.states) | self.sources.keys(), {}
+        outside = (state for path, state in files.items() if audit.is_installed(path) or self._name_of(path))
+        read = sorted(state for state in outside if state and state[2] < self._began_ns)
+        machine = os.uname(), sys.version, sorted(self._environment.items()), self._settings.threads
+        self._latest, self._has_news = (SETUP + digest((machine, self.snapshot, self.code, read)),), True
+        return self.fingerprints()
 
     def begin(self, is_repeat: bool) -> float:
         """An evaluation. Gives the time."""
         if self._tears and not is_repeat:
             self._tears.clear()
-        self.began, self._follower = time.time(), None
-        self.folders_written.clear()
-        self._look_at_scripts()
-        return self.began
+        self._began_ns = file_clock_ns()
+        return time.time()
 
     def fingerprints(self) -> Fingerprints:
-        """After an evaluation."""
-        self._look_at_scripts()
-        self._look_at_updated()
-        self._look_at_listings()
-        if self._watched and self.began < math.inf:
-            self._look_at_watched()
-        if self._named and self.began < math.inf:
-            self._look_at_named()
-        if not (self._opened or self._written):
-            return self._latest
-        torn, self._torn, new = self._torn, {}, {}
-        for path, state in (opened := self._take()).items():
-            first = torn.get(path, state)
-            if self._is_input(path, first):
-                if path not in self._data:
-                    self._data[path] = new[path] = first
-                if self._late.get(path) != state:
-                    self._late[path], self._fingerprints[path] = state, _fingerprint(path, state)
-        if new:
-            self._watched.add_those_held_open(each for each in new.items() if self._is_data(each[0]))
-        torn = {path: first for path, first in torn.items() if path in opened and path in self._late}
-        self._tears.update(torn.keys())
-        self._outputs |= {path for path, count in self._tears.items() if count >= RESTLESS_AFTER}
-        self._fingerprints |= {path: digest(path) + _OUTPUT for path in self._outputs}
-        self._latest = (self._setup, *self._fingerprints.values())
-        earlier = [_fingerprint(path, torn[path]) for path in torn.keys() - self._outputs]
-        return (self._setup, *earlier, *self._latest[1:]) if earlier else self._latest
-
-    def _is_input(self, path: str, state: State) -> bool:
-        is_old = path in self._expected or state[1] < (self.began - FILE_CLOCK_S) * 1e9
-        return path in self._late or (is_old and not path.startswith(_PYTHON) and len(self._late) < LATE_FILES)
-
-    def _is_data(self, path: str) -> bool:
-        """Whether every machine must have the same. Hidden folders hold settings and caches, unless it names them."""
-        is_inside = path.startswith(os.path.join(os.getcwd(), "")) and not path.startswith((_OURS, *_PYTHON))
-        is_hidden = any(part and part not in self._path_parts for parts in _HIDDEN.findall(path) for part in parts)
-        is_shared = is_inside or not (path.startswith(_MACHINES) or is_hidden)
-        return is_shared and path not in self._sources and path.isprintable()
-
-    def _digest(self, name: str) -> str:
-        """Empty if it cannot be read."""
-        if (key := (name, state_of(name))) not in self._digests and key[1]:
+        """Ends an evaluation."""
+        for link, target in self._links.items():
             with suppress(OSError):
-                self._digests[key] = contents.file_digest(name).hex()
-        return self._digests.get(key, "")
+                if not os.path.islink(link):
+                    workspace.link_back(link, target)
+        self.look_at_declared()
+        if not (self._opened or self._has_news):
+            return self._latest
+        opened, self._opened = self._opened, {}
+        torn = [_fingerprint(name, first) for name, first in opened.items() if self._is_torn(name, first)]
+        self._listed = {}
+        if self._has_news:
+            late = [(name, state) for name, state in self.states.items() if name not in self._loaded]
+            late += [(f"${name}", self._environment.get(name)) for name in sorted(self._variables)]
+            self._latest, self._has_news = (self._latest[0], *(_fingerprint(*each) for each in late)), False
+        return (self._latest[0], *torn, *self._latest[1:]) if torn else self._latest
 
-    def _look_at_scripts(self) -> None:
-        for path in tuple(self._scripts):
-            self._note(path, writes=False)
+    def look_at_declared(self) -> None:
+        if self._is_watching and time.monotonic() >= self._next_look:
+            paths = list(self._plan.linked)
+            with suppress(OSError):
+                paths += (path for name in self._settings.inputs for path in snapshot.input_files(self._settings, name))
+            self._next_look = time.monotonic() + LOOK_S_PER_FILE * len(paths) * (len(paths) > ALWAYS_LOOKED_AT)
+            if (state := [(path, state_of(path)) for path in paths]) != (before := self.states.get(DECLARED)):
+                self._opened.setdefault(DECLARED, state if before is None else before)
+                self._set(DECLARED, state)
 
-    def _look_at_named(self) -> None:
-        """What another program writes is not seen either. So a named file that changes at first is an output.
+    def digest_of(self, name: str) -> str:
+        """A listing, or a file that was loaded, counts as it was then. Empty if it cannot be read."""
+        if name == DECLARED:
+            return digest(self._broken()).hex()
+        if name.startswith("$"):
+            return contents.variable_digest(name[1:], self._environment.get(name[1:]))
+        return UNSURE if name in self._unsure else self._digest(name, self._state_in_use(name))
 
-        One that the problem's own source names is more likely data, unless all of the first evaluations change it.
-        """
-        self._looks += 1
-        for path, state in tuple(self._named.items()):
-            now, is_own = state_of(path), path in self._named_by_source
-            if now != state and is_own and self._looks < LOOKS:
-                self._named[path] = now
-            elif now != state:
-                self._note(path, writes=True)
-                self._named.pop(path, None)
-            elif (is_own or self._looks == LOOKS) and (self._watched.add_named(path, now) or is_own):
-                self._named.pop(path, None)
+    def _state_in_use(self, name: str) -> object:
+        is_kept = name in self._loaded or (name in self.states and name == listing_of(name))
+        return self.states.get(name) if is_kept else state_of(self._path_of(name))
 
-    def _look_at_watched(self) -> None:
-        edited, harmless = self._watched.look()
-        for path, before in edited.items():
-            self._torn.setdefault(path, before)
-            self._note(path, writes=False)
-        for path in set(harmless) - self._named_by_source:
-            self._note(path, writes=True)
+    def _digest(self, name: str, state: object) -> str:
+        if (name, state) not in self._digests:
+            if state != state_of(path := self._path_of(name)):
+                return UNSURE
+            with suppress(OSError):
+                self._digests[name, state] = contents.data_digest(path)
+        return self._digests.get((name, state), "")
 
-    def _look_at_listings(self) -> None:
-        """One that used to be read whole is an output once it has files that the problem does not want."""
-        for listing in (self._listings.partly_read() & self._data.keys()) - self._outputs:
-            if self._listings.has_passed_over(listing, self._opened):
-                self._note(listing, writes=True)
+    def hash(self, request: Hash) -> Hashed:
+        """This reads all the data, so it is asked for only if a fingerprint is new."""
+        self._expected.update(request.others or ())
+        self._unsure -= self._expected
+        seen = sorted(self.states.keys() - self.sources.keys() - {DECLARED})
+        wanted = dict.fromkeys([*request.data_files, *(seen if request.others is None else request.others)])
+        files = {name: found for name in wanted if (found := request.given.get(name) or self.digest_of(name))}
+        digests = [*self.sources.values(), *(files.get(name, "") for name in request.data_files)]
+        now = [_fingerprint(name, self._state_in_use(name)) for name in seen if name not in self._loaded]
+        variables = (f"${name}" for name in sorted(self._variables) if request.others is None and name.isprintable())
+        return Hashed(
+            digest(sorted(map(bytes.fromhex, digests)), 8).hex() if all(digests) else "",
+            files | dict.fromkeys(self.outputs, OUTPUT) | {name: self.digest_of(name) for name in variables},
+            last_states((*self._latest, *now)),
+            self.sources,
+            tuple(digest(name) for name in request.others or () if files.get(name, UNSURE) != UNSURE),
+            self._broken(),
+            _versions() if request.others is None else {},
+        )
 
-    def _look_at_updated(self) -> None:
-        for path, state in tuple(self._updated.items()):
-            if state_of(path) != state:
-                self._note(path, writes=True)
-                del self._updated[path]
+    def _broken(self) -> tuple[str, ...] | None:
+        """The declared inputs and linked files that are not the run's. None if one cannot be read."""
+        if self._is_watching and (key := (DECLARED, digest(self.states.get(DECLARED), 16))) not in self._digests:
+            try:
+                found = snapshot.input_digests(self._settings) | {p: contents.file_digest(p) for p in self._plan.linked}
+            except OSError:
+                return None
+            self._digests[key] = "\0".join(contents.differing(found, self._plan.inputs | self._plan.linked))
+        return tuple(filter(None, self._digests[key].split("\0"))) if self._is_watching else ()
 
-    def _take(self) -> dict[str, State]:
-        opened, written, self._opened, self._written = self._opened, self._written, {}, set()
-        self._outputs |= (written & self._data.keys()) | (written & self._expected)
-        self._outputs |= set(filter(self._is_data, self._made & (opened.keys() - written)))  # a cache
-        if len(self._made) < LATE_FILES:
-            self._made |= written
-        return {path: state for path, state in opened.items() if path not in written}
+    def _path_of(self, name: str) -> str:
+        return os.path.normpath(os.path.join(self._project, name))
 
-    def _audit(self, event: str, arguments: tuple[object, ...]) -> None:
-        if event in FILE_EVENTS and (use := file_use(event, arguments)) and not is_checkpoint(path := use[0]):
-            with suppress(OSError, ValueError):
-                path = importlib.util.source_from_cache(path) if path.endswith(".pyc") and not use[1] else path
-                self._scripts.discard(path)  # what is imported stays as it was
-                self._named.pop(path, None)
-                self._only_named.discard(path)
-                if (
-                    is_update := opens_for_update(event, arguments)
-                    and len(self._updated) < LATE_FILES
-                    and state_of(path)
-                ):
-                    self._updated.setdefault(path, state_of(path))
-                self._note(path, use[1] and not is_update)
-                self._note_listing(path, use[1] and not is_update)
-        elif event in FOLDER_EVENTS and not sys._getframe(1).f_code.co_filename.startswith("<frozen importlib"):
-            folder, _ = file_use("open", (arguments[0], None, os.O_RDONLY)) or (None, None)
-            if folder:
-                self._listings.note_listed(folder, self.began)
+    def _name_of(self, path: str) -> str | None:
+        """None for a file that the run accounts for: it is in the snapshot, private, declared or a checkpoint."""
+        if self._root and path.startswith(self._root):
+            if (real := os.path.realpath(path)).startswith(self._root) or f"/{snapshot.STORE}/" in real:
+                return None
+            folder = self._load_folder if path.startswith(f"{self._load_folder}/") else self._folder
+            path = self._path_of(os.path.relpath(path, folder))
+        is_exempt = f"{path}/".startswith(self._exempt) or f"/{snapshot.STORE}/" in path or is_checkpoint(path)
+        return None if is_exempt or not path.isprintable() else portable_name(path, self._project)
 
-    def _note_listing(self, path: str, writes: bool) -> None:
-        """Not of the problem's own folder, where people keep other things too."""
-        if writes:
-            self._note(listing_of(path), writes=True)
-        elif (folder := os.path.dirname(path)) in self._listings and not path.endswith(SUFFIXES):
-            is_input = self._has_read(path) and self._is_data(path) and folder != os.getcwd()
-            if self._listings.is_completed_by(path, is_input, self._has_read):
-                self._note(listing_of(path), writes=False)
+    def _note(self, use: Use, path: str) -> None:
+        if use is Use.VARIABLE:
+            if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
+                self._variables, self._has_news = self._variables | {path}, True
+            return
+        if not self._folder:
+            return
+        is_shared = self._folder != self._load_folder and f"{path}/".startswith(f"{self._load_folder}/")
+        if is_shared and use not in (Use.READ, Use.LIST):
+            self.on_shared_folder()
+        if self._loading is not None and use is Use.READ and path not in self._loading:
+            self._loading[path] = state_of(path)
+        self._runs_programs |= use is Use.RUN
+        is_machines = path.startswith(_MACHINES) and not path.startswith(f"{self._project}/")
+        if is_machines or audit.is_installed(path) or not (name := self._name_of(path)):
+            return
+        if use in (Use.WRITE, Use.APPEND, Use.REPLACE):
+            for each in (name, listing_of(name)):
+                if each in self.states or each in self._expected or os.path.isfile(self._path_of(each)):
+                    self._give_up(each)
+        elif use is Use.LIST and name.strip("./") and (state := state_of(path + FOLDER)):
+            self._listed[name] = state
+            for each in (name + FOLDER, *(each for each in tuple(self.states) if each.startswith(f"{name}/*."))):
+                self._read(each, is_sure=not each.endswith(FOLDER))
+        elif os.path.isfile(path):
+            is_program = use is Use.PASS and (name.endswith((".py", ".sh")) or os.access(path, os.X_OK))
+            self._read(name, is_sure=use is Use.READ or is_program)
+            if (folder := os.path.dirname(name)) in self._listed:
+                if self._listed[folder] != state_of(self._path_of(folder) + FOLDER):
+                    self._give_up(listing_of(name))  # the evaluation has added a file there unseen
+                elif listing_of(name) not in self._opened:
+                    self._read(listing_of(name), is_sure=True)
 
-    def _has_read(self, path: str) -> bool:
-        """As an input."""
-        state = self._opened.get(path)
-        return self._is_input(path, state) if state else path in self._data
+    def _read(self, name: str, is_sure: bool) -> None:
+        """A file is *sure* if it is seen to be only read. One that is newer than the evaluation is its own work."""
+        if name in self.outputs or not (state := state_of(self._path_of(name))):
+            return
+        is_known, is_old = name in self.states or name in self._expected, state[2] < self._began_ns
+        is_sure, is_loading = is_sure and not HIDDEN.search(f"/{name}"), self._loading is not None
+        if is_known or ((is_old or is_loading) and len(self.states) < LATE_FILES):
+            if name == listing_of(name):
+                self._names[name] = contents.names_in(self._path_of(name))
+            if is_sure and is_old:
+                self._unsure.discard(name)
+            if is_sure and (name == listing_of(name) or (is_loading and self._settings.noisy)):
+                self._digest(name, state)  # now, as nothing else could show later what it held
+            if not (is_known or (is_sure and is_old)):
+                self._unsure.add(name)
+            self._opened.setdefault(name, self.states.get(name) if name in self._loaded else state)
+            if name in self._loaded or self.states.get(name) != state:
+                self._set(name, state)
 
-    def _note(self, path: str, writes: bool) -> None:
-        if writes:
-            if path not in self._outputs and (path in self._expected or path in self._unread):
-                self._outputs.add(path)
-                self.on_output(portable_name(path))
-            self._watched.forget(path)
-            self._written.add(path)
-            self.folders_written.add(os.path.dirname(path))
-            self._tell(path, None)
-        elif not _SYSTEM.match(path) and (state := state_of(path)) and (before := self._opened.get(path)) != state:
-            self._opened[path] = state
-            if before:
-                self._torn.setdefault(path, before)
-            is_fresh = not self._setup and state[1] >= (self._began_loading - FILE_CLOCK_S) * 1e9
-            if is_fresh and path not in self._written and not path.startswith(_PYTHON):
-                self._fresh[path] = self._digest(portable_name(path))
-            self._tell(path, state)
+    def _set(self, name: str, state: object) -> None:
+        self.states[name], self._has_news = state, True
+        self._loaded.discard(name)
+        self.on_read(name)
 
-    def _tell(self, path: str, state: State | None) -> None:
-        if self._follower and (use := self._use(path, state)):
-            self._follower(use)
+    def _is_torn(self, name: str, first: object) -> bool:
+        now = self.states.get(name) if name == DECLARED else state_of(self._path_of(name))
+        if self._runs_programs and name == listing_of(name):  # files in it that are not read may be a program's reports
+            if any(os.path.join(os.path.dirname(name), each) not in self.states for each in self._names[name]):
+                self._give_up(name)
+            return False
+        if name in self.outputs or now in (first, None):
+            return False
+        self._tears[name] += name != DECLARED
+        if name in self._unsure or self._tears[name] >= RESTLESS_AFTER:
+            self._give_up(name)
+            return False
+        self._set(name, now)
+        return True
 
-    def _use(self, path: str, state: State | None) -> Use | None:
-        """A file that only a script names is too likely its output."""
-        first, is_named = self._torn.get(path) or self._opened.get(path), path in self._only_named
-        if not (path in self._data or (first and self._is_input(path, first))) or not self._is_data(path):
-            return None
-        if state is None or path in self._outputs:
-            return Use(path, None, False)
-        if is_named:
-            return Use(path, now, True) if path in self._named_by_source and (now := state_of(path)) else None
-        return Use(path, state, path in self._updated)
-
-
-def opens_for_update(event: str, arguments: tuple[object, ...]) -> bool:
-    """Mode "r+", in which data is often mapped and only read."""
-    flags = arguments[2] if event == "open" else None
-    return isinstance(flags, int) and flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND) == os.O_RDWR
-
-
-def _quoted_data(sources: Iterable[bytes]) -> set[str]:
-    return {path for path in contents.quoted_files(b"".join(sources)) if not path.endswith(SUFFIXES)}
+    def _give_up(self, name: str) -> None:
+        if name not in self.outputs and (name in self.states or len(self.outputs) < LATE_FILES):
+            self.outputs.add(name)
+            self._has_news |= self.states.pop(name, None) is not None
+            self.on_output(name)
 
 
-def _fingerprint(path: str, state: State) -> bytes:
-    return digest(path) + digest(state)
+def _versions() -> dict[str, str]:
+    """Of the packages that this process has imported."""
+    names = sys.modules.keys() - sys.stdlib_module_names - {"evoring", "msgspec"}
+    modules = {name: getattr(sys.modules[name], "__dict__", {}) for name in sorted(names) if name.isidentifier()}
+    return {name: str(each["__version__"]) for name, each in modules.items() if "__version__" in each}
 
 
-BUILT_IN_HASH = digest([], 8).hex()  # of a problem that is part of this package, and has no data
+def _fingerprint(name: str, state: object) -> bytes:
+    return digest(name) + digest(state)

@@ -30,7 +30,7 @@ NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and h
 ANY_SCORE = math.inf  # as a scale
 INFEASIBLE_HINT = "if the structure is infeasible, raise evoring.Infeasible"
 _OURS = os.path.dirname(os.path.dirname(__file__))
-_OUR_FOLDERS = (os.path.join(_OURS, "host", ""), os.path.join(_OURS, "model", ""))
+_OUR_FOLDERS = (os.path.join(_OURS, "evaluate", ""), os.path.join(_OURS, "model", ""))
 
 
 class Parent:
@@ -56,18 +56,18 @@ class Parent:
         )
 
 
-def load(settings: ProblemSettings) -> Problem:
+def load(settings: ProblemSettings, folder: str = "") -> Problem:
+    """In the given folder, or else in the project's own."""
     module_name, _, attribute = settings.factory.partition(":")
     if not module_name or not attribute:
         raise InvalidInput("a factory is written as module:name")
-    if settings.directory:
-        os.chdir(settings.directory)
+    os.chdir(folder or settings.directory or os.curdir)
     sys.path.insert(0, os.getcwd())
     _refuse_a_clash(module_name.partition(".")[0])
     try:
         module = importlib.import_module(module_name)
     except ModuleNotFoundError as error:
-        raise InvalidInput(f"{error}; looked in {os.getcwd()} and on PYTHONPATH") from error
+        raise InvalidInput(f"{error}; looked in {settings.path_of('.')} and on PYTHONPATH") from error
     factory: Any = reduce(getattr, attribute.split("."), module)
     problem: Problem = factory(**settings.options)
     if missing := [name for name in ("random", "breed", "evaluate") if not callable(getattr(problem, name, None))]:
@@ -81,7 +81,9 @@ def _refuse_a_clash(name: str) -> None:
     """Python would import its own module in place of the user's, or the user's wherever it needs its own."""
     ours = importlib.machinery.PathFinder.find_spec(name, [os.getcwd()])
     if ours and ours.origin and (name in sys.stdlib_module_names or name == "msgspec"):
-        raise InvalidInput(f"the name of {ours.origin} clashes with Python's own module {name!r}; rename it")
+        raise InvalidInput(
+            f"the name of {os.path.relpath(ours.origin)} clashes with Python's own module {name!r}; rename it"
+        )
 
 
 def identity_of(problem: Problem) -> dict[str, str]:

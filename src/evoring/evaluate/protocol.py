@@ -38,6 +38,7 @@ CHECK_JOB = -2
 CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeats an earlier one
 TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
 OUTPUT = ""  # in place of the digest of a file that the problem writes
+UNSURE = "00"  # likewise, for one that it may write unseen, or that may differ between right machines
 SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
 SCRATCH = "EVORING_TRIALS_SCRATCH"  # in their environment: where those go, so that a killed worker leaves none
 
@@ -107,11 +108,9 @@ class Invent(Message, frozen=True):
 
 
 class Hash(Message, frozen=True):
-    data_files: tuple[str, ...] | None  # None: those that the worker has seen in the problem's folder
+    data_files: tuple[str, ...] = ()
     others: tuple[str, ...] | None = None  # whose digests are wanted too; None: all that the worker has seen
     given: dict[str, str] = {}  # digests to take instead of reading those files
-    as_loaded: bool = False  # a worker that has yet to start ends if it has loaded other states of them
-    unread: tuple[str, ...] = ()  # files that may turn out to be inputs
 
 
 class Resume(Message, frozen=True):
@@ -154,12 +153,12 @@ class Doubted(Message, frozen=True):
 
 class Hashed(Message, frozen=True):
     hash: str  # empty if a data file cannot be read
-    data_files: tuple[str, ...]
     files: dict[str, str] = {}  # digests, by name: of those asked for that exist, and of outputs
     inputs: tuple[bytes, ...] = ()  # as they are now
     sources: dict[str, str] = {}  # digests, by name
-    folders: tuple[str, ...] = ()  # that the problem names
     compared: tuple[bytes, ...] = ()  # how the fingerprints of the `others` begin
+    broken: tuple[str, ...] | None = ()  # the declared inputs that are not the run's; None if one cannot be read
+    packages: dict[str, str] = {}
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 

@@ -9,55 +9,45 @@ connects instead, which tells both. Nothing waits.
 
 import errno
 import os
-import re
 import select
 import socket
 import stat
-import sys
 import time
 from contextlib import suppress
-from typing import Any
 
-from evoring.evaluate.contents import FILE_CLOCK_S, digest
-from evoring.evaluate.inputs import FILE_EVENTS, file_use, is_checkpoint, portable_name
+from evoring.evaluate import audit
+from evoring.evaluate.audit import Use
+from evoring.evaluate.contents import digest, file_clock_ns
+from evoring.evaluate.inputs import is_checkpoint, portable_name
 
 MOST_FILES = 256  # of each kind, in one evaluation
 MOST_CLAIMS = 32
-_COMMANDS = {"subprocess.Popen": 1, "os.system": 0, "os.posix_spawn": 1}  # the argument
-_EVENTS = frozenset((*FILE_EVENTS, *_COMMANDS))
-_WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
-_SYSTEM = re.compile("/proc/|/sys/|/dev/(?!shm/)")
 
 
-class _Use:
+class _Evaluation:
     """What one evaluation has done with files."""
 
     def __init__(self) -> None:
-        self._began_ns = time.time_ns() - FILE_CLOCK_S * 1e9
+        self._began_ns = file_clock_ns()
         self._written: set[str] = set()
         self._in_place: set[str] = set()  # those of them that were not renamed to their name
         self._logs: set[str] = set()
         self._named: set[str] = set()
         self._passed: set[str] = set()
 
-    def note_file(self, path: str, writes: bool, flags: int | None) -> None:
-        """`flags` is None for a rename."""
-        if not writes:
-            if path in self._written or self._is_new(path):
-                _add(self._passed, path)
-        elif flags is not None and flags & os.O_APPEND:
+    def note(self, use: Use, path: str) -> None:
+        if use is Use.READ and (path in self._written or self._is_new(path)):
+            _add(self._passed, path)
+        elif use is Use.APPEND:
             _add(self._logs, path)
-        else:
+        elif use in (Use.WRITE, Use.UPDATE, Use.REPLACE):
             _add(self._written, path)
-            if flags is not None:
+            if use is not Use.REPLACE:
                 _add(self._in_place, path)
-
-    def note_program(self, command: Any, folder: Any) -> None:
-        self._passed |= self._written
-        for part in command if isinstance(command, list | tuple) else [command]:
-            for word in _WORDS.findall(os.fsdecode(part))[:MOST_FILES]:
-                if os.path.isfile(path := os.path.abspath(os.path.join(os.fsdecode(folder or ""), word))):
-                    _add(self._named, path)
+        elif use is Use.RUN:
+            self._passed |= self._written
+        elif use is Use.PASS and os.path.isfile(path):
+            _add(self._named, path)
 
     def passages(self) -> list[str]:
         """At the end. Linux notes the first read after each write, which shows those of native code."""
@@ -77,13 +67,13 @@ class _Use:
 
 class Scratch:
     def __init__(self) -> None:
-        self._use: _Use | None = None
+        self._use: _Evaluation | None = None
         self._claims: dict[str, socket.socket | None] = {}  # the latest last; None: another worker has it
         self._home = os.getcwd()
-        sys.addaudithook(self._audit)
+        audit.listen(self._note)
 
     def begin(self) -> None:
-        self._use = _Use()
+        self._use = _Evaluation()
 
     def shared(self) -> tuple[str, ...]:
         """Ends an evaluation. The names are quoted."""
@@ -101,17 +91,13 @@ class Scratch:
             oldest.close()
         return claim is None or _has_callers(claim)
 
-    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _EVENTS and (use := self._use):
-            with suppress(OSError, ValueError, TypeError):
-                if event in _COMMANDS:
-                    use.note_program(arguments[_COMMANDS[event]], event == "subprocess.Popen" and arguments[2])
-                elif file := file_use(event, arguments):
-                    use.note_file(*file, arguments[2] if event == "open" else None)
+    def _note(self, use: Use, path: str) -> None:
+        if self._use:
+            self._use.note(use, path)
 
 
 def _add(paths: set[str], path: str) -> None:
-    if len(paths) < MOST_FILES and not (_SYSTEM.match(path) or is_checkpoint(path) or ".pyc" in path):
+    if len(paths) < MOST_FILES and not is_checkpoint(path):
         paths.add(path)
 
 

@@ -93,6 +93,8 @@ class Trial:
         if not math.isfinite(step):
             raise InvalidInput(f"the step of a report must be a finite number, not {step}")
         self._shared.reports += 1
+        if _worker:
+            _worker.provenance.look()
         self._ending = self._ending or self._advance(step, value) or self._too_large() or self._out_of_time()
         if self._ending:
             raise self._ending

@@ -111,17 +111,11 @@ class Worker:
 
     def _answer(self, request: protocol.Request) -> None:
         if isinstance(request, protocol.Hash):
-            self._channel.tell(self._hash(request))
+            self._channel.tell(self._inputs.hash(request))
         elif isinstance(request, protocol.Reproduce):
             self._channel.tell(self._reproduce(*request.sample, scale=request.scale))
         elif isinstance(request, protocol.Invent):
             self._channel.tell(self._child(CHECK_JOB, request.seed, []))
-
-    def _hash(self, request: protocol.Hash) -> protocol.Hashed | protocol.Raised:
-        hashed = self._inputs.hash(request)
-        if request.as_loaded and not self._has_started and (name := self._inputs.stale(request)):
-            return protocol.Raised(NO_JOB, f"{name} changed while it was loaded", "", 0.0)
-        return hashed
 
     def _tell_output(self, name: str) -> None:
         """Only from user code in this thread, since any other may find the channel in use."""
@@ -164,7 +158,9 @@ class Worker:
                 self._scratch.begin()
             inputs: Fingerprints = ()
             try:
-                origin = Origin(peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code)
+                origin = Origin(
+                    peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code, "", self._inputs.snapshot
+                )
                 record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
@@ -175,7 +171,7 @@ class Worker:
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or self._blame.may_keep_checkpoints(id, error)
                 raised = _raised(job, trials.fail(error, keep), began, self._previous)
-                reply = self._blame.judge(id, error, raised, tuple(self._inputs.folders_written))
+                reply = self._blame.judge(id, error, raised, ())
             trials.subject = None
             channel.words[RUNNING_JOB] = NO_JOB
             if channel.is_fork:
@@ -289,11 +285,11 @@ def _leave_signals_to_the_peer() -> None:
 def _load_and_work(channel: Channel) -> None:
     request = channel.read()
     assert isinstance(request, protocol.Load)
-    inputs = Inputs()
     try:
-        loaded = problem.load(request.settings)
+        inputs = Inputs(request.settings)
+        loaded = problem.load(request.settings, os.curdir)
         identity = problem.identity_of(loaded)
-        fingerprints = inputs.loaded(request.settings)
+        fingerprints = inputs.loaded()
     except BaseException as error:
         protocol.append_frame(channel.outgoing, protocol.Raised(NO_JOB, *problem.describe(error), 0.0))
         channel.flush()

@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from socket import socket
 
-from evoring.evaluate import devices, protocol
+from evoring.evaluate import devices, protocol, updates
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.hashing import require_hashes
+from evoring.evaluate.workspace import Workspace
 from evoring.host.folder import LAUNCHER_LOCK, TRIALS, DataFolder
 from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
 from evoring.model import limits
@@ -64,7 +65,9 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
     held.callback(endpoint.close)
     http = held.enter_context(listen_on(options.http, "--http"))
     trials = _trials_folder(run, folder.path)
-    environment = {
+    workspace = Workspace(updates.latest(run), folder.path)
+    held.callback(workspace.close)
+    environment = workspace.environment | {
         "EVORING_PEER": str(-1 if folder.peer is None else folder.peer),
         "EVORING_PEER_PID": str(os.getpid()),
         protocol.TRIALS: str(trials),

@@ -16,9 +16,10 @@ from evoring.model.search import ProblemSettings, Run, Search, StopRules, config
 EDITABLE = (
     *("problem.directory", "problem.noisy", "problem.tolerance", "islands.founders", "history.disk_mb"),
     *("problem.gpus", "problem.prune", "problem.trials_dir", "problem.checkpoint_mb"),
+    *("problem.outputs", "problem.ignore"),
 )
 STILL_RUNNING = "peers that are still running follow the edited file only once they are started again"
-_MAY_DIFFER = (*Search.__struct_fields__, "format", "reference", "copied_from")
+_MAY_DIFFER = (*Search.__struct_fields__, "format", "reference", "copied_from", "folder")
 _AS_CREATED = [name for name in Run.__struct_fields__ if name not in _MAY_DIFFER]
 
 

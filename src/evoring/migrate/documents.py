@@ -3,6 +3,7 @@
 These functions work on parsed TOML that has not been checked yet, so any value may have any type.
 """
 
+import os
 from typing import Any
 
 Document = dict[str, Any]
@@ -17,6 +18,9 @@ def upgrade_search(document: Document) -> None:
 def upgrade_run(document: Document) -> None:
     """A run file that is written again gets the present `format`, and keeps its `format_at_init`."""
     upgrade_search(document)
+    if isinstance(reference := document.get("reference"), dict):
+        for guess in ("unread", "all_files", "nearby"):  # 0.3.0 guessed these from the problem's source
+            reference.pop(guess, None)
     match document:
         case {"problem": {"factory": "evoring.pitch:PitchProblem", "options": dict(options)}} if options.get("data"):
             if document.get("format", 1) in (1, 2, 3):
@@ -38,6 +42,14 @@ def history_never_kept(format_at_init: int) -> str:
     return ", or date from evoring 0.2.0, which kept none" if format_at_init == 1 else ""
 
 
-def recorded_hashes_at_init(format_at_init: int) -> bool:
-    """Formats 1 and 2 recorded none, and any that were added later say nothing of the results before."""
-    return format_at_init > 2
+def upgrade_function(document: Document) -> None:
+    """The `function.json` of a search by `minimize` once listed files by their full paths, with sizes and times.
+
+    It hashed Python source by its syntax tree. Such a file, like a hint, gets the digest that stands for "unsure".
+    """
+    home, read = document.get("home", ""), document.setdefault("read", {})
+    for path, seen in (dict.fromkeys(document.pop("hints", ()), None) | document.pop("files", {})).items():
+        name = os.path.relpath(path, home) if home else path
+        read[name] = "00" if seen is None or path.endswith(".py") else seen.get("sha256") or "ff"
+        if seen and seen["size"] < 0:
+            document["mixture"] = f"the file {path} changed during the search, so its scores are of two functions"

@@ -54,6 +54,7 @@ def load_search(path: Path) -> Search:
 def load_run(path: Path) -> Run:
     """Read a run file. While the problem's folder is missing, the folder of the file or its original stands in."""
     run = load_run_as_written(path)
+    run = replace(run, folder=os.path.abspath(path.parent) if run.snapshot else "")
     places = (run.problem.directory, *run.copied_from) if run.problem.directory else ()
     beside = os.path.abspath(path.parent) if places else ""
     return with_directory(run, next(filter(os.path.isdir, places), beside))
@@ -97,9 +98,10 @@ def write_run(run: Run, path: Path, *, update: bool = False) -> None:
     if run.problem.directory and Path(run.problem.directory).is_relative_to(beside):
         run = with_directory(run, str(Path(run.problem.directory).relative_to(beside)))  # the folder may be moved
     holds = "the peers' secret" if run.secret else "the clients' token"
-    text = f"# Written by evoring. Keep it private, as it holds {holds}.\n" + tomli_w.dumps(
-        msgspec.to_builtins(replace(run, format=RUN_FORMAT)), multiline_strings=True
-    )
+    document = msgspec.to_builtins(replace(run, format=RUN_FORMAT))
+    del document["folder"]
+    text = f"# Written by evoring. Keep it private, as it holds {holds}.\n"
+    text += tomli_w.dumps(document, multiline_strings=True)
     try:
         write_private(path, text.encode(), overwrite=update)
     except OSError as error:
@@ -173,6 +175,9 @@ def _checked(search: S, path: Path) -> S:
     if module.endswith(".py"):
         named = f"{Path(module).stem}:{name}"
         raise InvalidInput(f'{path}: problem.factory names a module, not its file: "{named}"')
+    for name in (*search.problem.inputs, *search.problem.outputs):
+        if "*" in name or set(os.path.normpath(name).split("/")) <= {".", "..", ""}:
+            raise InvalidInput(f"{path}: inputs and outputs name single files or folders, and not {name!r}")
     if refusal := search.islands.refusal:
         raise InvalidInput(f"{path}: {refusal}")
     for name, value in search.problem.options.items():

@@ -1,5 +1,6 @@
 """The settings of a search and of a run, as the TOML files hold them."""
 
+import os
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
@@ -18,6 +19,7 @@ MOST_WHOLE = 2**63 - 1  # as far as TOML's integers go
 
 Count = Annotated[int, Meta(ge=1, le=2**53)]
 Whole = Annotated[int, Meta(ge=0, le=MOST_WHOLE)]
+Names = tuple[Annotated[str, Meta(min_length=1)], ...]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
 FOUNDERS = 8
 PITCH = "pitch problem"  # a key in the identity of that problem and of its subclasses
@@ -35,6 +37,10 @@ class ProblemSettings(Section, frozen=True):
     seed_from: str = ""  # an export whose candidates seed the islands; a relative path counts from `directory`
     # The problem's code runs in this folder and imports from it. It may differ between machines; empty: no folder.
     directory: str = ""
+    inputs: Names = ()  # data that is hashed, and read in place
+    outputs: Names = ()  # paths that evaluations share for writing
+    environment: Names = ()  # variables that the fitness reads
+    ignore: Names = ()  # patterns for what the snapshot leaves out
     threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
     # On, two evaluations of one structure may differ, and machines are compared only by their hashes. That lets such a
     # function run at all, and `minimize` then repeats its leaders, for a true loss about 30% lower. It is off since
@@ -58,6 +64,19 @@ class ProblemSettings(Section, frozen=True):
     @property
     def is_pitch(self) -> bool:
         return self.factory == ProblemSettings().factory
+
+    @property
+    def is_a_call(self) -> bool:
+        """Whether `minimize` or `maximize` has made the search."""
+        return self.factory.startswith("evoring.optimize.")
+
+    @property
+    def has_project(self) -> bool:
+        """The built-in problem has no code there, and its identity covers its data."""
+        return bool(self.directory) and not self.is_pitch
+
+    def path_of(self, name: str) -> str:
+        return os.path.abspath(os.path.join(self.directory, os.path.expanduser(name)))
 
     @property
     def sign(self) -> float:
@@ -151,24 +170,31 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     """What a machine must reproduce before it takes part; see `evaluate.check`."""
 
-    hashes: tuple[str, ...] = ()  # of the problem's code and data
-    data_files: tuple[str, ...] = ()
+    hashes: tuple[str, ...] = ()  # of the problem's code and data outside the snapshot
+    data_files: tuple[str, ...] = ()  # that the hash covers, in a run without a snapshot
     seconds: float = 0.0
     structure: str = ""  # JSON; empty if there is no result that is known to repeat
     fitness: float = 0.0
     weights: bytes = b""  # only if the problem has `rescore`
-    files: dict[str, str] = {}  # digests of `data_files` and of data outside the problem's folder
-    unread: dict[str, str] = {}  # the same, of files in folders that the problem names; they count once they are read
-    sources: dict[str, str] = {}  # the same, so that a refusal can name one
-    outputs: tuple[str, ...] = ()  # files that the user says are no inputs
-    all_files: str = ""  # a hash of `files` and of those that could be `unread`, for a fork. Empty: there are too many
-    nearby: dict[str, str] = {}  # further files for a fork to compare; see `results/nearby.py`
+    files: dict[str, str] = {}  # digests of undeclared files that the problem read, and of variables, as "$NAME"
+    sources: dict[str, str] = {}  # the same of its code, so that a refusal can name a file
+    outputs: tuple[str, ...] = ()  # like `problem.outputs`, but by exact names
+    packages: dict[str, str] = {}  # the versions of those that the problem imported
 
     def record(self) -> Record | None:
         if not self.structure:
             return None
         id = structure_id(msgspec.json.decode(self.structure))
         return seal(id, self.structure.encode(), (), Result(self.fitness, self.weights))
+
+
+class Snapshot(Section, frozen=True, omit_defaults=True, kw_only=False):
+    """What the fitness may depend on, with the digest of each; see `evaluate.snapshot`."""
+
+    files: dict[str, str] = {}  # a folder has an empty one
+    inputs: dict[str, str] = {}
+    environment: dict[str, str] = {}
+    left_out: tuple[str, ...] = ()  # these are no part of it, and workers reach them through links
 
 
 class Run(Search, frozen=True, kw_only=True):
@@ -187,6 +213,9 @@ class Run(Search, frozen=True, kw_only=True):
     fork: Fork = field(default_factory=Fork)
     reference: Reference = field(default_factory=Reference)
     snapshot: str = ""  # the name of the project's snapshot; empty: evaluators work in the project's own folder
+    project: Snapshot = field(default_factory=Snapshot)  # what that snapshot holds
+    operator: str = ""  # the public key that must have signed any later snapshot
+    folder: str = ""  # that of the run file, beside which the snapshot lies; it is not written
     copied_from: tuple[str, ...] = ()  # in launchers' copy: the folders of their run files, the latest first
 
     @property

@@ -5,7 +5,6 @@ import os
 import re
 import sys
 import tempfile
-import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal, TypedDict, Unpack
@@ -56,6 +55,8 @@ class Options(TypedDict, total=False):
     tolerance: float
     reevaluations: Annotated[int, msgspec.Meta(ge=0)] | None
     version: str | None
+    inputs: list[str]
+    outputs: list[str]
     progress: bool
     seed: int | None
     start_from: Any
@@ -94,6 +95,10 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         Further evaluations of the leaders, whose means decide `best`. Default: a tenth of the search's if `noisy`.
     version
         Stands for the function when a folder is resumed, instead of hashes of its code, data and files.
+    inputs
+        Files and folders that the function depends on, however it reads them. A change to one is another function.
+    outputs
+        Files and folders that it writes through other programs, so that a change to one is no change of its data.
     progress
         False hides the bar. Failures are still shown.
     seed
@@ -119,7 +124,7 @@ def _optimize(
     if not callable(function):
         raise InvalidInput(f"{direction} takes a function and then a space, not a {type(function).__name__} first")
     points, defaults = options.pop("points", None), options.pop("defaults", None)  # they may hold any object
-    began_ns, options, encoding = time.time_ns(), _checked(options, direction), Encoding(space)
+    options, encoding = _checked(options, direction), Encoding(space)
     search = _search(direction, options)
     words = re.findall(r"\w+", repr(encoding.outline()))
     fingerprint = Fingerprint(function, encoding.objects_by_label(), words, search.problem.noisy, _keys(defaults))
@@ -142,7 +147,7 @@ def _optimize(
             **starts,
         )
         environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs
-        task = Task(function, space, identity, search.problem.noisy, began_ns, Path(scratch))
+        task = Task(function, space, identity, search.problem.noisy, Path(scratch))
         running = Running(task, request, fingerprint.settings, bar)
         try:
             running.run()

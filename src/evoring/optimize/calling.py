@@ -7,7 +7,6 @@ from random import Random
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.optimize import randomness, shipping, task
 from evoring.optimize.doubts import Doubts
-from evoring.optimize.inputs import Recorder
 from evoring.optimize.problem import FunctionProblem
 
 
@@ -16,7 +15,6 @@ class CallersProblem(FunctionProblem):
         self._task = given = task.inherited or shipping.unpack()
         super().__init__(given.function, given.space)
         self.identity = given.identity
-        self._recorder = Recorder(given.scratch, given.began_ns, given.noisy and "version" not in given.identity)
         self._doubts = Doubts(given.scratch)
         if task.inherited:
             self._doubts.begin()
@@ -32,21 +30,16 @@ class CallersProblem(FunctionProblem):
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         self._doubts.note(structure)
-        self._recorder.is_on = True
         try:
             result = super().evaluate(structure, parents)
             if isinstance(result.fitness, float) and not math.isfinite(result.fitness):  # as for an error it caught
                 self._doubts.hold_failure()
         except Exception as error:
-            if isinstance(error, Infeasible):
-                self._recorder.vouch()
-            else:
+            if not isinstance(error, Infeasible):
                 self._doubts.hold_failure()
             raise
         finally:
-            self._recorder.is_on = False
             self._task.flush()
-        self._recorder.vouch()
         untried, self._untried = self._untried, []
         drawn_from = [each for each, state in untried if randomness.state_of(each) != state]
         for generator in drawn_from:  # every evaluator's first draw is the same, which would hide the noise

@@ -13,16 +13,14 @@ import dis
 import functools
 import hashlib
 import itertools
-import os
 import re
-import site
 import sys
-import sysconfig
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from evoring.evaluate.audit import is_installed
 from evoring.optimize import states
 
 _DIGITS = 16
@@ -30,12 +28,6 @@ _HELD = 1000  # of a table's items may be names; a longer one is data
 _CHANGES_CASE = {"upper", "lower", "title", "capitalize", "casefold"}
 _LOOKS_INTO_A_MODULE = {"getattr", "vars", "__dict__", "attrgetter", "methodcaller", "getmembers", "import_module"}
 _TAKES_ALL_FIELDS = {"vars", "__dict__", "asdict"}
-_LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
-_INSTALLED = tuple(os.path.join(each, "") for each in (*_LIBRARIES, os.path.dirname(os.path.dirname(__file__))))
-
-
-def is_installed(path: str) -> bool:
-    return path.startswith(_INSTALLED) or "/site-packages/" in path
 
 
 class Fingerprint:
@@ -232,16 +224,13 @@ class _Hasher:
                 self._modules.add(value.__name__)
                 return [value.__name__]
             case FunctionType() | type() if self.meets(value) in self.own:
+                if isinstance(value, FunctionType):  # by itself too, since a new parameter may excuse its caller
+                    self._define(value)
                 return _definition(value)
             case FunctionType() | type():
                 if self._is_imported(value.__module__):
                     self._modules.add(value.__module__)
-                    name = f"the definition of {value.__module__}.{value.__qualname__}"
-                    while name in self.definitions:  # lambdas and closures share their names
-                        name += "'"
-                    self.definitions[name] = _body(value) if isinstance(value, FunctionType) else _definition(value)
-                    for variable, held in _closure(value) if isinstance(value, FunctionType) else ():
-                        self.definitions[f"{variable} in {name}"] = held
+                    self._define(value)
                 return [value.__module__, value.__qualname__]
             case property():
                 return [value.fget]
@@ -255,6 +244,14 @@ class _Hasher:
             return [list(part) if isinstance(part, Iterator) else part for part in reduced]
         self.live.add(id(value))
         return []
+
+    def _define(self, value: FunctionType | type) -> None:
+        name = f"the definition of {value.__module__}.{value.__qualname__}"
+        while name in self.definitions:  # lambdas and closures share their names
+            name += "'"
+        self.definitions[name] = _body(value) if isinstance(value, FunctionType) else _definition(value)
+        for variable, held in _closure(value) if isinstance(value, FunctionType) else ():
+            self.definitions[f"{variable} in {name}"] = held
 
     def meets(self, definition: FunctionType | type) -> str:
         """Gives its module."""

@@ -62,8 +62,8 @@ def _kept(earlier: Earlier, count: int) -> list[Given]:
 
 def _inherit_files(folder: RingFolder, earlier: RingFolder) -> None:
     """Kept scores depend on them, though this search may never read them."""
-    ours, theirs = outcome.function_here(folder), outcome.function_here(earlier)
-    outcome.save_function(folder, replace(ours, files=theirs.files | ours.files, hints=theirs.hints | ours.hints))
+    ours, theirs = outcome.saved_function(folder), outcome.saved_function(earlier)
+    outcome.save_function(folder, replace(ours, read=theirs.read | ours.read))
 
 
 def _from_earlier(

@@ -9,7 +9,6 @@ import re
 import signal
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -20,7 +19,9 @@ from msgspec.structs import replace
 from evoring.client import Client, dashboard_link
 from evoring.evaluate.check import ADVICE
 from evoring.evaluate.clashes import CLASH, IF_NOISY, REMEDY
+from evoring.evaluate.contents import file_clock_ns
 from evoring.evaluate.probe import check_identity
+from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import EVENTS
 from evoring.launch import resume
 from evoring.launch.creation import create_run
@@ -40,12 +41,12 @@ from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
-COMPARE_S = 5.0
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
 LEAST_REPEATS = 8
 _NOISY_ADVICE = "set `noisy = true` under [problem]", "pass `noisy=True` in the call"
 _VERSION_ADVICE = ". If code or data changes without changing any score, give a version from the start"
+_RESTORE_ADVICE = "during the search. No score from after that was kept: restore the data, and the same call resumes"
 _OWN_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[1]))}/.*\n(    .*\n)*')
 
 
@@ -118,12 +119,10 @@ def _open_and_search(request: Request) -> None:
                 if request.is_named:
                     raise InvalidInput(f"{reason}. {advice}") from None
                 continue
-            _record(folder, request)
-            giving.give(folder, run, request, _note)
             with _recording_function(folder, request):
+                giving.give(folder, run, request, _note)
                 _search(folder, run, request)
                 _reevaluate(folder, run, request)
-                _refuse_other_data(folder, request)
             return
 
 
@@ -144,7 +143,7 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
         ring = LocalRing(folder, run, supervisor, _note)
         while True:
             try:
-                ring.follow(stop, _Follower(folder, request).show, raise_a_clash)
+                ring.follow(stop, _Follower().show, raise_a_clash)
                 return
             except NoRoom:
                 _double_the_room(ring, run)
@@ -173,40 +172,24 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         _let_caller_interrupt()
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
         ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
+        read = inputs.without_passing_files(outcome.saved_function(folder).read, {}, file_clock_ns())
+        if changed := sameness.in_words(inputs.changed(read, "")):
+            raise InvalidInput(f"{changed} {_RESTORE_ADVICE}")
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
-
-
-def _record(folder: RingFolder, request: Request) -> outcome.Function:
-    """What is known of the function, while no peer runs."""
-    known = outcome.function_here(folder).with_list_in(Path(request.scratch))
-    hints = {path: inputs.time_of(path) for path in known.hints}  # the function has passed with them
-    function = outcome.Function(request.outline, known.imported | request.imported, known.files, hints, known.home)
-    if function != outcome.saved_function(folder):
-        outcome.save_function(folder, function)
-    inputs.forget_list(folder.path)  # whose names may be those of another home
-    return function
 
 
 @contextmanager
 def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
-    """Files are hashed soon after they are read, as this process may be killed."""
-    function, size = _record(folder, request), 0
-
-    def record() -> None:
-        nonlocal function, size
-        if (grown := inputs.list_size(folder.path)) != size:
-            if (function := function.with_list_in(folder.path)) != outcome.saved_function(folder):
-                outcome.save_function(folder, function)
-            size = grown
-
-    def try_to_record() -> None:
-        with suppress(OSError):  # a full disk must not hide what the peers make of it
-            record()
-
-    with inputs.listed_in(folder.path, Path(request.scratch)), _watching(try_to_record):
+    known, began_ns = outcome.saved_function(folder), file_clock_ns()
+    imported = known.imported | request.imported
+    outcome.save_function(folder, outcome.Function(request.outline, imported, known.read, os.getcwd()))
+    try:
         yield
-    record()
-    inputs.forget_list(folder.path)
+    finally:
+        with suppress(OSError):  # a full disk must not hide what the peers make of it
+            function = outcome.saved_function(folder)
+            read = inputs.without_passing_files(function.read, known.read, began_ns)
+            outcome.save_function(folder, replace(function, read=read))
 
 
 def _created(folder: RingFolder, request: Request, reason: str) -> Run:
@@ -216,7 +199,7 @@ def _created(folder: RingFolder, request: Request, reason: str) -> Run:
         _note(f"{reason}. Beginning anew in {folder.path}")
     elif not (request.is_named or request.earlier) and (other := sameness.last_relative(folder, request)):
         _note(f"{other}. Beginning anew in {folder.path}{_VERSION_ADVICE}")
-    run = create_run(request.search, request.peers or 1, request.identity)
+    run = with_snapshot(create_run(request.search, request.peers or 1, request.identity))
     write_run(run, folder.run_file)
     return run
 
@@ -237,7 +220,7 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         with Supervisor(Plan(folder, saved.run_id, folder.remaining(saved), is_local=True), _ignore, _ignore).running():
             pass
         _let_caller_interrupt()
-    run = replace(saved, problem=request.search.problem)
+    run = with_snapshot(replace(saved, problem=request.search.problem))
     run = replace(run, reference=Reference(seconds=sameness.training_s(folder, run)))
     if giving.has_news(folder, run, request) and _is_spent(folder, run, request):
         reason = f"the search in {folder.path} has finished without this start_from or these points"
@@ -247,6 +230,7 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
     if difference := sameness.difference(folder, run, request, _note):
         reason = f"{folder.path} holds the search of another function: {difference}"
         raise _Changed(reason, f"Give a new dir{_VERSION_ADVICE}")
+    (folder.path / outcome.DOUBT).unlink(missing_ok=True)
     if request.peers not in (None, run.peers):
         _note(f"the ring in {folder.path} keeps its number of peers, {run.peers}; they share the workers")
     if run != saved:
@@ -263,27 +247,15 @@ def _ignore(_text: str) -> None:
     pass
 
 
-def _refuse_other_data(folder: RingFolder, request: Request) -> None:
-    """Peers see a change of data by a score that does not repeat, and no noisy one does."""
-    if request.search.problem.noisy and (changed := sameness.changed_data(folder, request)):
-        _mark_as_mixed(folder, reason := outcome.mixed_by(changed))
-        raise EvoringError(f"{reason}{_VERSION_ADVICE}")
-
-
 def _mark_as_mixed(folder: RingFolder, reason: str) -> None:
     write_private(folder.path / outcome.MIXTURE, reason.encode(errors="replace"), overwrite=True)
 
 
 class _Follower:
-    def __init__(self, folder: RingFolder, request: Request) -> None:
-        self._folder, self._request = folder, request
+    def __init__(self) -> None:
         self._linked = False
-        self._compared_at = time.monotonic()
 
     def show(self, client: Client, status: Status) -> None:
-        if time.monotonic() > self._compared_at + COMPARE_S:
-            _refuse_other_data(self._folder, self._request)
-            self._compared_at = time.monotonic()
         if not self._linked:
             self._linked = True
             _note(f"dashboard at {dashboard_link(client.run, client.address)}")
@@ -321,12 +293,16 @@ def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[Callable
         if clash := next((each[each.index(CLASH) :] for each in findings if CLASH in each), None):
             _mark_as_mixed(folder, clash)
             raise InvalidInput(f"{clash}. {REMEDY}, or pass `workers=1`. {IF_NOISY}") from None
+        if names := next(filter(None, (each.partition(" It differs in ")[2] for each in findings)), None):
+            raise InvalidInput(f"{names} changed {_RESTORE_ADVICE}. If the function writes it, list it in `outputs`")
 
     try:
         with _watching(show):
             yield raise_a_clash
     finally:
         raise_a_clash()
+        if findings:
+            write_private(folder.path / outcome.DOUBT, findings[0].encode(errors="replace"), overwrite=True)
     if findings:
         raise InvalidInput(f"{findings[0]}. {ADVICE}")
 

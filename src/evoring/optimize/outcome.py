@@ -14,13 +14,14 @@ import msgspec
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import untouched
 from evoring.launch.folder import RingFolder
+from evoring.migrate.documents import upgrade_function
 from evoring.model.candidate import Candidate, Metrics, Structure
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
 from evoring.model.search import configured
 from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.inputs import MIXED, Read, Seen, gathered
+from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
@@ -32,7 +33,8 @@ if TYPE_CHECKING:
     import pandas
 
 RANKING, FUNCTION = "reevaluated.json", "function.json"
-MIXTURE = "mixed"  # in a folder whose data changed during a noisy search, or whose evaluations clashed
+MIXTURE = "mixed"  # in a folder whose scores cannot be trusted, as its evaluations clashed
+DOUBT = "doubted"  # in one where a score did not repeat, until a later call has repeated its best and some others
 PLAIN_COLUMNS = [name for name in COLUMNS if name not in ("structure", "metrics")]
 Scored = TypeVar("Scored", Candidate, Reevaluated)
 
@@ -88,38 +90,25 @@ class Function(msgspec.Struct):
 
     outline: Any = None  # of the space
     imported: dict[str, str] = {}
-    files: dict[str, Seen] = {}
-    hints: dict[str, int] = {}
+    read: dict[str, str] = {}  # digests of files and variables; see `inputs`
     home: str = ""  # the working folder of its last call
-
-    def with_list_in(self, folder: Path) -> "Function":
-        read = gathered(folder, Read(self.files, self.hints))
-        return Function(self.outline, self.imported, read.files, read.hints, self.home)
+    mixture: str = ""  # why its scores are of two functions, if they are
 
 
 def saved_function(folder: RingFolder) -> Function:
+    """With what a kill has left only in the peers' folders."""
+    known = Function()
     with suppress(FileNotFoundError, msgspec.DecodeError):
-        return msgspec.json.decode((folder.path / FUNCTION).read_bytes(), type=Function)
-    return Function()
-
-
-def function_here(folder: RingFolder) -> Function:
-    """With the files that a kill has left only in the list, and at the places where this call would read them."""
-    known = saved_function(folder).with_list_in(folder.path)
-    read = Read(known.files, known.hints).moved_from(known.home)
-    return Function(known.outline, known.imported, read.files, read.hints, os.getcwd())
+        upgrade_function(document := msgspec.json.decode((folder.path / FUNCTION).read_bytes(), type=dict[str, Any]))
+        known = msgspec.convert(document, Function)
+    return msgspec.structs.replace(known, read=with_noted(known.read, folder.all_data()))
 
 
 def mixture(folder: RingFolder) -> str | None:
-    """Why its scores are of two functions, if they are. A kill may have come before the launcher could say so."""
+    """Why its scores are of two functions, if they are."""
     with suppress(FileNotFoundError):
         return (folder.path / MIXTURE).read_text()
-    files = saved_function(folder).with_list_in(folder.path).files
-    return next((mixed_by(f"the file {path} changed") for path in files if files[path] == MIXED), None)
-
-
-def mixed_by(change: str) -> str:
-    return f"{change} during the search, so its scores are of two functions"
+    return saved_function(folder).mixture or None
 
 
 def save_function(folder: RingFolder, function: Function) -> None:
@@ -146,7 +135,8 @@ def save_ranking(folder: RingFolder, ranking: Ranking) -> None:
 
 def load(dir: str | os.PathLike[str]) -> SearchResult:
     """The results so far of the finished or interrupted search in a folder."""
-    if reason := mixture(folder := RingFolder(Path(dir))):
+    folder, doubt = RingFolder(Path(dir)), Path(dir, DOUBT)
+    if reason := mixture(folder) or (doubt.exists() and doubt.read_text()):
         remedy = "`start_from` evaluates its best again, and `evoring history` writes each score with its time"
         raise EvoringError(f"in {dir}, {reason}. {remedy}")
     outline = saved_function(folder).outline

@@ -10,8 +10,12 @@ import random
 from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from evoring.evaluate.check import AFFORDABLE_S, VARYING_ADVICE
+from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.problem import is_close
+from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Structure, structure_id
@@ -28,7 +32,6 @@ from evoring.results.reevaluate import Evaluator, evaluators
 SAMPLES = 4
 NOISY_REPEATS = (3, 12)  # the second only for a sample that the first leaves in doubt
 ROWS_READ = 20_000
-NAMES_SHOWN = 5
 Sample = tuple[Structure, float]
 
 
@@ -38,8 +41,8 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
         return changed
     if run.reference.seconds:
         rounds = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers)
-        hints = outcome.function_here(folder).hints
-        if rounds * run.reference.seconds > AFFORDABLE_S and all(inputs.time_of(p) == hints[p] for p in hints):
+        read, saved_ns = outcome.saved_function(folder).read, inputs.time_of(folder.path / outcome.FUNCTION)
+        if rounds * run.reference.seconds > AFFORDABLE_S and not inputs.is_any_unsure_touched(read, saved_ns):
             note("the code and the files that it is seen to use are the same. Evaluating old results takes too long")
             return None
         note("evaluating some old results again, to see that the function is the same")
@@ -52,7 +55,7 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
 def last_relative(folder: RingFolder, request: Request) -> str | None:
     """How this call differs from the latest default folder of its name that has its space or its function."""
     others = folder.path.parent.glob(f"{folder.path.name.rpartition('-')[0]}-*")
-    for path in sorted(others, key=lambda each: inputs.time_of(str(each)), reverse=True):
+    for path in sorted(others, key=inputs.time_of, reverse=True):
         if (run := run_in(path)) and run.problem.direction == request.search.problem.direction:
             names = request.identity | run.identity
             changed = [name for name in names if request.identity.get(name) != run.identity.get(name)]
@@ -69,23 +72,15 @@ def training_s(folder: RingFolder, run: Run) -> float:
 
 
 def changed_inputs(folder: RingFolder, request: Request, excused: Container[str] = ()) -> str | None:
-    """The modules and files whose hashes differ, in words."""
+    """The modules, files and variables whose hashes differ, in words. A version stands for all but declared inputs."""
+    run = folder.load_run()
+    before, now = run.project.inputs, with_snapshot(replace(run, problem=request.search.problem)).project.inputs
+    declared = [f"the input {name}" for name in differing(before, now)] if run.problem.inputs else []
     if "version" in request.identity:
-        return None
-    known = outcome.function_here(folder)
+        return in_words(declared)
+    known = outcome.saved_function(folder)
     code = [name for name, hash in known.imported.items() if request.imported.get(name, hash) != hash]
-    return in_words([name for name in code if name not in excused] + _changed_files(known.files))
-
-
-def changed_data(folder: RingFolder, request: Request) -> str | None:
-    """During a call. An evaluator keeps the source that it has imported, so that counts only once two were read."""
-    files = {} if "version" in request.identity else outcome.function_here(folder).files
-    data = {path: seen for path, seen in files.items() if seen == inputs.MIXED or not inputs.is_source(path)}
-    return in_words(_changed_files(data))
-
-
-def _changed_files(files: dict[str, inputs.Seen]) -> list[str]:
-    return [f"the file {path}" for path, seen in files.items() if not seen.holds_for(path)]
+    return in_words([name for name in code if name not in excused] + declared + inputs.changed(known.read, known.home))
 
 
 def other_scores(run: Run, request: Request, samples: list[Sample]) -> str | None:
@@ -102,8 +97,7 @@ def could_draw(fitness: float, draws: Sequence[float], tolerance: float) -> bool
 
 
 def in_words(changed: list[str]) -> str | None:
-    more = f" and {len(changed) - NAMES_SHOWN} more" if len(changed) > NAMES_SHOWN else ""
-    return f"{', '.join(changed[:NAMES_SHOWN])}{more} changed" if changed else None
+    return f"{some_of(changed)} changed" if changed else None
 
 
 def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:

@@ -25,6 +25,8 @@ def state_of(value: Any, noisy: bool) -> list[object] | None:
     """None for any other object."""
     if is_generator(value):
         return [] if noisy or _is_global(value) else None  # an evaluator seeds those anew
+    if (omegaconf := sys.modules.get("omegaconf")) and isinstance(value, omegaconf.Container):
+        return _of_a_config(value, omegaconf.OmegaConf)
     if isinstance(value, _CONTAINERS):
         return _of_container(value)
     if isinstance(value, MappingProxyType):
@@ -51,6 +53,17 @@ def _of_container(value: Any) -> list[object] | None:
     with suppress(AttributeError):  # its own `__getattr__` may do anything
         parts.append(object.__getattribute__(value, "__dict__"))
     return [*parts, value.default_factory] if isinstance(value, defaultdict) else parts
+
+
+def _of_a_config(config: Any, omegaconf: Any) -> list[object]:
+    """Hydra's config caches the time of the start beside its values, and a part of it leads to the whole."""
+    with suppress(Exception):
+        return [omegaconf.to_container(config, resolve=True)]
+    parts = [omegaconf.to_container(config)]
+    for key in config if omegaconf.is_dict(config) else range(len(config)):
+        with suppress(Exception):  # this value cannot be resolved, so the function does not use it
+            parts.append(config[key])
+    return parts
 
 
 def _of_a_library(value: Any) -> list[object] | None:

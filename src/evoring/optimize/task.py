@@ -14,7 +14,6 @@ class Task:
     space: Space
     identity: dict[str, str]
     noisy: bool
-    began_ns: int
     scratch: Path  # private, and gone after the call
     flush: Callable[[], None] = field(default=lambda: None)  # after each evaluation
     generators: list[Any] = field(default_factory=list)

@@ -10,13 +10,16 @@ import sys
 import tempfile
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
 
+from evoring.evaluate import updates
 from evoring.evaluate.child import LOAD_TIMEOUT_S, ONE_THREAD
+from evoring.evaluate.workspace import Workspace
 from evoring.model.candidate import Candidate
-from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.export import (
     REEVALUATED,
     Manifest,
@@ -75,21 +78,25 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
             if ranking and (place := ranking[0].archived_rank - 1) < len(weighted):
                 write_files(draft / REEVALUATED, weighted[place])
             write_manifest(draft, manifest)
-            manifest = _inspect(draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
+            manifest = _inspect(run, draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
             put_in_place(draft, out)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
     return manifest
 
 
-def _inspect(export: Path, to_average: Path, timeout_s: float) -> Manifest:
+def _inspect(run: Run, export: Path, to_average: Path, timeout_s: float) -> Manifest:
     """A fresh process has nothing but the files, as any later user of them. It adds its findings to the manifest."""
     command = [sys.executable, "-P", "-m", "evoring.results.inspector", str(export), str(to_average), str(os.getpid())]
     try:
-        status = subprocess.run(
-            command, stdin=subprocess.DEVNULL, stdout=2, env={**os.environ, **ONE_THREAD}, timeout=min(timeout_s, 1e6)
-        ).returncode
+        with closing(Workspace(updates.latest(run))) as workspace:
+            variables = {**os.environ, **ONE_THREAD, **workspace.environment}
+            status = subprocess.run(
+                command, stdin=subprocess.DEVNULL, stdout=2, env=variables, timeout=min(timeout_s, 1e6)
+            ).returncode
         failure = f"ended with status {status}" if status else ""
+    except EvoringError as error:
+        failure = f"was not started: {error}"
     except subprocess.TimeoutExpired:
         failure = f"took more than {timeout_s:.0f} s"
     manifest = read_manifest(export)

@@ -19,6 +19,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.problem import describe, identity_of, load
 from evoring.evaluate.seeding import without_seeds
@@ -59,7 +60,8 @@ def inspect(export: Path, to_average: list[Candidate]) -> None:
 
 
 def _the_runs_problem(manifest: Manifest) -> Any:
-    problem = load(replace(deepcopy(manifest.problem), seed_from=""))
+    Inputs(manifest.problem)  # enters a folder over the run's snapshot
+    problem = load(replace(deepcopy(manifest.problem), seed_from=""), os.curdir)
     check_identity(identity_of(problem), without_seeds(manifest.identity))
     return problem
 

@@ -8,12 +8,13 @@ import itertools
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.check import Passes, Repeat, Subject
+from evoring.evaluate.check import LARGEST_SCALE, Passes, Repeat, Subject
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.devices import environment_of, within_gpus
 from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which_files
@@ -21,16 +22,19 @@ from evoring.evaluate.memory import recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.protocol import OUTPUT, SCRATCH
+from evoring.evaluate.samples import BEST
 from evoring.evaluate.seeding import without_seeds
+from evoring.evaluate.workspace import Workspace
 from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Candidate, Result, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
-from evoring.model.record import seal
+from evoring.model.record import Record, seal
 from evoring.model.search import Run
 from evoring.peer.ports import COMPLAINT, Evaluate, Evaluated, Failed, Output
 from evoring.results.halving import field_for, measure, successive_halving
 
+LEADERS_WITH_PARENTS = 30  # among which an update looks for a leader's parents
 MEASURING_SHARE = 0.15  # of the budget, for the winner once it is chosen
 
 Evaluator = Callable[[Sequence[tuple[bytes, Structure]]], list[Output]]  # of structures with their ids
@@ -88,7 +92,7 @@ def _check(leaders: Sequence[Candidate]) -> None:
     if not leaders:
         raise NotFound("the archive is empty, so there is nothing to evaluate again")
     for each in leaders:
-        if any(parent.encode() in canonical(each.structure) for parent in each.parents):
+        if _inherits(each):
             raise InvalidInput(f"{each.id} inherits from a parent, so its evaluation cannot be repeated without it")
 
 
@@ -100,7 +104,7 @@ def evaluators(
     numbers = itertools.count()
     with asyncio.Runner() as runner, ExitStack() as held:
         pool = runner.run(_pool(run, workers, held))
-        if leader and run.reference.hashes:
+        if leader and (run.reference.hashes or run.problem.inputs):
             runner.run(_refuse_another_fitness(run, pool.first_worker, leader, disks))
 
         def evaluate(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
@@ -110,11 +114,39 @@ def evaluators(
         yield evaluate
 
 
+def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
+    """Repeats the reference, and the best leaders whose parents are at hand or not needed. Gives how many that were."""
+    by_id = {each.id: each for each in leaders[:LEADERS_WITH_PARENTS]}
+    whole = [each for each in by_id.values() if by_id.keys() >= set(each.parents) or not _inherits(each)]
+    families = ([each, *map(by_id.__getitem__, takewhile(by_id.get, each.parents))] for each in whole[:BEST])
+    samples = [tuple(map(_sealed, each)) for each in families] + [(each,) for each in [run.reference.record()] if each]
+    scale = min(abs(run.reference.fitness), LARGEST_SCALE)
+    with asyncio.Runner() as runner, ExitStack() as held:
+        worker = runner.run(_pool(run, 1, held)).first_worker
+        for sample in samples:
+            if isinstance(again := runner.run(worker.repeat(sample, scale)), Failed) or not again.agrees:
+                now = f"fails: {again.error}" if isinstance(again, Failed) else f"gives {again.record.fitness!r}"
+                raise InvalidInput(
+                    f"{sample[0].id.hex()} scored {sample[0].fitness!r} in this run, but the edited project {now}. "
+                    "To change the fitness, `evoring fork` the run"
+                )
+    return len(samples)
+
+
+def _inherits(candidate: Candidate) -> bool:
+    return any(parent.encode() in canonical(candidate.structure) for parent in candidate.parents)
+
+
+def _sealed(each: Candidate) -> Record:
+    return seal(bytes.fromhex(each.id), msgspec.json.encode(each.structure), (), Result(each.fitness, each.weights))
+
+
 async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
     settings, identity = replace(run.problem, seed_from=""), without_seeds(run.identity)
     spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
+    workspace = held.enter_context(closing(Workspace(run)))
     environments = [environment_of(slot, settings.gpus) for slot in range(within_gpus(workers, settings.gpus))]
-    environments = [each | {SCRATCH: str(spool)} for each in environments]
+    environments = [each | workspace.environment | {SCRATCH: str(spool)} for each in environments]
     processes = [held.enter_context(closing(WorkerProcess(settings, each))) for each in environments]
     for process in processes:
         check_identity(process.wait_until_loaded(), identity)
@@ -124,14 +156,15 @@ async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
 async def _refuse_another_fitness(run: Run, worker: Subject, leader: Candidate, disks: Sequence[Path]) -> None:
     """An evaluation shows which files are the problem's outputs, and, without noise, whether an edit matters."""
     outputs = {name: each for disk in disks for name, each in recall(disk, Passes).files.items() if each == OUTPUT}
-    if (await hash_for(run.reference, outputs, worker.hash)).hash in run.reference.hashes:
+    if (found := await hash_for(run, outputs, worker.hash)).broken != ():
+        raise InvalidInput(f"the problem's declared inputs are missing, or are not the run's.{which_files(found)}")
+    if found.hash in run.reference.hashes or not run.reference.hashes:
         return
-    result = Result(leader.fitness, leader.weights)
-    again = await worker.repeat((seal(bytes.fromhex(leader.id), canonical(leader.structure), (), result),), 0.0)
+    again = await worker.repeat((_sealed(leader),), 0.0)
     if isinstance(again, Repeat) and again.agrees and not run.problem.noisy:
         return
-    if not (found := await hash_for(run.reference, outputs, worker.hash)).hash:
-        raise InvalidInput(f"cannot read {', '.join(sorted(set(found.data_files) - found.files.keys()))}")
+    if not (found := await hash_for(run, outputs, worker.hash)).hash:
+        raise InvalidInput(f"cannot read {', '.join(sorted(set(run.reference.data_files) - found.files.keys()))}")
     if found.hash not in run.reference.hashes:
         raise InvalidInput(f"the problem's code or data is not the run's.{which_files(found)} {advice_for(found)}")
 

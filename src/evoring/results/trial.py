@@ -2,23 +2,29 @@
 
 import asyncio
 import itertools
+import os
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from random import Random
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.contents import some_of
+from evoring.evaluate.inputs import HIDDEN
 from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.protocol import SCRATCH
+from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Hashed
+from evoring.evaluate.workspace import WRITTEN, Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
-from evoring.model.search import ProblemSettings
+from evoring.model.search import ProblemSettings, Reference, Run
 from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
 
+NAMES_ADVISED = 20
 _REPEATS = 2  # of random structures, and as many of bred ones
 
 
@@ -38,6 +44,7 @@ class Trial(msgspec.Struct):
     load_s: float
     memory_bytes: int  # the most that an evaluator held
     attempts: list[Attempt]
+    inputs: list[str]  # sentences on the snapshot, and on what the evaluations used outside it
 
 
 class _Step(msgspec.Struct):
@@ -47,12 +54,12 @@ class _Step(msgspec.Struct):
     record: Record
 
 
-async def _try_problem(settings: ProblemSettings, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
+async def _try_problem(run: Run, workspace: Workspace, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
     rng, numbers, began = Random(seed), itertools.count(), time.monotonic()
     attempts: list[Attempt] = []
     steps: list[_Step] = []
-    memory_bytes = 0
-    async with one_evaluator(settings) as (pool, process):
+    settings, memory_bytes = run.problem, 0
+    async with one_evaluator(settings, workspace) as (pool, process):
         load_s = time.monotonic() - began
         for index in range(count):
             chosen = rng.sample(steps * (1 + (len(steps) == 1)), 2) if steps and 2 * index >= count else []
@@ -64,11 +71,12 @@ async def _try_problem(settings: ProblemSettings, count: int, seed: int, show: C
                 steps.append(step)
             memory_bytes = max(memory_bytes, peak_memory(process.pid))
             show(attempts[-1])
-    async with one_evaluator(settings) as (pool, _):
+        run = replace(run, reference=reference_from(await pool.first_worker.hash(Hash())))
+    async with one_evaluator(settings, workspace) as (pool, _):
         for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
             for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
                 step.attempt.differences = await _differences(pool, step)
-    return Trial(load_s, memory_bytes, attempts)
+    return Trial(load_s, memory_bytes, attempts, list(inputs_in_words(run, workspace.written())))
 
 
 async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int) -> _Step | None:
@@ -111,12 +119,64 @@ async def do(pool: WorkerPool, job: Job) -> Output:
 
 
 @asynccontextmanager
-async def one_evaluator(settings: ProblemSettings) -> AsyncIterator[tuple[WorkerPool, WorkerProcess]]:
-    with tempfile.TemporaryDirectory() as spool, closing(WorkerProcess(settings, {SCRATCH: spool})) as process:
+async def one_evaluator(
+    settings: ProblemSettings, workspace: Workspace
+) -> AsyncIterator[tuple[WorkerPool, WorkerProcess]]:
+    with (
+        tempfile.TemporaryDirectory() as spool,
+        closing(WorkerProcess(settings, workspace.environment | {SCRATCH: spool})) as process,
+    ):
         identity = process.wait_until_loaded()
         with closing(WorkerPool([process], identity, Path(spool))) as pool:
             yield pool, process
 
 
-def run_trial(settings: ProblemSettings, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
-    return asyncio.run(_try_problem(settings, count, seed, show))
+def run_trial(run: Run, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
+    with closing(Workspace(run)) as workspace:
+        return asyncio.run(_try_problem(run, workspace, count, seed, show))
+
+
+def reference_from(hashed: Hashed) -> Reference:
+    return Reference((hashed.hash,), files=hashed.files, sources=hashed.sources, packages=hashed.packages)
+
+
+def undeclared_files(run: Run) -> list[str]:
+    """The data that the problem was seen to read outside its snapshot, without libraries' caches and settings."""
+    read = (name for name, each in run.reference.files.items() if each != OUTPUT and not name.startswith("$"))
+    data = [name for name in read if not (name.startswith(("/", "../")) and HIDDEN.search(name))]
+    return data if run.problem.has_project else []
+
+
+def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
+    """What the snapshot holds, what the problem was seen to use beside it, and the line that would declare each."""
+    if not (run.snapshot and run.problem.has_project):
+        return
+    problem, files = run.problem, [name for name, each in run.project.files.items() if each]
+    parts = {
+        "holds": files,
+        "pins": [*problem.inputs, *problem.environment],
+        "leaves out": list(run.project.left_out),
+        "was tried with": [" ".join(each) for each in run.reference.packages.items()],
+    }
+    yield f"Snapshot {run.snapshot} {'; '.join(f'{verb} {some_of(each)}' for verb, each in parts.items() if each)}."
+    read = [*undeclared_files(run), *run.reference.sources]
+    folders = [os.path.dirname(name) for name in read if "*" in name]
+    if read := [*dict.fromkeys(folders), *(name for name in read if os.path.dirname(name) not in folders)]:
+        yield _advice("The problem reads files outside the snapshot. If the fitness depends on them", "inputs", read)
+    if variables := [name[1:] for name in run.reference.files if name.startswith("$")]:
+        yield _advice("The problem reads variables. If the fitness depends on them", "environment", variables)
+    if written:
+        yield written_in_words(written)
+
+
+def written_in_words(written: list[str]) -> str:
+    names = list(dict.fromkeys("".join(name.partition("/")[:2]) for name in written))
+    return (
+        f"Each evaluator writes its own {some_of(names)}, which end up in its peer's folder, under {WRITTEN}/. "
+        + _advice("If they are no scratch files, and belong in the project", "outputs", names)
+    )
+
+
+def _advice(condition: str, key: str, names: list[str]) -> str:
+    shown = [name for name in names if name.isprintable()][:NAMES_ADVISED]
+    return f"{condition}, add `{key} = {msgspec.json.encode(shown).decode()}` under [problem]."

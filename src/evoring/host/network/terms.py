@@ -36,8 +36,10 @@ def terms_of(run: Run) -> Terms:
         **_dotted("archive", msgspec.structs.asdict(run.archive)),
         **_dotted("members", msgspec.structs.asdict(run.members)),
         "identity": run.identity,
+        "snapshot": run.snapshot,
     }
     del settings["problem.directory"], settings["problem.seed_from"]
+    del settings["problem.outputs"], settings["problem.ignore"]
     del settings["problem.noisy"], settings["problem.tolerance"]  # may be set in a run that has begun
     del settings["islands.founders"]  # likewise
     marks = sorted(mark for table in _marks(run).values() for mark in table.values())

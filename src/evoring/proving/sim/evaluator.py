@@ -296,7 +296,7 @@ class _Worker:
         self._load()
 
     async def hash(self, request: Hash) -> Hashed:
-        return Hashed(self._pool.installation.hash, ())
+        return Hashed(self._pool.installation.hash)
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
         answer: asyncio.Future[Repeat | Failed] = self._loop.create_future()

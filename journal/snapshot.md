@@ -1,0 +1,47 @@
+# The run owns its inputs
+
+## The problem
+
+0.3.0 inferred what a fitness function reads and writes. It scanned source for names of files and scripts, followed listings, and judged from the times of files whether a change was an edit or an output.
+Three separate guessers did that, for rings, for forks and for `minimize`, in 2,358 lines with the check. None saw native code. Each round of testing found another case, and nine known issues
+were left, in both directions: wrong scores were accepted, and right machines were refused.
+
+The two errors cannot both be removed, since an edit by a person and a write by the problem's own program leave the same traces.
+
+## What was weighed
+
+Only the last row was built. The others were judged by reasoning.
+
+| Option | Why not, or why |
+|---|---|
+| Trace system calls | It sees native code, but needs ptrace or fanotify, which clusters deny. It still cannot say what a rare structure will read |
+| Mount an overlay for each worker | It needs user namespaces |
+| Require every input to be declared | No existing program would run, and a forgotten file would be silent |
+| **Copy the project, and declare the rest** | An edit cannot reach the copy, so nothing has to tell it from an output |
+
+## Choices that were not obvious
+
+- **Private folders are temporary, and not in the peer's folder.** They hold links to the project's neighbours and to large inputs, which `scp -r` of a peer's folder would follow. A peer must also evaluate while its own disk is full or stalled.
+- **Three levels of neighbours are linked.** Otherwise `glob("../data/*")` would find nothing, and give a wrong score in silence.
+- **Small files are copied.** Root writes through a link to a read-only file. The linked ones are watched like declared inputs, and the stored copy is repaired at the next start.
+- **Logs are not ignored by their endings.** `result.out` may be a simulator's scratch file, which a link would share, and `flight.log` may be data. The price is that a fork scores everything again after a log in the project has grown.
+- **The list of files is in the run file.** A machine without the stored copy can then say which file of its own differs.
+- **Versions of packages are beside the snapshot, and not in its name.** They are known only after a load, which needs the snapshot, and a lazy import would make the name depend on which structures `init` drew.
+- **An update is a signed file, and no part of the ring's config.** The files must be copied to each machine anyway. Peers need not agree on when they switch, as both snapshots give the same scores.
+- **`minimize` uses the peers' notes of files,** in place of a recorder of its own. A noisy call now stops before a score of changed data counts, so it can be resumed once the data is restored. Before, its folder was given up.
+
+## Wrong guesses
+
+- A file that is newer than the evaluation that reads it was taken to show that the evaluation adds to that folder. Three tests then missed a file that was added a moment before. The folder must have changed since the evaluation listed it.
+- A file that was first named to a program stayed uncompared even after Python had read it, and half a copy passed.
+- Every variable that the function reads was compared on resuming, so `threads=2` began a new search. The variables that evoring sets are left out.
+
+## What cannot be known
+
+| Case | Why |
+|---|---|
+| A noisy run, or a slow one before its first result, depends on an undeclared variable or on the machine | There is no score to repeat; see [One fitness](one-fitness.md#what-is-left). A variable that the code reads may be a host's name or a password, which right machines differ in |
+| Undeclared data that only another program or native code reads | Python sees at most its name, and the same program may write it |
+| Evaluations share a scratch file outside their private folders, or in `minimize`; and the fitness is noisy, clashes are rare, or the machines differ | A lock makes the same uses of a file right, so only a repeated score can show a clash. [The measurements](bugs/function-with-a-scratch-file-gets-wrong-scores.md) |
+
+The net keeps two rules that are not pure records. An undeclared file is watched no longer once it has changed under four tries of one evaluation, or the job would never end. A listing is not compared if the problem runs programs, which may add to it.

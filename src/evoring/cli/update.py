@@ -1,0 +1,43 @@
+"""`evoring update`."""
+
+from evoring.cli.export import collect
+from evoring.cli.target import ANY, RunFile, Target
+from evoring.evaluate import updates
+from evoring.evaluate.contents import differing, some_of
+from evoring.evaluate.snapshot import with_snapshot
+from evoring.model.errors import InvalidInput
+from evoring.results.reevaluate import LEADERS_WITH_PARENTS, refuse_other_scores
+from evoring.system.terminal import say
+
+
+def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: Target = ANY) -> None:
+    """Take a new snapshot of the project, check that it gives the run's best results their scores, and sign it.
+
+    Peers take it up within seconds once it lies beside their run file.
+
+    Parameters
+    ----------
+    same_fitness
+        Your word that the edit changes no score, where no result can show that, as in a noisy run.
+    """
+    run = target.load_run(run_file)
+    if not run.operator:
+        raise InvalidInput("this run has no operator's key, so its snapshot cannot change; `evoring fork` the run")
+    present, edited = updates.latest(run), with_snapshot(run)
+    old, new = present.project, edited.project
+    if names := differing(old.inputs, new.inputs) + differing(old.environment, new.environment):
+        raise InvalidInput(f"the run's declared inputs have changed: {some_of(names)}. `evoring fork` the run")
+    if not (names := differing(old.files, new.files)):
+        say(f"The project is as in the run's snapshot, {present.snapshot}.")
+        return
+    repeated = 0
+    if not run.problem.noisy:
+        repeated = refuse_other_scores(edited, collect(run_file, target, (), LEADERS_WITH_PARENTS).candidates)
+    if not (repeated or same_fitness):
+        raise InvalidInput(
+            f"no result of this run can show whether the edit of {some_of(names)} changes scores. "
+            "If it does not, give --same-fitness. Otherwise `evoring fork` the run"
+        )
+    updates.publish(run, edited)
+    say(f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results.")
+    say(f"Machines that do not share {run.folder} need a copy of its folder evoring-snapshots.")

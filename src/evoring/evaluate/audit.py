@@ -1,0 +1,110 @@
+"""The one audit hook. It tells its listeners which files and variables this process uses through Python.
+
+It sees nothing of what native code or another program does. A run that depends on that must declare it.
+"""
+
+import enum
+import importlib.util
+import os
+import re
+import site
+import sys
+import sysconfig
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any
+
+OURS = os.path.join(os.path.dirname(os.path.dirname(__file__)), "")
+MOST_WORDS = 256  # of one command
+_LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), OURS
+_INSTALLED = tuple(os.path.join(each, "") for each in _LIBRARIES)
+_COMMANDS = {"subprocess.Popen": 1, "os.system": 0, "os.posix_spawn": 1}  # the argument that holds the command
+_WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
+_GO_BETWEENS = "os", "collections.abc", "_collections_abc", "evoring.evaluate.sharing"  # they read for their caller
+_DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
+
+
+class Use(enum.Enum):
+    READ = enum.auto()
+    UPDATE = enum.auto()  # a file in mode "r+", which may be only read
+    CONNECT = enum.auto()  # likewise, a database
+    WRITE = enum.auto()
+    APPEND = enum.auto()
+    REPLACE = enum.auto()  # another file is renamed to it
+    LIST = enum.auto()
+    ENTER = enum.auto()
+    RUN = enum.auto()  # a program starts in this folder
+    PASS = enum.auto()  # a word of its command, which may be a path
+    VARIABLE = enum.auto()
+
+
+class Unwatched(str):
+    """A path that evoring opens, and not the problem."""
+
+    __slots__ = ()
+
+
+_PLAIN = {"os.listdir": Use.LIST, "os.scandir": Use.LIST, "os.chdir": Use.ENTER, "sqlite3.connect": Use.CONNECT}
+_EVENTS = frozenset(("open", "os.rename", *_PLAIN, *_COMMANDS))
+_listeners: list[Callable[[Use, str], None]] = []
+_iterated: dict[str, str] = {}
+
+
+def listen(listener: Callable[[Use, str], None]) -> None:
+    """The listener gets an absolute path or a variable's name, just before each use."""
+    if not _listeners:
+        sys.addaudithook(_hook)
+        os.environ.__class__ = _Environment
+    _listeners.append(listener)
+
+
+def is_installed(path: str) -> bool:
+    return path.startswith(_INSTALLED) or "/site-packages/" in path
+
+
+def _hook(event: str, arguments: tuple[Any, ...]) -> None:
+    if event in _EVENTS:
+        with suppress(OSError, ValueError, TypeError):  # a descriptor, or an argument that the call will refuse
+            for use, name in _uses(event, arguments):
+                if not (isinstance(name, Unwatched) or _DEVICES.match(path := os.path.abspath(os.fsdecode(name)))):
+                    if use is Use.READ and path.endswith(".pyc"):
+                        path = importlib.util.source_from_cache(path)
+                    for listener in _listeners if "/__pycache__/" not in path else ():
+                        listener(use, path)
+
+
+def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
+    if event == "open":
+        flags = arguments[2] & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
+        writes = Use.APPEND if flags & os.O_APPEND else Use.WRITE
+        yield {os.O_RDONLY: Use.READ, os.O_RDWR: Use.UPDATE}.get(flags, writes), arguments[0]
+    elif event == "os.rename":
+        yield Use.REPLACE, arguments[1]
+    elif event in _COMMANDS:
+        command, folder = arguments[_COMMANDS[event]], (event == "subprocess.Popen" and arguments[2]) or "."
+        yield Use.RUN, folder
+        parts = list(map(os.fsdecode, command if isinstance(command, list | tuple) else [command]))
+        for word in dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS]):
+            yield Use.PASS, os.path.join(os.fsdecode(folder), word)
+    elif not sys._getframe(2).f_code.co_filename.startswith("<frozen importlib"):
+        yield _PLAIN[event], arguments[0] or "."
+
+
+class _Environment(type(os.environ)):  # type: ignore[misc]
+    """Python has no audit event for a variable. Reads by libraries, and copies of all variables, are not told."""
+
+    def __iter__(self) -> Iterator[str]:
+        for name in super().__iter__():
+            _iterated[name] = name
+            yield name
+
+    def __getitem__(self, name: str) -> Any:
+        frame = sys._getframe(1)
+        while frame.f_back and frame.f_globals.get("__name__") in _GO_BETWEENS:
+            frame = frame.f_back
+        if _iterated.get(name) is not name and not (
+            is_installed(file := frame.f_code.co_filename) or "<frozen " in file
+        ):
+            for listener in _listeners:
+                listener(Use.VARIABLE, name)
+        return super().__getitem__(name)

@@ -1,0 +1,86 @@
+"""Later snapshots of a run, as after an edit of `breed`.
+
+A peer runs the snapshot that its run file names, or the latest one that the operator has signed for this run. The
+operator's key stays with whoever made the run: it is in no run file, client file or peer's folder. So neither the
+ring's secret nor its token gives the power to run code.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec.structs import replace
+
+from evoring.evaluate import snapshot
+from evoring.model.errors import InvalidInput
+from evoring.model.files import write_private
+from evoring.model.search import Run, Snapshot
+
+
+class Update(msgspec.Struct, frozen=True):
+    run_id: str
+    serial: int
+    project: Snapshot
+    signature: bytes = b""
+
+    @property
+    def signed_part(self) -> bytes:
+        return b"evoring update\0" + msgspec.json.encode(replace(self, signature=b""), order="sorted")
+
+
+def key_file() -> Path:
+    return Path(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "evoring", "operator.key")
+
+
+def operator_key() -> Ed25519PrivateKey:
+    """It is made at its first use."""
+    try:
+        if not (path := key_file()).exists():
+            path.parent.mkdir(0o700, parents=True, exist_ok=True)
+            with suppress(FileExistsError):
+                write_private(path, os.urandom(32).hex().encode(), overwrite=False)
+        return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(path.read_text()))
+    except (OSError, ValueError) as error:
+        raise InvalidInput(f"cannot use the operator's key in {key_file()}: {error}") from None
+
+
+def publish(run: Run, updated: Run) -> None:
+    """Stores the new snapshot beside the run file, and signs it."""
+    if (key := operator_key()).public_key().public_bytes_raw().hex() != run.operator:
+        raise InvalidInput(f"{key_file()} is not the key with which the run was made; copy that file from there")
+    update = Update(run.run_id, _latest(run).serial + 1, updated.project)
+    try:
+        snapshot.store(updated, Path(run.folder))
+        _write(run, replace(update, signature=key.sign(update.signed_part)))
+    except OSError as error:
+        raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
+
+
+def latest(run: Run) -> Run:
+    """With the snapshot that its peers should run now."""
+    update = _latest(run)
+    return replace(run, snapshot=snapshot.name_of(update.project), project=update.project) if update.serial else run
+
+
+def _latest(run: Run) -> Update:
+    found = [Update(run.run_id, 0, run.project)]
+    for folder in filter(None, (run.folder, *run.copied_from)) if run.operator else ():
+        with suppress(OSError, ValueError, msgspec.DecodeError, InvalidSignature):
+            update = msgspec.json.decode(_path(run, folder).read_bytes(), type=Update)
+            Ed25519PublicKey.from_public_bytes(bytes.fromhex(run.operator)).verify(update.signature, update.signed_part)
+            if update.run_id == run.run_id and update.serial > found[-1].serial:
+                found.append(update)
+                if run.folder not in ("", folder):  # a launcher's copy must not fall back while the original is away
+                    _write(run, update)
+    return found[-1]
+
+
+def _write(run: Run, update: Update) -> None:
+    write_private(_path(run, run.folder), msgspec.json.encode(update), overwrite=True)
+
+
+def _path(run: Run, folder: str) -> Path:
+    return Path(folder, snapshot.STORE, f"update-{run.run_id}.json")

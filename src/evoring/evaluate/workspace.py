@@ -1,0 +1,198 @@
+"""Gives each worker a private working folder over the run's snapshot.
+
+    ROOT/plan                 what the workers need to know. ROOT is locked for as long as it is in use
+    ROOT/a/b/c/               stands for the folder that holds the project, and has links to the project's neighbours
+    ROOT/a/b/c/PROJECT/       copies of the snapshot's small files, and links to all else
+    ROOT/a/b/c/PROJECT.0/     a copy of that, for a process that loads the problem
+    ROOT/a/b/c/PROJECT.0.5/   a copy of that as it was loaded, for one of its forks
+
+ROOT is a temporary folder. It is outside the peer's own, so that a stalled disk there stops no evaluation, and a backup
+follows no link. What evaluations leave in their folders is moved to the peer's at its exit, or else at its next start.
+"""
+
+import fcntl
+import itertools
+import os
+import shutil
+import sys
+import tempfile
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from evoring.evaluate import snapshot
+from evoring.evaluate.contents import Digests, differing, some_of, state_of, variable_digest
+from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.search import ProblemSettings, Run
+
+VARIABLE = "EVORING_WORKSPACE"  # ROOT
+WRITTEN = "written"  # in a peer's folder
+COPIED_BYTES = 8_000_000  # for each worker; the larger files are linked
+LEVELS, NEIGHBOURS = 3, 1000
+_PREFIX = "evoring-work-"
+
+
+class Plan(msgspec.Struct, frozen=True):
+    snapshot: str = ""
+    template: str = ""  # empty: the workers share the project's own folder
+    inputs: Digests = {}  # the declared ones
+    linked: Digests = {}  # the snapshot's large files, by path
+    keep_in: bytes = b""
+
+
+class Workspace:
+    def __init__(self, run: Run, data: Path | None = None) -> None:
+        """`data` is the peer's folder. Raises InvalidInput if this machine's files or variables are not the run's."""
+        variables = {name: variable_digest(name, os.environ.get(name)) for name in run.project.environment}
+        if names := differing(variables, run.project.environment):
+            raise InvalidInput(f"{some_of(names)} had another value when the run began. Set that, or fork the run")
+        self.environment: dict[str, str] = {}  # for its workers
+        if not run.snapshot:
+            return
+        threading.Thread(target=_sweep, daemon=True).start()
+        try:
+            self._root = Path(tempfile.mkdtemp(prefix=_PREFIX)).resolve()
+            self._lock, self.environment = _lock(self._root), {VARIABLE: str(self._root)}
+            template, linked = _lay_out(run, self._root) if run.problem.has_project else ("", {})
+            keep_in = bytes(data.absolute() / WRITTEN) if data else b""
+            plan = Plan(run.snapshot, template, run.project.inputs, linked, keep_in)
+            (self._root / "plan").write_bytes(msgspec.msgpack.encode(plan))
+        except BaseException as error:
+            self.close()
+            if isinstance(error, OSError):
+                raise Unsure(f"cannot make the evaluators' folders, which go in TMPDIR: {error}") from None
+            raise
+
+    def written(self) -> list[str]:
+        """The names of the files that evaluations have left in their private folders."""
+        return sorted({name for _, name in _written(self._root)}) if self.environment else []
+
+    def close(self) -> None:
+        if self.environment:
+            self.environment = {}
+            with suppress(OSError):  # the next start tries again
+                _retire(self._root)
+            os.close(self._lock)
+
+
+def plan_in(root: str | Path | None) -> Plan:
+    return msgspec.msgpack.decode(Path(root, "plan").read_bytes(), type=Plan) if root else Plan()
+
+
+def enter_a_copy(original: str) -> str:
+    """Makes a copy that no live process has the current folder. A worker's successor thus finds one ready."""
+    for folder in (f"{original}.{number}" for number in itertools.count()):
+        with suppress(BlockingIOError):
+            os.makedirs(claim := f"{folder}.claim", exist_ok=True)
+            _lock(claim)
+            break
+    if not os.path.exists(folder):
+        draft = tempfile.mkdtemp(dir=claim)
+        shutil.copytree(original, draft, symlinks=True, copy_function=_copy_or_link, dirs_exist_ok=True)
+        os.rename(draft, folder)
+    os.chdir(folder)
+    os.environ["PWD"] = folder
+    sys.path[:] = [folder if each == original else each for each in sys.path]
+    return folder
+
+
+def link_back(link: str, target: str) -> None:
+    """An evaluation that renames a draft to a declared output replaces only the link. This completes that write."""
+    if os.path.isfile(link):
+        shutil.move(link, draft := f"{target}.{os.urandom(4).hex()}")
+        os.replace(draft, target)
+    elif os.path.isdir(link):
+        shutil.copytree(link, target, dirs_exist_ok=True)
+        shutil.rmtree(link)
+    os.symlink(target, link)
+
+
+def _copy_or_link(source: str, target: str) -> None:
+    """A large file is one that the constructor has made, such as a cache."""
+    os.link(source, target) if os.path.getsize(source) > 8 * COPIED_BYTES else shutil.copy2(source, target)
+
+
+def _lay_out(run: Run, root: Path) -> tuple[str, Digests]:
+    try:
+        files = snapshot.store(run, Path(run.folder or root))
+    except OSError:  # the run file's folder is full or read-only
+        files = snapshot.store(run, root)
+    project, entries = Path(run.problem.path_of(".")), run.project.files
+    template = root.joinpath(*("up",) * (LEVELS + 2 - len(project.parts)), *project.parts[1:][-LEVELS - 1 :])
+    for name in (".", *(name for name in entries if not entries[name])):
+        (template / name).mkdir(parents=True, exist_ok=True)
+    room, linked = COPIED_BYTES, {}
+    for size, name in sorted(((files / name).stat().st_size, name) for name in entries if entries[name]):
+        if (room := room - size) >= 0 or name.endswith(".py"):
+            shutil.copy2(files / name, template / name)
+            (template / name).chmod(0o755 if entries[name].endswith(snapshot.EXECUTABLE) else 0o644)
+        else:
+            (template / name).symlink_to(files / name)
+            linked[str(files / name)] = entries[name].removesuffix(snapshot.EXECUTABLE)
+    _link_the_rest(run.problem, run.project.left_out, template)
+    return str(template), linked
+
+
+def _link_the_rest(settings: ProblemSettings, left_out: tuple[str, ...], template: Path) -> None:
+    names = [*settings.inputs, *settings.outputs, *left_out]
+    for up in ("../" * level for level in range(1, LEVELS + 1)):
+        with suppress(OSError), os.scandir(settings.path_of(up)) as neighbours:
+            names += (up + each.name for each in itertools.islice(neighbours, NEIGHBOURS))
+    for name in settings.outputs:
+        os.makedirs(settings.path_of(os.path.dirname(name)), exist_ok=True)
+    for target in sorted(set(map(settings.path_of, names))):
+        link = Path(os.path.normpath(template / os.path.relpath(target, settings.path_of("."))))
+        is_ours = link.parent.resolve() == link.parent and link.is_relative_to(template.parents[LEVELS - 1])
+        if is_ours and not template.is_relative_to(link):  # nothing may be made or removed through another link
+            shutil.rmtree(link, ignore_errors=True)  # an output that was declared after the snapshot was taken
+            link.unlink(missing_ok=True)
+            link.parent.mkdir(parents=True, exist_ok=True)
+            link.symlink_to(target)
+
+
+def _lock(folder: str | Path) -> int:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        os.close(descriptor)
+        raise
+    return descriptor
+
+
+def _written(root: Path) -> list[tuple[Path, str]]:
+    """Each file that is not as in the folder from which its own was copied, with its own folder."""
+    found, template = [], plan_in(root).template
+    for claim in Path(template).parent.glob("*.claim") if template else ():
+        folder = claim.with_suffix("")
+        for place, _, names in () if claim.is_symlink() else os.walk(folder):
+            for path in (Path(place, name) for name in names if not place.endswith("/__pycache__")):
+                name = str(path.relative_to(folder))
+                now, before = state_of(str(path)), state_of(str(folder.with_suffix("") / name))
+                if now and not path.is_symlink() and now[:2] != (before or ())[:2]:
+                    found.append((folder, name))
+    return found
+
+
+def _retire(root: Path) -> None:
+    if (root / "plan").exists() and (keep_in := os.fsdecode(plan_in(root).keep_in)):
+        for folder, name in _written(root):
+            Path(keep_in).mkdir(exist_ok=True)  # this fails, and so keeps the files, while the peer's folder is away
+            target = Path(keep_in, f"{folder.name}-{root.name.removeprefix(_PREFIX)}", name)
+            target.parent.mkdir(parents=True, exist_ok=True)
+            shutil.move(folder / name, target)
+    shutil.rmtree(root)
+
+
+def _sweep() -> None:
+    """Retires the workspaces of this user's processes that were killed."""
+    for plan in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*/plan"):
+        with suppress(OSError, msgspec.DecodeError):
+            if plan.parent.lstat().st_uid == os.getuid():
+                lock = _lock(plan.parent)
+                try:
+                    _retire(plan.parent)
+                finally:
+                    os.close(lock)

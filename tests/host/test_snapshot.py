@@ -1,0 +1,173 @@
+"""What a snapshot holds, and what evaluators see through it."""
+
+import asyncio
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.cli.init import new_run, write_new_run
+from evoring.evaluate import snapshot, updates, workspace
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_run, load_search
+from tests.host.support import a_run, on_uvloop
+from tests.host.test_other_data import PROBLEM, a_machine, put
+from tests.host.test_outputs_beside_data import CASES
+from tests.ring.harness import write_search
+
+CAT = 'os.popen("sh run.sh").read()'
+MAPS = 'self.data = mmap.mmap(os.open("a", os.O_RDONLY), 0, access=mmap.ACCESS_READ)'
+
+
+@pytest.fixture
+def home(tmp_path):
+    for name, text in {"a": "1", "run.sh": "cat a", "cases/case_1.txt": "1", "cases/notes.txt": "5"}.items():
+        put(tmp_path / "project" / name, text)
+    return tmp_path / "project"
+
+
+def taken(home, problem=""):
+    search = load_search(write_search(home, problem=problem))
+    (home / "hill.py").write_text("")
+    return snapshot.with_snapshot(a_run(problem=search.problem))
+
+
+async def a_noisy_run(home, value, loading="pass", problem="", outputs=()):
+    search = write_search(home, problem=f"noisy = true\n{problem}", outputs=outputs)
+    (home / "hill.py").write_text(PROBLEM.format(value=value, loading=loading))
+    write_new_run(await asyncio.to_thread(new_run, load_search(search), None), home.parent / "run.toml")
+    return load_run(home.parent / "run.toml")
+
+
+def test_a_snapshot_holds_no_secret_and_nothing_of_a_run(home, monkeypatch):
+    monkeypatch.setenv("KEY", "hunter2")
+    before = taken(home, 'environment = ["KEY"]')
+    others = {".env": "A=1", "ring/launcher.lock": "", "disk/peer.db": "", "old.toml.bak": 'api_token = "t"'}
+    others |= {"cases/id": "-----BEGIN OPENSSH PRIVATE KEY-----", "env/pyvenv.cfg": ""}
+    for name, text in others.items():
+        put(home / name, text)
+    (home / "cases" / "loop").symlink_to(home.parent)
+    after = taken(home.rename(home.with_name("moved")), 'timeout_s = 5\nenvironment = ["KEY"]')
+    assert after.snapshot == before.snapshot and "hunter2" not in repr(after)
+    assert set(after.project.files) == {"a", "run.sh", "hill.py", "cases", "cases/case_1.txt", "cases/notes.txt"}
+
+
+def test_a_log_that_grows_before_the_snapshot_is_stored_is_stored_as_it_was(home):
+    run = taken(home)
+    put(home / "a", "12")
+    assert (snapshot.store(run, home.parent) / "a").read_text() == "1"
+
+
+def test_a_large_project_is_refused_with_the_line_that_mends_it(home):
+    with open(home / "cases" / "huge", "wb") as file:
+        file.truncate(snapshot.MOST_BYTES)
+    with pytest.raises(InvalidInput, match=r"cases \(256 MB.* add `inputs = \[\"cases\"\]`"):
+        taken(home)
+    problem = replace(load_search(home / "search.toml").problem, ignore=("hu*",))
+    assert "cases/huge" not in snapshot.with_snapshot(a_run(problem=problem)).project.files
+
+
+@on_uvloop
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize(
+    ("value", "loading", "name"), [(CAT, "pass", "a"), ("self.data[:]", MAPS, "a"), (CASES, "pass", "cases/case_2.txt")]
+)
+async def test_no_edit_reaches_a_noisy_run_however_its_data_is_read(home, value, loading, name, is_declared):
+    run = await a_noisy_run(home, value, loading, 'inputs = ["a", "cases"]' * is_declared)
+    with a_machine(run, home) as evaluate:
+        assert [await evaluate() for _ in range(3)] == [1, 1, 1]
+        put(home / name, "2")
+        outcomes = [await evaluate()]
+    with a_machine(run, home) as evaluate:
+        outcomes.append(await evaluate())
+    assert all(f"It differs in {name}." in str(each) if is_declared else each == 1 for each in outcomes), outcomes
+
+
+@on_uvloop
+async def test_a_declared_input_that_is_wrong_only_within_an_evaluation_is_in_no_score(home):
+    spoils = 'os.popen("[ -e once ] || echo 5 > a; cat a; [ -e once ] || printf 1 > a; touch once").read()'
+    run = await a_noisy_run(home, f'{spoils} if "spoils" in structure else {CAT}', problem='inputs = ["a"]')
+    with a_machine(run, home) as evaluate:
+        for _ in range(5):
+            put(home / "a", "1")
+            assert await evaluate() == 1
+        await asyncio.sleep(0.02)  # a tick of the clock of files
+        assert await evaluate(spoils=True) == 1
+
+
+@on_uvloop
+async def test_a_database_that_is_seldom_written_refuses_no_restarted_machine_and_is_kept(home):
+    run = await a_noisy_run(home, '"good" in structure and os.system("echo 2 >> a")')
+    for _ in range(2):
+        with a_machine(run, home) as evaluate:
+            assert [await evaluate(), await evaluate(good=True)] == [0, 0]
+    assert [each.read_text() for each in (home / "a", *home.parent.glob("written/*/*"))] == ["1", "12\n", "12\n"]
+
+
+@on_uvloop
+async def test_declared_outputs_reach_the_project_even_by_a_rename(home):
+    writes = '"w" in structure and os.system("echo 1 >> log; echo 2 > out/x; echo 3 > draft; mv draft best")'
+    with a_machine(await a_noisy_run(home, writes, outputs=["log", "out/", "best"]), home) as evaluate:
+        assert [await evaluate(w=n) for n in range(2)] == [0, 0]
+    assert [(home / name).read_text() for name in ("log", "out/x", "best")] == ["1\n1\n", "2\n", "3\n"]
+
+
+@on_uvloop
+async def test_a_write_to_a_linked_file_of_the_snapshot_is_in_no_score(home, monkeypatch):
+    monkeypatch.setattr(workspace, "COPIED_BYTES", 0)
+    run = await a_noisy_run(home, f'("w" in structure and os.system("chmod u+w a; echo 2 > a")) or {CAT}')
+    with a_machine(run, home) as evaluate:
+        assert "files/a." in str(await evaluate(w=1))
+    with a_machine(run, home) as evaluate:
+        assert await evaluate() == 1
+
+
+@on_uvloop
+async def test_a_machine_needs_either_the_stored_snapshot_or_the_same_project(home):
+    run = await a_noisy_run(home, CAT)
+    copy = home.rename(home.with_name("copy"))
+    with a_machine(load_run(home.parent / "run.toml"), copy) as evaluate:
+        assert await evaluate() == 1
+    shutil.rmtree(home.parent / snapshot.STORE)
+    put(copy.rename(home) / "a", "2")
+    with pytest.raises(InvalidInput, match=r"differs in a\."):
+        workspace.Workspace(run)
+
+
+@on_uvloop
+async def test_init_names_what_the_problem_uses_beside_its_snapshot(home, capsys, monkeypatch):
+    monkeypatch.setenv("GAIN", "1")
+    put(home.parent / "data" / "b", "1")
+    value = '(dict(os.environ), Path("log").touch(), os.getenv("GAIN"), Path("../data/b").read_text())[3]'
+    await a_noisy_run(home, value, 'os.environ.get("AT_LOAD")')
+    said = capsys.readouterr().out
+    for line in ('inputs = ["../data/b"]', 'environment = ["AT_LOAD","GAIN"]', 'outputs = ["log"]', "holds a, cases/"):
+        assert line in said
+
+
+def test_a_machine_with_another_value_of_a_declared_variable_is_refused(home, monkeypatch):
+    run = taken(home, 'environment = ["GAIN"]')
+    workspace.Workspace(run).close()
+    monkeypatch.setenv("GAIN", "")
+    with pytest.raises(InvalidInput, match="GAIN had another value"):
+        workspace.Workspace(run)
+
+
+@on_uvloop
+async def test_only_the_operators_key_can_change_the_code_of_a_run(home, monkeypatch):
+    run = await a_noisy_run(home, "1")
+    assert updates.key_file().read_text() not in (home.parent / "run.toml").read_text()
+    put(home / "a", "2")
+    updates.publish(run, edited := snapshot.with_snapshot(run))
+    assert updates.latest(run).project == edited.project != run.project
+    (signed,) = Path(run.folder, snapshot.STORE).glob("update-*")
+    shutil.copy(signed, signed.with_name("update-other.json"))
+    assert updates.latest(replace(run, run_id="other")).snapshot == run.snapshot
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(home.parent / "another"))
+    with pytest.raises(InvalidInput, match="not the key"):
+        updates.publish(run, edited)
+    os.unlink(signed)
+    updates.publish(replace(run, operator=updates.operator_key().public_key().public_bytes_raw().hex()), edited)
+    assert updates.latest(run) == run
