@@ -43,7 +43,7 @@ groups:
           summary: Archive entries of run {{ $labels.run }} have lacked a copy for 5 minutes; see `evoring status`.
 
       - alert: EvoringRingCopiesMissing
-        # Covers the peers that are not scraped. Their counts lag by a lap of the token, hence the longer wait.
+        # Covers the peers that are not scraped. Under churn some peer often lacks copies, hence the longer wait.
         expr: min by (run) (evoring_ring_missing_copies) > 0
         for: 30m
         labels:

@@ -14,11 +14,11 @@ def test_a_hub_that_has_not_heard_of_an_absent_peer_asks_what_it_has_made(monkey
     freeze = shares.Shares._freeze
 
     async def as_a_newcomer(hub, request):
-        uses = await freeze(hub, request)
-        if 2 not in uses:
+        frozen = await freeze(hub, request)
+        if 2 not in frozen.uses:
             hub._progress.rows.pop(2, None)
             hub._claims.last_claims.pop(2, None)
-        return uses
+        return frozen
 
     monkeypatch.setattr(shares.Shares, "_freeze", as_a_newcomer)
     faults = (Kill(at_s=1, for_s=20, victims=(2,)),)

@@ -9,6 +9,7 @@ import random
 import socket
 import threading
 import time
+from collections import Counter
 
 import msgspec
 import uvloop
@@ -186,6 +187,8 @@ class FakeApi:
             epoch=4,
             members=tuple(range(self.peers)),
             margin=(self.peers - 1) // 2 - len(self.down),
+            counts_age_s=1.2,
+            restarts=views.Restarts(dict(Counter(each.outcome for each in self.members if each.outcome))),
         )
         return replace(status, **self.changes)
 

@@ -25,7 +25,8 @@ from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
 from evoring.peer.saved.manifest import Losses
-from evoring.peer.termination.progress import ProgressSnapshot, Row, Sample
+from evoring.peer.termination.progress import ProgressSnapshot, Sample
+from evoring.peer.termination.rows import Row
 from tests.ring.harness import Ring, write_search
 from tests.web.browser import chromium, new_page
 from tests.web.fakes import FakeApi, make_run, serving

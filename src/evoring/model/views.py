@@ -193,6 +193,13 @@ class HistoryFiles(View, frozen=True):
     sizes: list[int]  # of two copies of a file, the larger has everything
 
 
+class Restarts(View, frozen=True):
+    last: dict[Outcome, int] = {}  # the members, by the outcome of their last start
+    recovered: int = 0  # this and the next count the starts of the whole run that had that outcome
+    lost: int = 0
+    lost_at: float | None = None  # Unix time of the latest start, among the members' last, that lost its state
+
+
 class Status(View, frozen=True):
     state: Literal["waiting", "running", "finished"]
     peer: int | None  # who answered; None until it has an id
@@ -233,6 +240,8 @@ class Status(View, frozen=True):
     former_recovered: int = 0  # `times_recovered` and `times_lost`, of all who are members no longer
     former_lost: int = 0
     missing_files: int = 0  # how many of the `missing_copies` are of the history
+    counts_age_s: float | None = None  # how long ago the peers reported these counts; None if that is not known
+    restarts: Restarts = Restarts()
 
     @property
     def absent(self) -> list[int]:

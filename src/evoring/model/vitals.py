@@ -1,10 +1,11 @@
 """How each peer's recent evaluations went, and which peers stand out by more than chance or the search explains."""
 
 import math
+import re
 import statistics
 import zlib
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
@@ -23,11 +24,12 @@ MANY_FAIL_PERCENT = 27
 DEADBAND_PERCENT = 6
 SLOW_MARGIN_MS = 20  # less may be the machine's scheduler
 
+_FIGURE = re.compile(r"\d+(?:\.\d+)?(?:e[-+]\d+)?")
 _REMEDY = "`evoring failures` shows the causes. They keep trying meanwhile."
 
 
 class Vitals(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Small integers, since the token carries them for every peer."""
+    """Small integers, since every row of progress has them."""
 
     failing_percent: int = 0
     cost_ms: int = 0  # a geometric mean; 0: too few to tell
@@ -75,6 +77,15 @@ class Gauge:
 def outliers(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obstacle]:
     yield from _failing(peers, all_fail)
     yield from _slow({peer: each for peer, each in peers.items() if each.cost_ms})
+
+
+def joined(obstacles: Iterable[Obstacle]) -> list[Obstacle]:
+    """Joins the outliers of several groups. Those that differ only in their figures become one, with the highest."""
+    by_wording: dict[str, Obstacle] = {}
+    for each in sorted(obstacles, key=lambda each: [*map(float, _FIGURE.findall(each.message))]):
+        known = by_wording.get(wording := _FIGURE.sub("", each.message), each)
+        by_wording[wording] = msgspec.structs.replace(each, peers=sorted({*known.peers, *each.peers}))
+    return list(by_wording.values())
 
 
 def _failing(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obstacle]:

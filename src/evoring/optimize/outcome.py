@@ -25,6 +25,7 @@ from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
+from evoring.peer.termination.rows import Row
 from evoring.results.collect import from_disks
 from evoring.results.held import weights_of, with_held_records
 from evoring.results.history import COLUMNS, history_of_disks
@@ -185,7 +186,7 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
 
 def counts(disks: list[Path]) -> tuple[int, int]:
     """Of evaluations and failures, from each peer's own row."""
-    rows: list[progress.Row] = []
+    rows: list[Row] = []
     for data in disks:
         with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
             if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):

@@ -26,6 +26,7 @@ from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.submits import Submit, refuse_if_stopping
+from evoring.peer.termination.progress import ProgressSnapshot
 from evoring.peer.waiting import in_turn, now, resolve, within
 
 P = ParamSpec("P")
@@ -33,8 +34,9 @@ T = TypeVar("T")
 
 STATUS_BEST_S = 1.0
 FINAL_BEST_S = 8.0  # more, at most
+COUNTS_S = 1.0
 FINAL_COUNTS_S = 2.0
-SLACKS_FOR_COUNTS = 6  # two polls
+SLACKS_FOR_COUNTS = 6
 FOUNDING_S = 5.0
 
 
@@ -309,9 +311,16 @@ class PeerApi:
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
         if read_best and best is None and self.node.register.finished:  # the read may be waiting for slow syncs
             best = await within(min(FINAL_BEST_S, 2 * self.node.ctx.store.patience_s), _caught(self.best()))
-        await within(FINAL_COUNTS_S + SLACKS_FOR_COUNTS * self.node.ctx.health.slack_s, self.node.last_counts.gather())
+        await self._refresh_the_counts()
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
         return status.of_ring(self.member if of_a_member else self.node, ranked, best_refused=isinstance(best, Unsure))
+
+    async def _refresh_the_counts(self) -> None:
+        node = self.node
+        if node.serving and not node.ctx.is_applicant and node.census.is_due:
+            patience_s = FINAL_COUNTS_S + SLACKS_FOR_COUNTS * node.ctx.health.slack_s
+            refresh = _in_the_node(lambda api: api.node.census.refresh())
+            await within(patience_s if node.register.finished else COUNTS_S, _caught(refresh(self)))
 
     @_sheddable
     @_in_the_node
@@ -334,7 +343,13 @@ class PeerApi:
         return status.of_peer(self.node)
 
     async def ring(self, of_a_member: bool = False) -> views.Ring:
-        return status.of_members(self.member if of_a_member else self.node)
+        node = self.member if of_a_member else self.node
+        await self._refresh_the_counts()
+        return status.of_members(node, None if node.progress.is_whole else await self._all_rows())
+
+    @_in_the_node
+    async def _all_rows(self) -> ProgressSnapshot:
+        return await self.node.census.table()
 
     async def islands(self) -> views.Islands:
         islands = (self.member if self.node.ctx.config.is_started else self.node).state.islands

@@ -76,6 +76,7 @@ class Lifecycle:
             keep_the_best(ctx, node.register, node.lookup, node.archive),
         ):
             ctx.spawn(work)
+        ctx.spawn(node.census.run())
         ctx.spawn(node.recent.run())
         await node.claims.run()
 
@@ -248,7 +249,7 @@ class Lifecycle:
             ctx.spawn(self._remember_the_id())
         has_left = await node.wishes.run(is_seated=lambda: node.joining.id is not None)
         # The config credits it only with the counts that were known when it was removed.
-        told = ctx.spawn(node.token.exchange(itertools.islice(ctx.members.staying(ctx.me), TOLD_THE_COUNTS)))
+        told = ctx.spawn(node.census.exchange(itertools.islice(ctx.members.staying(ctx.me), TOLD_THE_COUNTS)))
         if has_left:
             islands = [f"a copy of former peer {peer}'s islands" for peer in node.replica.unreadable]
             if files := islands + node.history.left_behind:

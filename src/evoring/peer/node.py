@@ -57,8 +57,8 @@ from evoring.peer.search.migration import Migration
 from evoring.peer.search.recent import RecentResults
 from evoring.peer.search.state import State
 from evoring.peer.search.tallies import account_in
+from evoring.peer.termination.census import Census
 from evoring.peer.termination.finish import Termination
-from evoring.peer.termination.last_counts import LastCounts
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.reporter import ProgressReporter
 from evoring.peer.termination.shares import Shares
@@ -95,7 +95,8 @@ class Node:
             self.leader_poll,
             lambda: self.progress.elapsed_s,
         )
-        self.token = TokenRing(ctx, self.progress, self.register, self._on_heartbeat)
+        self.census: Census = Census(ctx, self.register, self.progress, lambda: self.watchdog.unheard())
+        self.token = TokenRing(ctx, self.register, self._on_heartbeat)
 
         self.snapshots = SavedStateStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
@@ -126,9 +127,9 @@ class Node:
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
-        self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self._tally_of)
+        self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self._tallies_of)
         self._wire_the_changes(seeds, ports)
-        self._wire_the_reports(scatter)
+        self._wire_the_reports()
         self.inventories = Inventories(ctx, self.register)
 
         self.import_obstacle: Callable[[], Obstacle] | None = None  # of a fork's importer, once that has begun
@@ -162,6 +163,7 @@ class Node:
             self.outbox,
             lambda: self.state.islands.records.values(),
             lambda heartbeat: self.token.hear(heartbeat),
+            lambda: self.token.hold_a_round(),
         )
         self.leaderboard = Leaderboard(ctx, self.register, self.index, self.leader_poll, self.listing, self.best)
 
@@ -189,7 +191,7 @@ class Node:
             ctx,
             scatter,
             self.progress,
-            self.token,
+            self.census,
             self.claims,
             state,
             self.breeder,
@@ -209,19 +211,20 @@ class Node:
 
     def _wire_the_changes(self, seeds: Sequence[str], ports: Ports) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
-        coordinator = self.coordinator = Coordinator(ctx, register, reconfigurer, self.progress.accounts)
+        coordinator = self.coordinator = Coordinator(
+            ctx, register, reconfigurer, self.progress.accounts, self.census.accounts_of
+        )
         self.joining = Joining(ctx, register, coordinator, self.repair.intake, seeds, ports.seat, ports.unnamed_seat)
         self.generations = Generations(ctx, register, reconfigurer)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
-        parts = self.detector, self.losses, self.room, self.termination.rule_met, self.token.exchange
+        parts = self.detector, self.losses, self.room, self.termination.rule_met, self.census.require_fresh_counts
         self.operator = Operator(ctx, register, reconfigurer, coordinator, *parts)
 
-    def _wire_the_reports(self, scatter: ScatterGather) -> None:
+    def _wire_the_reports(self) -> None:
         ctx, register, progress, state = self.ctx, self.register, self.progress, self.state
-        self.last_counts = LastCounts(ctx, register, scatter, progress, self.token)
         parts = self.breeder, self.migration, self.replicator, self.termination
-        self.watchdog = Watchdog(ctx, register, progress, state, *parts)
+        self.watchdog: Watchdog = Watchdog(ctx, register, progress, state, *parts)
         self.progress_reporter: ProgressReporter = ProgressReporter(
             ctx,
             progress,
@@ -245,9 +248,8 @@ class Node:
         self.state.adopt(snapshot)
         self.evaluates_until = max(self.evaluates_until, now())
 
-    def _tally_of(self, peer: int) -> tuple[Tally, int]:
-        row = self.progress.rows.get(peer)
-        return (row.tally, row.missing_copies) if row else ((0, 0), 0)
+    async def _tallies_of(self, peers: PeerSet) -> dict[int, tuple[Tally, int]]:
+        return {row.peer: (row.tally, row.missing_copies) for row in (await self.census.rows_of(peers)).rows}
 
     def _on_progress_merged(self) -> None:
         self.ctx.members.failing_disks = self.progress.failing_disks() - peerset.of([self.ctx.me])
@@ -261,6 +263,7 @@ class Node:
 
     def _on_heartbeat(self, heartbeat: Heartbeat | None) -> None:
         self.ctx.spawn(self.leader_poll.poll(heartbeat))
+        self.ctx.spawn(self.census.take())
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
@@ -290,7 +293,7 @@ class Node:
         if hand_over.OWN_ISLANDS in behind and self.replicator.has_unsaved_results and not is_working:
             self.replicator.commit()
         if is_complete := not is_working and not behind:
-            self.token.tell_everyone()
+            self.census.tell_the_group()
             if len(heirs) < self.register.copies:
                 self.ctx.log("few_copies", holders=len(heirs))
         return is_complete

@@ -13,7 +13,9 @@ from evoring.peer.node import Node
 from evoring.peer.quorum.register import ACCEPT_THE_LOSS, BRING_BACK
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.termination.finish import EXHAUSTED
-from evoring.peer.termination.progress import OUTCOMES
+from evoring.peer.termination.progress import ProgressSnapshot
+from evoring.peer.termination.rows import OUTCOMES
+from evoring.peer.termination.sums import Flag, Signs
 from evoring.peer.waiting import now
 
 TOKEN_OVERDUE_S = 20.0
@@ -60,11 +62,10 @@ def of_peer(node: Node) -> views.ThisPeer:
 
 def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.Status:
     ctx, run_state, token = node.ctx, node.register.run_state, node.token
-    members, config, rows = ctx.members, ctx.config, node.progress.snapshot().rows
+    members, config, signs = ctx.members, ctx.config, node.progress.signs()
     floor = run_state.floor.score * ctx.sign + 0.0 if run_state.floor.leaders else None
     stall = node.progress.stall
-    live = [row for row in rows if members.is_alive(row.peer)]
-    successes = [row.successes for row in live if row.successes is not None]
+    age_s = node.progress.age_s(node.progress.sums.as_of)
     election = node.joining.founding.view
     missing = NOBODY if config.is_started else peerset.unpack(election.absent)
     total, former = node.progress.total, node.progress.former_total
@@ -85,15 +86,15 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         stop=node.termination.rules,
         stop_reason=_stop_reason(node),
         copies=node.register.copies,
-        missing_copies=sum(row.missing_copies + row.missing_files for row in rows if members.is_alive(row.peer)),
-        missing_files=sum(row.missing_files for row in rows if members.is_alive(row.peer)),
+        missing_copies=signs.missing_copies + signs.missing_files,
+        missing_files=signs.missing_files,
         floor=floor,
         leaders=_leaders(node),
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
         infeasible=total.infeasible - total.pruned,
         failure_causes=node.progress.causes,
-        obstacles=list(_obstacles(node, best_refused)),
+        obstacles=list(_obstacles(node, signs, best_refused)),
         epoch=config.epoch,
         members=tuple(config.everyone),
         margin=members.margin,
@@ -102,24 +103,33 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         settings=config.settings,
         since_improvement_s=stall.seconds(node.progress.elapsed_s) if run_state.best else None,
         evaluations_since_improvement=stall.evaluations if run_state.best else None,
-        lineages=len({row.open_lineage for row in live} - {0}) + sum(row.sheltered_lineages for row in live),
-        success_share=sum(successes) / len(successes) / 1000 if successes else None,
+        lineages=len(signs.open_lineages) + signs.lineages,
+        success_share=signs.successes / signs.breeders / 1000 if signs.breeders else None,
         pruned=total.pruned,
         former_recovered=former.recovered,
         former_lost=former.lost,
-        in_flight=tuple(sorted((each for row in live for each in row.in_flight), key=lambda each: -each.step)),
+        in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
+        counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
+        restarts=views.Restarts(
+            {OUTCOMES[outcome]: count for outcome, count in signs.outcomes.items()},
+            total.recovered,
+            total.lost,
+            signs.lost_state_at or None,
+        ),
     )
 
 
-def of_members(node: Node) -> views.Ring:
+def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Ring:
+    """In a ring of several groups, the rows must have been fetched."""
     members, run_state, sign = node.ctx.members, node.register.run_state, node.ctx.sign
-    rows = {row.peer: row for row in node.progress.snapshot().rows}
+    table = fetched or node.progress.snapshot()
+    rows = {row.peer: row for row in table.rows}
     done, retired = peerset.unpack(run_state.done), peerset.unpack(run_state.retired)
 
     def member(peer: int) -> views.Member:
         member_state, row = members.rows.get(peer), rows.get(peer)
         signs = row.vitals if row else vitals.Vitals()
-        build = node.progress.builds.get(signs.build, vitals.Build())
+        build = table.builds.get(signs.build, vitals.Build())
         host = member_state.address.rpartition(":")[0] if member_state and row and row.http.startswith(":") else ""
         return views.Member(
             id=peer,
@@ -179,10 +189,8 @@ def _stop_reason(node: Node) -> str | None:
 
 def _done_early(node: Node) -> list[int]:
     """Peers that were done when the rules were changed stay done, though they could now make more."""
-    config, limit = node.ctx.config, node.termination.rules.evaluations_per_peer or math.inf
-    return [
-        peer for peer in peerset.unpack(config.done) & config.everyone if node.progress.evaluations_of(peer) < limit
-    ]
+    done = peerset.unpack(node.ctx.config.done) & node.ctx.config.everyone
+    return list(done - node.progress.flagged(Flag.AT_ITS_LIMIT))
 
 
 def _remaining_s(node: Node) -> float | None:
@@ -203,7 +211,7 @@ def awaits_its_check(node: Node) -> bool:
     return (ctx.is_applicant or ctx.me not in ctx.config.by_id) and not ctx.has_passed.is_set()
 
 
-def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
+def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.Obstacle]:
     members, run_state, config = node.ctx.members, node.register.run_state, node.ctx.config
     yield from _obstacles_to_membership(node)
     if awaits_its_check(node):
@@ -235,18 +243,16 @@ def _obstacles(node: Node, best_refused: bool) -> Iterator[views.Obstacle]:
             message = f"The majority is gone if {members.margin + 1} more fail, and nobody can join or be retired then."
             remedy = "Start the peers that are down, give them up with `evoring retire`, or add machines now."
             yield views.Obstacle("thin_margin", message, [], remedy)
-    full = [row.peer for row in node.progress.rows.values() if row.disk_fails and members.is_alive(row.peer)]
-    if full:
+    if full := list(node.progress.failing_disks() & members.up):
         remedy = "Free space there, or take those peers out with `evoring drain`."
         yield views.Obstacle("disk", "Some disks are full or failing.", full, remedy)
-    if waiting := [row.peer for row in node.progress.rows.values() if row.waits and members.is_alive(row.peer)]:
+    if waiting := list(node.progress.flagged(Flag.WAITS) & members.up):
         message = (
             "Peers have stopped evaluating, since neither their own disks nor their successors' can save the work."
         )
         yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
-    live = [row for row in node.progress.rows.values() if members.is_alive(row.peer)]
-    yield from vitals.outliers({r.peer: r.vitals for r in live}, [r.peer for r in live if r.evaluations_fail])
-    if forgetting := [row.peer for row in node.progress.rows.values() if row.forgets_ids]:
+    yield from signs.outliers
+    if forgetting := list(node.progress.flagged(Flag.FORGETS_IDS)):
         message = "The oldest ids are being forgotten, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
     if up < node.register.copies and members.margin >= 0:
@@ -298,8 +304,8 @@ def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> 
     if unnamed and not node.ctx.config.is_larger_side(node.ctx.members.up):
         message = "Most members are down, voters or not. Finishing and retiring need most of them."
         yield views.Obstacle("down", message, unnamed, BRING_BACK)
-    elif gone := [peer for peer in unnamed if peer in awaited]:
-        stuck = not run_state.done and all(node.progress.is_stuck(peer) for peer in awaited if peer not in down)
+    elif gone := [peer for peer in unnamed if peer in node.register.awaited]:
+        stuck = not run_state.done and set(awaited) <= {*down, *node.progress.flagged(Flag.STUCK)}
         message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."
         yield views.Obstacle("down", message, gone, remedy)
@@ -307,6 +313,6 @@ def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> 
         message = "Peers were done before the stop rules were changed, and evaluate no more."
         remedy = "To put them back to work, `evoring stop` the run, and `evoring continue` it once it has finished."
         yield views.Obstacle("done_early", message, idle, remedy)
-    if (run_state.stop_reason or run_state.done) and (working := [peer for peer in awaited if peer not in down]):
+    if (run_state.stop_reason or run_state.done) and (working := sorted({*awaited} - {*down})):
         remedy = "Wait." if run_state.stop_reason else "Wait, or end their search with `evoring stop`."
         yield views.Obstacle("not_done", "Peers are still evaluating or archiving their last results.", working, remedy)

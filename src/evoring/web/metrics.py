@@ -1,10 +1,9 @@
-"""A peer's Prometheus metrics. They come from what the peer already knows, so a scrape asks no other peer.
+"""A peer's Prometheus metrics. They come from what the peer already knows, unless its counts are out of date.
 
 `evoring_peer_*` describes the peer that is scraped. `evoring_ring_*` is the whole ring as that peer knows it, so
 scraping any few peers covers all of them. No metric names the best fitness: only a poll may say that.
 """
 
-from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple, get_args
 
@@ -22,7 +21,6 @@ _STATES = ("waiting", "running", "finished")
 class Readings(NamedTuple):
     peer: views.ThisPeer
     status: views.Status
-    ring: views.Ring
 
 
 def render(readings: Readings, run_id: str, now: float) -> bytes:
@@ -33,7 +31,7 @@ def render(readings: Readings, run_id: str, now: float) -> bytes:
 
 class _Families(Collector):
     def __init__(self, readings: Readings, run_id: str, now: float) -> None:
-        self._peer, self._status, self._ring = readings
+        self._peer, self._status = readings
         self._run_id = run_id
         self._now = now
 
@@ -60,16 +58,13 @@ class _Families(Collector):
         yield self._family("peer_sent_messages_total", "Messages sent to peers.", peer.sent_messages)
 
     def _of_ring(self) -> Iterator[Metric]:
-        status, members = self._status, self._ring.members
+        status, restarts = self._status, self._status.restarts
         states = {state: state == status.state for state in _STATES}
         counts = {"up": status.up, "down": len(status.down), "retired": len(status.retired)}
         counts |= {"not_done": len(status.not_done), "all": status.peers}
         counts |= {"joining": len(status.joining), "leaving": len(status.leaving)}
-        outcomes = Counter(member.outcome for member in members)
-        by_outcome = {outcome: outcomes[outcome] for outcome in get_args(views.Outcome)}
-        lost_at = max((member.started or 0 for member in members if member.outcome == "lost"), default=None)
-        losses = {"recovered": status.former_recovered + sum(member.times_recovered for member in members)}
-        losses["lost"] = status.former_lost + sum(member.times_lost for member in members)
+        by_outcome = {outcome: restarts.last.get(outcome, 0) for outcome in get_args(views.Outcome)}
+        losses, lost_at = {"recovered": restarts.recovered, "lost": restarts.lost}, restarts.lost_at
         token_age_s = None if status.token.last_seen is None else max(0, self._now - status.token.last_seen)
         obstacles = {kind: sum(each.kind == kind for each in status.obstacles) for kind in get_args(views.ObstacleKind)}
         yield self._family("ring_state", "1 for the state that the run is in.", states, by="state")
@@ -77,7 +72,8 @@ class _Families(Collector):
         yield self._family("ring_epoch", "Rises with each agreed change.", status.epoch)
         yield self._family("ring_margin", "How many more voters can fail before the majority is gone.", status.margin)
         yield self._family("ring_evaluations", "Evaluations; a crash can roll some back.", status.evaluations)
-        yield self._family("ring_failures", "Those of them that failed.", status.failures)
+        yield self._family("ring_counts_age_seconds", "Time since the peers reported the counts.", status.counts_age_s)
+        yield self._family("ring_failures", "Evaluations that failed.", status.failures)
         yield self._family("ring_evaluations_per_second", "The recent rate.", status.evaluations_per_minute / 60)
         yield self._family("ring_elapsed_seconds", "How long the run has been running.", status.elapsed_s)
         yield self._family("ring_remaining_seconds", "Time to the first stop rule, if known.", status.remaining_s)

@@ -125,7 +125,7 @@ class Routes:
         from evoring.web import metrics  # most peers are never scraped, and need not hold the library
 
         api = self._api
-        readings = metrics.Readings(await api.this_peer(), await api.status(read_best=False), await api.ring())
+        readings = metrics.Readings(await api.this_peer(), await api.status(read_best=False))
         return answer(metrics.render(readings, self._run.run_id, time.time()), metrics.CONTENT_TYPE)
 
     async def _top(self, request: web.BaseRequest) -> web.StreamResponse:

@@ -6,7 +6,7 @@ from it. That is only a least number if the ring went on without the member, sin
 ones, or if entries were on their way to new holders. Such members are named.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from evoring.model import views
 from evoring.model.errors import Unsure
@@ -49,14 +49,14 @@ class LossCounter:
         index: Index,
         polls: LeaderPoll,
         scatter: ScatterGather,
-        tally_of: Callable[[int], tuple[Tally, int]],
+        tallies_of: Callable[[PeerSet], Awaitable[dict[int, tuple[Tally, int]]]],
     ) -> None:
-        """`tally_of` also gives how many of that peer's entries lacked copies."""
+        """`tallies_of` also gives how many of each peer's entries lacked copies."""
         self._ctx = ctx
         self._index = index
         self._polls = polls
         self._scatter = scatter
-        self._tally_of = tally_of
+        self._tallies_of = tallies_of
         ctx.rpc.serve(AskHeld, lambda *_: Held({span[0]: each.archived for span, each in archive.segments.items()}))
 
     async def without(self, present: PeerSet, config: Config) -> views.Lost:
@@ -65,13 +65,14 @@ class LossCounter:
         ranks = enumerate(self._index.ranking[::-1][: budget_of(self._ctx).leaders], 1)
         missing = {label.id for label in self._polls.missing}
         leaders = {rank: label for rank, label in ranks if label.id in missing}
+        tallies = await self._tallies_of(config.everyone - present)
         replies = await self._scatter.poll(AskHeld())
         if present & replies.silent or config is not self._ctx.config:
             raise Unsure("the members have just changed, or one has fallen silent; try again")
         acknowledged, counted = 0, NOBODY
         for span, at in config.spans.items():
             if (owner := config.members[at]).id not in present:
-                (mark, count), lacking_copies = self._tally_of(owner.id)
+                (mark, count), lacking_copies = tallies.get(owner.id, ((0, 0), 0))
                 if mark == _mark(span):
                     acknowledged += max(0, count - replies.answer.archived.get(span[0], 0))
                     row = self._ctx.members.rows.get(owner.id)

@@ -17,7 +17,7 @@ import bisect
 import heapq
 import itertools
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -127,6 +127,7 @@ class LeaderPoll:
         outbox: Outbox,
         in_islands: Callable[[], Iterable[Record]],
         hear: Callable[[Heartbeat], bool],
+        hold_a_round: Callable[[], Coroutine[None, None, None]],
     ) -> None:
         self.outcome = Outcome()  # the latest that holds for this peer's index
         self.ranking: list[Label] = []  # that index, when it was taken in
@@ -141,6 +142,7 @@ class LeaderPoll:
         self._outbox = outbox
         self._in_islands = in_islands
         self._hear = hear
+        self._hold_a_round = hold_a_round
         self._indexed: dict[int, list[bytes]] = {}  # by the digest of a recent poll: what that index had of the outbox
         self._is_pulling = False
         self._polls = Batcher(
@@ -173,7 +175,7 @@ class LeaderPoll:
         ranking, digest, replies = await self._round([], self._ctx.members.counted, heartbeat)
         answered = replies.answered
         if (first := replies.answer).wants_a_round:
-            ctx.spawn(self._register.read_with_writeback(thorough=True))
+            ctx.spawn(self._hold_a_round())
         committed = digest if members.is_majority(peerset.unpack(first.saved)) else None
         news = await self._learn_from(replies)
         self._raise_floor(replies.answered, by=0 if any(endings) or not self._register.awaited else RAISE_BY)

@@ -11,7 +11,7 @@ takes longer than any asker waits, so a hub says in time that it is still at wor
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from evoring.model.errors import Unsure
 from evoring.peer.change.next_config import Application, Seen, next_config
@@ -19,6 +19,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.members import MemberState, Wish
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Account
 from evoring.peer.quorum.differences import Update
 from evoring.peer.quorum.reconfigure import ABANDONED_S, Reconfigurer
@@ -49,12 +50,19 @@ class Settle(Request[Settled], frozen=True):
 
 class Coordinator:
     def __init__(
-        self, ctx: Context, register: Register, reconfigurer: Reconfigurer, totals: Callable[[], Mapping[int, Account]]
+        self,
+        ctx: Context,
+        register: Register,
+        reconfigurer: Reconfigurer,
+        accounts: Callable[[], Mapping[int, Account]],
+        fetch_accounts: Callable[[PeerSet], Awaitable[Mapping[int, Account]]],
     ) -> None:
         self._ctx = ctx
         self._register = register
         self._reconfigurer = reconfigurer
-        self.totals = totals
+        self._accounts = accounts
+        self._fetch_accounts = fetch_accounts
+        self._fetched: dict[int, Account] = ctx.members.by_peer()
         self._applications: list[Application] = []  # whose askers are waiting
         self._batcher = Batcher(ctx.spawn, self._settle, lambda: max(SPACING_S, self._lull_s / 2))
         self._askers: set[tuple[int, int]] = set()  # since this peer's last change, each with its wish or nonce
@@ -84,6 +92,14 @@ class Coordinator:
             self._asking.add(application)
             await self._call_a_hub(application)
             self._asking.remove(application)
+
+    async def fetch_totals(self, peers: PeerSet) -> None:
+        """Call this before proposing to remove these peers, since in a large ring only their groups have their rows."""
+        self._fetched |= await self._fetch_accounts(peers)
+
+    def totals(self) -> Mapping[int, Account]:
+        here = self._accounts()
+        return {**here, **{peer: each.merge(here.get(peer, each)) for peer, each in self._fetched.items()}}
 
     async def on_heartbeat(self) -> None:
         is_quiet = now() - self._register.agreement_changed_at > ABANDONED_S or self._reconfigurer.promises_lead_nowhere
@@ -125,6 +141,7 @@ class Coordinator:
                 await self._await_a_lull()
                 self._askers.clear()
                 try:
+                    await self.fetch_totals(self._removable())
                     await self._reconfigurer.change(self._propose)
                 except Unsure:
                     self._has_failed = True
@@ -152,8 +169,17 @@ class Coordinator:
         votes = committed.votes
         of_the_round = map(peerset.unpack, (votes.agreed, votes.caught_up, votes.exiting))
         agreed, caught_up, exiting = of_the_round
-        seen = Seen(self._wishes(), self._ctx.members.up, agreed, caught_up, exiting, self._applications, self.totals())
+        # A member whose counts have not been fetched is left to the next change, so that it is credited in full.
+        totals = self.totals()
+        if any(peer not in totals for peer in committed.config.everyone & peerset.unpack(committed.run_state.retired)):
+            return committed.config
+        wishes = {peer: wish for peer, wish in self._wishes().items() if wish != Wish.GO or peer in totals}
+        seen = Seen(wishes, self._ctx.members.up, agreed, caught_up, exiting, self._applications, totals)
         return next_config(committed.config, committed.run_state, seen)
+
+    def _removable(self) -> PeerSet:
+        going = peerset.of(peer for peer, wish in self._wishes().items() if wish == Wish.GO)
+        return self._ctx.config.everyone - (self._register.unretired - going)
 
     def _wishes(self) -> dict[int, Wish]:
         return {row.peer: row.wish for row in self._ctx.members.table() if row.wish}

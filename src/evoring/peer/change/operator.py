@@ -32,7 +32,6 @@ from evoring.peer.waiting import within
 
 ASK_AGAIN_S = 0.1
 CATCH_UP_S = 3.0
-ASKED_FOR_COUNTS = 3
 
 RulesPatch = dict[str, float | None]  # None removes a rule
 
@@ -48,7 +47,7 @@ class Operator:
         losses: LossCounter,
         room: Room,
         rule_met: Callable[[StopRules], str | None],
-        exchange_counts: Callable[[list[int]], Awaitable[bool]],
+        require_fresh_counts: Callable[[], Awaitable[None]],
     ) -> None:
         self._ctx = ctx
         self._register = register
@@ -58,7 +57,7 @@ class Operator:
         self._losses = losses
         self._room = room
         self._rule_met = rule_met
-        self._exchange_counts = exchange_counts
+        self._require_fresh_counts = require_fresh_counts
 
     async def stop(self, command: Command) -> None:
         """It takes effect before any disk has synced, since a client may not wait for slow ones."""
@@ -96,8 +95,7 @@ class Operator:
     async def _update_the_counts(self) -> None:
         """This peer may have just woken, or come back from a cut. Raises Unsure."""
         await self._register.exchange_with_a_quorum(synced=False)
-        if (others := self._ctx.members.others(ASKED_FOR_COUNTS)) and not await self._exchange_counts(others):
-            raise Unsure("no other peer has told this one how far the run has come; try again")
+        await self._require_fresh_counts()
 
     async def resume(self, command: Command, patch: RulesPatch) -> None:
         def propose(committed: Committed) -> Config:
@@ -194,6 +192,7 @@ class Operator:
         lost_disks = list(register.lost_disks & present) if register.has_lost_a_majority else []
         lost = await self._losses.without(present, config)
         if confirmed:
+            await self._coordinator.fetch_totals(peerset.of(absent))
             command.check(ctx.config)
             generation = ctx.rng.randrange(1, 1 << 32) if absent or lost_disks else config.generation
             await self._reconfigurer.change(lambda agreed: self._only(present, config, generation, agreed), present)

@@ -2,7 +2,7 @@
 
 from evoring.peer.rpc.calls import Message
 
-Identity = tuple[int, int, int]  # a token's generation, and the peer and incarnation that made it
+Identity = tuple[int, int, int]  # a token's serial number, and the peer and incarnation that made it
 
 
 class Mark(Message, frozen=True):

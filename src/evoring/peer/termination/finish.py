@@ -30,11 +30,12 @@ from evoring.peer.search.state import State
 from evoring.peer.termination.clock import TICK_S
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.shares import Shares
-from evoring.peer.termination.token import lap_s
+from evoring.peer.termination.sums import Flag
 from evoring.peer.waiting import AutoResetEvent, now, within
 
 LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
+ALL_STUCK_S = 3.0
 PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
 FAILURES_AT_THE_END = 5
 EXHAUSTED = "the search space has run out: no new structure could be bred"
@@ -92,8 +93,7 @@ class Termination:
 
     def rule_met(self, rules: StopRules) -> str | None:
         """Why these rules would end the run now."""
-        counts = (self._progress.evaluations_of(peer) for peer in self._ctx.config.by_id)
-        if rules.evaluations_per_peer and min(counts) >= rules.evaluations_per_peer:
+        if rules.evaluations_per_peer and self._progress.signs().fewest_evaluations >= rules.evaluations_per_peer:
             return f"every peer has made {rules.evaluations_per_peer:,} evaluations"
         return self._ring_wide_reason(rules) or self._stall_reason(rules, NOBODY)
 
@@ -219,7 +219,7 @@ class Termination:
         stall, clock, made = self._progress.stall, self._progress.clock, state.vector.current.evaluations
         is_improved = stall.note_scores(best.score if best else -math.inf, state.outbox.highest_score)
         if not is_improved and made > self._counted and ctx.me in ctx.members.positions:
-            stall.count(ctx.members.positions[ctx.me], made - self._counted)
+            stall.count(self._progress.place, made - self._counted)
         self._counted, elapsed_s = made, clock.elapsed_s
         if clock.is_current:
             stall.note_time(elapsed_s)
@@ -233,12 +233,11 @@ class Termination:
         return None
 
     def _note_exhaustion(self) -> None:
-        """Rows are up to a lap old, so they have to agree for longer than that."""
-        peers = self._ctx.members.size
-        awaited = list(self._register.awaited) if self._breeder.is_stuck else []
-        if not awaited or not all(map(self._progress.is_stuck, awaited)):
+        """Rows are up to two heartbeats old, so they have to agree for longer than that."""
+        awaited = self._register.awaited if self._breeder.is_stuck else NOBODY
+        if not awaited or awaited - self._progress.flagged(Flag.STUCK):
             self._all_stuck_since = math.inf
-        elif now() - self._all_stuck_since > 2 * lap_s(peers):
+        elif now() - self._all_stuck_since > ALL_STUCK_S + 2 * self._ctx.health.slack_s:
             self._register.merge(RunState(continuation=self._register.run_state.continuation, exhausted=True))
         else:
             self._all_stuck_since = min(self._all_stuck_since, now())

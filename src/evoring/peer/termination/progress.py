@@ -1,17 +1,22 @@
-"""The progress table: each peer's progress, and the time run so far. Progress tables merge in any order.
+"""The progress table: the rows of this peer's group, the ring's sums, and the time run so far.
+
+Tables merge in any order. In a ring of one group the table is *whole*, and all counts are taken from its rows. In a
+larger ring they are those of the last census.
 
 Nothing here is needed for a right answer; what is (done, retired, the stop, the best) is in the register's run state.
 """
 
 import itertools
-import typing
+import math
+import zlib
 from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.model.causes import HEADLINE_CHARACTERS, latest
-from evoring.model.views import Cause, InFlight, Outcome
-from evoring.model.vitals import Build, Vitals
+from evoring.model.views import Cause
+from evoring.model.vitals import Build
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
@@ -19,65 +24,20 @@ from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
-from evoring.peer.saved.manifest import Losses, Session
+from evoring.peer.saved.manifest import Session
 from evoring.peer.termination.clock import RunClock
-from evoring.peer.termination.stall import Improvement, Stall
+from evoring.peer.termination.groups import groups_of, index_of
+from evoring.peer.termination.rows import Row
+from evoring.peer.termination.stall import Improvement, Stall, StallSum
+from evoring.peer.termination.sums import Flag, Signs, Sums, flagged, per_hour
 from evoring.peer.waiting import now
 
 KEY = "ledger"
-OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
 HISTORY_SAMPLES = 300
 SAMPLE_EVERY_S = 2.0
 CAUSES = 5
 DISPLACED_SESSIONS = 4
 REPORTED_S = 60.0
-
-
-class Row(Message, frozen=True, gc=False):
-    peer: int
-    incarnation: int
-    tick: int  # grows within an incarnation
-    session: int
-    step: int  # of the last commit
-    time: int  # Unix seconds, of that commit
-    evaluations: int
-    failures: int
-    settled_claims: int
-    missing_copies: int
-    disk_fails: bool
-    outcome: int  # index into OUTCOMES
-    started: int  # Unix seconds
-    evaluations_fail: bool
-    stuck: bool  # it finds no new structure
-    infeasible: int = 0
-    forgets_ids: bool = False
-    reserved: int = 0  # this and `rate` are no longer used
-    rate: int = 0
-    made: int = 0  # evaluations of this session, saved or not
-    losses: Losses = Losses()
-    waits: bool = False  # for its state to be saved
-    vitals: Vitals = Vitals()
-    per_hour: int = 0  # its recent evaluations
-    archive_percent: int = 0
-    http: str = ""
-    state_time: int = 0  # these two are of its last start, if that lost work
-    lost_evaluations: int = 0
-    open_lineage: int = 0  # a digest of the one that heads its open island; 0: none
-    sheltered_lineages: int = 0
-    successes: int | None = None  # in a thousand recent children
-    tally: tuple[int, int] = (0, 0)  # see `archive/losses.py`
-    pruned: int = 0
-    in_flight: tuple[InFlight, ...] = ()
-    advanced: int = 0  # evaluations that a restart would take up again
-    done_under: int = -1  # this version of the rules, so that these counts are its last
-    reach: object = None  # no longer used
-    lacks: int = 0  # see `watchdog`
-    missing_files: int = 0  # of the history
-
-    @property
-    def totals(self) -> Totals:
-        losses = self.losses
-        return Totals(self.evaluations, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost)
 
 
 class Sample(Message, frozen=True):
@@ -93,7 +53,7 @@ class Sample(Message, frozen=True):
 
 
 class ProgressSnapshot(Message, frozen=True):
-    """A progress table as it is sent and saved. The token's has no history, and no displaced rows."""
+    """A progress table as it is saved, or the part of one that is sent."""
 
     rows: list[Row]
     elapsed_s: float
@@ -105,6 +65,17 @@ class ProgressSnapshot(Message, frozen=True):
     former: dict[int, Account] = msgspec.field(default_factory=dict)  # of former members, beyond the config's credit
     sharing: int = 0
     counts_from_s: float = 0.0  # `elapsed_s` does; see `clock`
+    sums: Sums | None = None
+    notes: int = 0  # the sender's `notes_digest`
+
+
+class Summary(Message, frozen=True):
+    """What a census finds besides the counts, in one group or in all."""
+
+    number: int = 0  # one more than that of the census before
+    signs: Signs = msgspec.field(default_factory=Signs)
+    stall: StallSum = StallSum()
+    settled_claims: dict[int, tuple[int, int]] = msgspec.field(default_factory=dict)  # of a few groups, in turn
 
 
 def former_total(config: Config, known: Mapping[int, Account]) -> Totals:
@@ -115,6 +86,8 @@ class ProgressTable:
     def __init__(self, ctx: Context, own_row: Callable[[], Row | None], on_merged: Callable[[], None]) -> None:
         self.rows: dict[int, Row] = {}
         self.history: list[Sample] = []
+        self.sums = Sums()
+        self.summary = Summary()
         self.others_evaluations = 0
         self.clock = RunClock()
         self.stall = Stall()
@@ -124,6 +97,11 @@ class ProgressTable:
         self._former: dict[int, Account] = {}
         self._displaced: dict[int, dict[int, Row]] = {}  # by peer and session
         self._displaced_at: dict[int, float] = ctx.members.by_peer()
+        self._settled_claims: dict[int, tuple[int, int]] = ctx.members.by_peer()  # of the peers of other groups
+        self._credit: tuple[Config, Totals] | None = None  # this and the next two are caches
+        self._notes_digest: int | None = None
+        self._seat: tuple[Config, PeerSet, int] | None = None
+        self._merged_under: Config | None = None
         self._ctx = ctx
         self._own_row = own_row
         self._on_merged = on_merged
@@ -133,10 +111,42 @@ class ProgressTable:
         return self.clock.elapsed_s
 
     @property
+    def is_whole(self) -> bool:
+        return len(self.sums.groups) <= 1
+
+    @property
+    def group(self) -> PeerSet:
+        return self._seated()[0]
+
+    @property
+    def place(self) -> int:
+        """Under which this peer counts for the stall."""
+        return self._seated()[1]
+
+    def _seated(self) -> tuple[PeerSet, int]:
+        config, me = self._ctx.config, self._ctx.me
+        if self._seat is None or self._seat[0] is not config:
+            groups = groups_of(config.everyone)
+            index = index_of(me, len(groups))
+            self._seat = config, groups[index], index + len(groups) * sum(peer < me for peer in groups[index])
+        return self._seat[1:]
+
+    @property
     def evaluations_per_minute(self) -> float:
-        members = self._ctx.members
-        live = (row for row in self.rows.values() if members.is_alive(row.peer))
-        return sum(row.per_hour for row in live if row.incarnation == members.incarnation_of(row.peer)) / 60
+        return (per_hour(self._ctx, self.rows.values()) if self.is_whole else self.summary.signs.per_hour) / 60
+
+    def signs(self) -> Signs:
+        self._write_own_row()
+        return Signs.of(self._ctx, self._ctx.config.everyone, self.rows) if self.is_whole else self.summary.signs
+
+    def flagged(self, flag: Flag) -> PeerSet:
+        """The members of which this is known, up or not."""
+        here = flagged(self._ctx, self.rows.values(), flag)
+        return here if self.is_whole else here | peerset.unpack(self.summary.signs.flags.get(flag, b"")) - self.group
+
+    def age_s(self, time: float) -> float:
+        """Of a time in `sums`. Infinite if it cannot be known."""
+        return self._ctx.ring_time() - time if self.sums.era == self._ctx.rpc.clock.era else math.inf
 
     def follow_the_config(self) -> None:
         counted_from_s = self.clock.counts_from_s
@@ -154,17 +164,31 @@ class ProgressTable:
         ]
 
     def accounts(self) -> dict[int, Account]:
-        """Of each member, and of each former one of which more is known than the config says."""
+        """Of each member that has a row here, and of each former one of which more is known than the config says."""
         return {**{peer: Account(row.totals) for peer, row in self.rows.items()}, **self._former}
 
     @property
     def former_total(self) -> Totals:
-        return former_total(self._ctx.config, self.accounts())
+        return self.former_total_under(self._ctx.config)
+
+    def former_total_under(self, config: Config) -> Totals:
+        if self._credit is None or self._credit[0] is not config:
+            self._credit = config, former_total(config, self.accounts())
+        return self._credit[1]
 
     @property
     def total(self) -> Totals:
+        if not self.is_whole:
+            return self.sums.total
         members = self._ctx.config.by_id
         return Totals.sum([self.former_total, *(row.totals for row in self.rows.values() if row.peer in members)])
+
+    @property
+    def notes_digest(self) -> int:
+        """Of the causes of failure and the accounts of former members, which go only to peers that lack some."""
+        if self._notes_digest is None:
+            self._notes_digest = zlib.crc32(msgspec.msgpack.encode((self.causes, self._former)))
+        return self._notes_digest
 
     def note_former(self, accounts: Iterable[tuple[int, Account]]) -> None:
         """What exceeds a credit is saved at once, since this table may be the last to have it."""
@@ -175,37 +199,95 @@ class ProgressTable:
         news = self._ctx.config.former.news_in(known)
         if any(account != self._former.get(peer) for peer, account in news.items()):
             self._ctx.spawn(self.save())
-        self._former = news
+        if news != self._former:
+            self._former, self._credit, self._notes_digest = news, None, None
 
-    def evaluations_of(self, peer: int) -> int:
-        return self.rows[peer].evaluations if peer in self.rows else 0
-
-    def tally_of(self, peer: int) -> tuple[int, int]:
-        return self.rows[peer].tally if peer in self.rows else (0, 0)
+    def version_of(self, peer: int) -> tuple[int, int]:
+        row = self.rows.get(peer)
+        return (row.incarnation, row.tick) if row else (-1, -1)
 
     def failing_disks(self) -> PeerSet:
-        incarnation_of = self._ctx.members.incarnation_of
-        return peerset.of(p for p, row in self.rows.items() if row.disk_fails and row.incarnation == incarnation_of(p))
-
-    def is_stuck(self, peer: int) -> bool:
-        return peer in self.rows and self.rows[peer].stuck
+        return self.flagged(Flag.DISK_FAILS)
 
     def settled_claims(self, peer: int) -> tuple[int, int]:
         row = self.rows.get(peer)
-        return (row.incarnation, row.settled_claims) if row else (0, 0)
+        return (row.incarnation, row.settled_claims) if row else self._settled_claims.get(peer, (0, 0))
 
-    def snapshot(self, with_history: bool = False) -> ProgressSnapshot:
+    def heading(self, notes: int | None) -> ProgressSnapshot:
+        """What holds for the whole ring. `notes` is the receiver's digest, if that is known."""
+        lacks_notes = notes != self.notes_digest
+        return ProgressSnapshot(
+            rows=[],
+            elapsed_s=self.elapsed_s,
+            history=[],
+            causes=self.causes if lacks_notes else (),
+            improvement=self.stall.without_counts(),
+            former=dict(self._former) if lacks_notes else {},
+            sharing=self.sharing,
+            counts_from_s=self.clock.counts_from_s,
+            notes=self.notes_digest,
+        )
+
+    def snapshot(self, peers: Iterable[int] | None = None, notes: int | None = None) -> ProgressSnapshot:
+        """The heading, with the rows of these peers or with all."""
+        self._write_own_row()
+        rows = [self.rows[peer] for peer in sorted(self.rows if peers is None else peers) if peer in self.rows]
+        named = {row.vitals.build for row in rows}
+        builds = {key: build for key, build in self.builds.items() if key in named}
+        return replace(self.heading(notes), rows=rows, builds=builds, improvement=self.stall.snapshot(self.group))
+
+    def in_full(self) -> ProgressSnapshot:
+        displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values())
+        table = replace(self.snapshot(), history=list(self.history), displaced=displaced, sums=self.sums)
+        self.builds = table.builds
+        return table
+
+    def _write_own_row(self) -> None:
         if row := self._own_row():
             self.rows[row.peer] = row
-        rows, named = list(self.rows.values()), {row.vitals.build for row in self.rows.values()}
-        self.builds = {key: build for key, build in self.builds.items() if key in named}
-        displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values() if with_history)
-        history = list(self.history) if with_history else []
-        improvement = self.stall.snapshot(self._ctx.config.by_id)
-        rest = self.causes, displaced, self.builds, improvement, dict(self._former), self.sharing
-        return ProgressSnapshot(rows, self.elapsed_s, history, *rest, self.clock.counts_from_s)
 
-    def merge(self, snapshot: ProgressSnapshot) -> None:
+    def merge(self, *tables: ProgressSnapshot, summary: Summary | None = None) -> None:
+        """A `summary` belongs to the census whose sums the table has."""
+        for table in tables:
+            self._merge_rows(table)
+        if (own_row := self.rows.get(self._ctx.me)) is None or own_row.session != self._ctx.session:
+            self._write_own_row()
+        rows, config = self.rows, self._ctx.config
+        gone = [peer for peer in rows if peer not in config.by_id and config.is_former(peer)]
+        accounts = [(peer, Account(rows.pop(peer).totals)) for peer in gone]
+        accounts += (each for table in tables for each in table.former.items())
+        if accounts or config is not self._merged_under:
+            self.note_former(accounts)
+        self._merged_under = config
+        for table in tables:
+            self._merge_heading(table)
+            if table.sums and table.sums.groups:
+                self._merge_sums(table.sums, summary)
+        self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in self.rows}
+        own = self.rows.get(self._ctx.me) or self._former.get(self._ctx.me, Account())
+        self.others_evaluations = max(0, self.total.evaluations - own.totals.evaluations)
+        self._on_merged()
+
+    def _merge_sums(self, sums: Sums, summary: Summary | None) -> None:
+        if (sums.era, sums.began, sums.total.evaluations) < (
+            self.sums.era,
+            self.sums.began,
+            self.sums.total.evaluations,
+        ):
+            return
+        self.sums, groups = sums, len(sums.groups)
+        if summary:
+            self.summary = summary
+            self.stall.hear(summary.stall)
+            self._settled_claims |= {
+                peer: claims for peer, claims in summary.settled_claims.items() if peer in self._ctx.config.by_id
+            }
+        if 1 < groups == len(groups_of(self._ctx.config.everyone)):
+            index = index_of(self._ctx.me, groups)
+            self.rows = {peer: row for peer, row in self.rows.items() if index_of(peer, groups) == index}
+            self.stall.forget_other_groups(index, groups)
+
+    def _merge_rows(self, snapshot: ProgressSnapshot) -> None:
         rows, self.builds = self.rows, self.builds | snapshot.builds
         for row in snapshot.rows:
             known = rows.get(row.peer)
@@ -223,30 +305,24 @@ class ProgressTable:
                 self._displace(row)
         for row in snapshot.displaced:
             self._displace(row)
-        if own := self._own_row():
-            rows[own.peer] = own
-        config = self._ctx.config
-        gone = list(filter(config.is_former, rows.keys() - config.by_id.keys()))
-        self.note_former([*((peer, Account(rows.pop(peer).totals)) for peer in gone), *snapshot.former.items()])
-        self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in rows}
-        made = self.total.evaluations
-        self.others_evaluations = made - self.accounts().get(self._ctx.me, Account()).totals.evaluations
+
+    def _merge_heading(self, snapshot: ProgressSnapshot) -> None:
         self.clock.merge(snapshot.counts_from_s, snapshot.elapsed_s)
+        made = 0 if snapshot.improvement.evaluations is None else self.total.evaluations
         self.stall.merge(snapshot.improvement, made)
         self.sharing = max(self.sharing, snapshot.sharing)
-        if snapshot.causes != self.causes:
+        if snapshot.causes and snapshot.causes != self.causes:
             self._merge_causes(snapshot.causes)
         if snapshot.history:
             self._merge_history(snapshot.history)
         if snapshot.counts_from_s != self.clock.counts_from_s:
             self._drop_later_samples()
-        self._on_merged()
 
     def note_failure(self, error: str) -> None:
         self._merge_causes((Cause(error[:HEADLINE_CHARACTERS], self._ctx.me, self._ctx.wall_clock()),))
 
     def _merge_causes(self, causes: tuple[Cause, ...]) -> None:
-        self.causes = tuple(latest((*self.causes, *causes))[:CAUSES])
+        self.causes, self._notes_digest = tuple(latest((*self.causes, *causes))[:CAUSES]), None
 
     def _displace(self, row: Row) -> None:
         """Either session may be the later, as a backup can bring any incarnation. Only the peer's state can tell."""
@@ -278,12 +354,12 @@ class ProgressTable:
     async def load(self) -> None:
         if snapshot := await self._ctx.store.get(KEY, ProgressSnapshot):
             self.clock.counts_from_s = snapshot.counts_from_s  # the saved config may be earlier or later
-            self.merge(snapshot)
+            self.merge(replace(snapshot, sums=snapshot.sums and Sums(snapshot.sums.total, snapshot.sums.groups)))
             self.follow_the_config()
             self.clock.is_current = False
 
     async def save(self, commit_delay_s: float = 0.0) -> None:
-        await self._ctx.store.put(KEY, self.snapshot(with_history=True), commit_delay_s)
+        await self._ctx.store.put(KEY, self.in_full(), commit_delay_s)
 
     def _merge_history(self, other: list[Sample]) -> None:
         """Keeps one sample in each of HISTORY_SAMPLES equal spans of the run: that of the peer which knew most."""

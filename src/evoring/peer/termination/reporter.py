@@ -19,13 +19,14 @@ from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
 from evoring.peer.termination.finish import Termination
-from evoring.peer.termination.progress import OUTCOMES, SAMPLE_EVERY_S, ProgressTable, Row
+from evoring.peer.termination.progress import SAMPLE_EVERY_S, ProgressTable
+from evoring.peer.termination.rows import OUTCOMES, Row
 from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 from evoring.peer.termination.watchdog import Watchdog
 
 SAMPLES_PER_SAVE = 10
-IN_FLIGHT_SHOWN = 64  # in the whole ring, as the token carries them
+IN_FLIGHT_SHOWN = 64  # in the whole ring, as every census carries them
 
 
 class ProgressReporter:
@@ -144,7 +145,8 @@ class ProgressReporter:
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
             lost_evaluations=self._reporter.lost_evaluations,
             pruned=state.pruned,
-            lacks=int(self._watchdog.lacks),
+            lacks=self._watchdog.lacks,
+            reported=ctx.ring_time(),
             done_under=-1 if ctx.me in self._register.awaited else ctx.config.rules_version,
             advanced=0 if self._termination.reason() else breeder.advanced,
             in_flight=tuple(ctx.in_flight()[: (IN_FLIGHT_SHOWN + ctx.me % ctx.members.size) // ctx.members.size]),

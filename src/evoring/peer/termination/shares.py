@@ -3,7 +3,7 @@
 A peer that has used up its share asks a hub. The hub polls the peers in its reach, each of which *freezes*: it begins
 nothing more until it has fetched its part of that sharing or of a later one. So the counts that are shared from are
 upper bounds, and in a connected ring the shares never add up to more than the budget. No majority is needed, and so
-each side of a partition may spend what is left (P7). The token carries the highest number of a sharing, so after the
+each side of a partition may spend what is left (P7). A census carries the highest number of a sharing, so after the
 heal that one voids the others.
 """
 
@@ -12,24 +12,27 @@ import heapq
 import math
 from collections.abc import Callable, Mapping
 
+from evoring.model.errors import Unsure
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.claims import Claims
 from evoring.peer.search.state import State
+from evoring.peer.termination.census import Census
 from evoring.peer.termination.progress import ProgressTable
-from evoring.peer.termination.token import TokenRing
+from evoring.peer.termination.rows import Row
 from evoring.peer.waiting import AutoResetEvent, now, within
 
+FIRST_ASK_S = 0.5
 ASK_AGAIN_S = 1.0
 WAIT_S = 6.0  # for a share. Claims may then take seconds more
 UNUSED_S = 0.5
 WITHDRAWAL_S = 0.02
 RIVAL_S = 0.05
 MEETING_S = 3.0
-PEERS_ASKED = 2  # about the absent
 FAR_S = 60.0  # from the end. Absent peers then get a share too, so that their return needs no new sharing
 
 
@@ -42,12 +45,19 @@ class Use(Message, frozen=True):
     dryness: int = 0  # the higher, the less likely it is to find anything to evaluate
 
 
-class Freeze(Query[dict[int, Use]], frozen=True):
+class Frozen(Message, frozen=True):
+    uses: dict[int, Use]
+    # By peer that is down, the incarnation and the count in its last claim, which is often later than its last row.
+    claimed: dict[int, tuple[int, int]]
+
+
+class Freeze(Query[Frozen], frozen=True):
     number: int
     withdraws: bool  # what is queued and has not begun
 
-    def combine(self, answers: list[dict[int, Use]]) -> dict[int, Use]:
-        return {peer: use for answer in answers for peer, use in answer.items()}
+    def combine(self, answers: list[Frozen]) -> Frozen:
+        uses = {peer: use for answer in answers for peer, use in answer.uses.items()}
+        return Frozen(uses, dict(sorted(each for answer in answers for each in answer.claimed.items())))
 
 
 class Share(Message, frozen=True):
@@ -67,7 +77,7 @@ class Shares:
         ctx: Context,
         scatter: ScatterGather,
         progress: ProgressTable,
-        token: TokenRing,
+        census: Census,
         claims: Claims,
         state: State,
         breeder: Breeder,
@@ -76,7 +86,7 @@ class Shares:
         self._ctx = ctx
         self._scatter = scatter
         self._progress = progress
-        self._token = token
+        self._census = census
         self._claims = claims
         self._state = state
         self._breeder = breeder
@@ -122,6 +132,11 @@ class Shares:
 
     async def _ask(self) -> Share | None:
         """While the peers disagree on who is up, several hubs share out, and each may void the shares of the last."""
+        if not self._share.number:  # the hub may start a moment after this peer, and so miss the first request
+            ask = AskShare(self._progress.sharing)
+            share = await within(FIRST_ASK_S, ask_hub(self._ctx, Hub.SHARES, ask, hedge_s=2.0, timeout_s=4.0))
+            if share and share.number >= self._progress.sharing:
+                return share
         while True:
             ask = AskShare(max(self._progress.sharing, self._share.number + self._is_valid))
             share = await ask_hub(self._ctx, Hub.SHARES, ask, hedge_s=2.0, timeout_s=4.0)
@@ -152,7 +167,7 @@ class Shares:
         before = sum(peer < self._ctx.me and members.stays(peer) for peer in members.alive())
         return Share(self._progress.sharing, budget, made + each + (before < rest))
 
-    async def _on_freeze(self, request: Freeze, sender: int) -> dict[int, Use]:
+    async def _on_freeze(self, request: Freeze, sender: int) -> Frozen:
         breeder, state = self._breeder, self._state
         self._progress.sharing = max(self._progress.sharing, request.number)
         if request.withdraws and breeder.begun > breeder.slots:
@@ -164,37 +179,42 @@ class Shares:
         begun = max(breeder.begun, breeder.advanced if self._may_work() else 0)
         submitted = breeder.submitted + state.reserved
         use = Use(state.evaluations, begun + state.reserved, rate, submitted, self._progress.sharing, breeder.dryness)
-        return {self._ctx.me: use} if state.is_restored else {}
+        down = self._progress.group - self._ctx.members.up
+        return Frozen({self._ctx.me: use} if state.is_restored else {}, {peer: self._claimed(peer) for peer in down})
 
-    async def _freeze(self, request: Freeze) -> dict[int, Use]:
+    async def _freeze(self, request: Freeze) -> Frozen:
         """When peers start together, one that is a moment behind may have reserved a part of the budget."""
         members, self._knows_all_at = self._ctx.members, min(self._knows_all_at, now() + MEETING_S)
         while True:
-            uses = (await self._scatter.poll(request)).answer
-            missing = self._ctx.config.by_id.keys() - uses.keys()
+            frozen = (await self._scatter.poll(request)).answer
+            missing = self._ctx.config.by_id.keys() - frozen.uses.keys()
             if now() > self._knows_all_at or all(peer in members.rows and peer not in members.up for peer in missing):
-                return uses
+                return frozen
             await asyncio.sleep(WITHDRAWAL_S)
 
     async def _count(self, budget: int, request: Freeze) -> tuple[int, dict[int, Use], dict[int, int]]:
-        """The arguments of `share_out`."""
+        """The arguments of `share_out`. Raises Unsure."""
         heard = await self._freeze(request)
-        await self._learn_of_the_absent(heard)
+        unheard = self._ctx.config.everyone - peerset.of(heard.uses)
+        rows = {row.peer: row for row in (await self._census.rows_of(unheard)).rows}
         members = self._ctx.config.by_id
-        uses = {peer: use for peer, use in heard.items() if peer in members}  # not the credited
-        absent = {peer: self._made_by(peer) for peer in members if peer not in uses}
+        uses = {peer: use for peer, use in heard.uses.items() if peer in members}  # not the credited
+        absent = {peer: self._made_by(peer, rows.get(peer), heard) for peer in members if peer not in uses}
+        absent |= {peer: each.totals.evaluations for peer, each in self._census.estimates(unheard).items()}
         made = self._progress.former_total.evaluations + sum(absent.values()) + sum(use.made for use in uses.values())
-        rows = (row for peer, row in self._progress.rows.items() if peer in absent and row.advanced)
-        return budget - made, uses | {row.peer: Use(absent[row.peer], row.advanced, 0.0) for row in rows}, absent
+        advanced = (row for peer, row in rows.items() if peer in absent and row.advanced)
+        return budget - made, uses | {row.peer: Use(absent[row.peer], row.advanced, 0.0) for row in advanced}, absent
 
-    async def _learn_of_the_absent(self, heard: Mapping[int, Use]) -> None:
-        """A hub that has just joined or come back does not know what they have made."""
-        ctx, progress = self._ctx, self._progress
-        absent = ctx.config.by_id.keys() - heard.keys()
-        if absent - progress.rows.keys() or (absent and not progress.clock.is_current):
-            await self._token.exchange(sorted(heard.keys() - {ctx.me})[:PEERS_ASKED])
+    async def _on_ask(self, ask: AskShare, sender: int) -> Share | None:
+        try:
+            await self._share_out_anew(ask)
+        except Unsure:
+            return None
+        share, limits = self._shared
+        return Share(share.number, share.budget, limits.get(sender, 0), share.is_spent)
 
-    async def _on_ask(self, ask: AskShare, sender: int) -> Share:
+    async def _share_out_anew(self, ask: AskShare) -> None:
+        """Unless the latest sharing will do."""
         async with self._sharing:
             if self._shared[1] and self._shared[0].number < self._progress.sharing:  # two hubs may void each other
                 await asyncio.sleep(RIVAL_S * (1 + self._ctx.rng.random()))
@@ -208,14 +228,14 @@ class Shares:
                 self._progress.sharing = max([self._progress.sharing, *(use.sharing for use in uses.values())])
                 limits = share_out(left, uses, absent) if self._progress.sharing <= number else {}
                 self._shared = Share(number, budget, 0, left <= 0), limits
-        share, limits = self._shared
-        return Share(share.number, share.budget, limits.get(sender, 0), share.is_spent)
 
-    def _made_by(self, peer: int) -> int:
-        """A peer's last claim is often newer than its row."""
-        row, claim = self._progress.rows.get(peer), self._claims.last_claims.get(peer)
-        claimed = claim.evaluations if claim and (row is None or claim.incarnation >= row.incarnation) else 0
-        return max(row.evaluations if row else 0, claimed)
+    def _claimed(self, peer: int) -> tuple[int, int]:
+        claim = self._claims.last_claims.get(peer)
+        return (claim.incarnation, claim.evaluations) if claim else (0, 0)
+
+    def _made_by(self, peer: int, row: Row | None, heard: Frozen) -> int:
+        incarnation, claimed = max(self._claimed(peer), heard.claimed.get(peer, (0, 0)))
+        return max(row.evaluations, claimed * (incarnation >= row.incarnation)) if row else claimed
 
 
 def share_out(left: int, uses: Mapping[int, Use], absent: Mapping[int, int]) -> dict[int, int]:

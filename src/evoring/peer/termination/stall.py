@@ -8,10 +8,11 @@ no higher score. One that is absent may have improved, so the rest go on until i
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from evoring.peer.membership import peerset
 from evoring.peer.rpc.calls import Message
 
 
@@ -20,9 +21,26 @@ class Improvement(Message, frozen=True):
     evaluations: int | None = None  # in place of `made`, format 2 has the ring's count at the time
     elapsed_s: float = math.inf  # when it was first known
     found: float = -math.inf  # the highest score
-    # Since then, by place on the ring, so that it does not grow with the ids. A place that changes hands loses a few.
+    # Since then, by place, so that it does not grow with the ids. A place that changes hands loses a few.
+    # A place belongs to the group whose index it equals modulo the number of groups, so no two groups count it.
     made: dict[int, int] = msgspec.field(default_factory=dict)
     confirmed: dict[int, int] = msgspec.field(default_factory=dict)  # by peer: how many it had seen counted
+
+
+class StallSum(Message, frozen=True):
+    """What a census has found, in one group or in all."""
+
+    scores: tuple[float, float] = (-math.inf, -math.inf)  # the best and the highest
+    limit: int = 0
+    made: int = 0
+    confirmed: bytes = b""  # the peers that have confirmed that limit
+
+    @classmethod
+    def sum(cls, groups: Sequence["StallSum"]) -> "StallSum":
+        scores, limit = max((each.scores, each.limit) for each in (*groups, cls()))
+        latest = [each for each in groups if each.scores == scores]
+        confirmed = peerset.union(each.confirmed for each in latest if each.limit == limit)
+        return cls(scores, limit, sum(each.made for each in latest), confirmed)
 
 
 class Stall:
@@ -31,22 +49,26 @@ class Stall:
         self._began_s = math.inf
         self._made: dict[int, int] = {}
         self._confirmed: dict[int, int] = {}
+        self._ring = StallSum()
 
     @property
     def evaluations(self) -> int:
-        return sum(self._made.values())
+        return max(sum(self._made.values()), self._ring.made)
 
     def seconds(self, elapsed_s: float) -> float:
         return max(0.0, elapsed_s - self._began_s)
 
     def is_confirmed(self, limit: int, awaited: Iterable[int]) -> bool:
-        return self.evaluations >= limit and all(self._confirmed.get(peer, 0) >= limit for peer in awaited)
+        elsewhere = peerset.unpack(self._ring.confirmed if self._ring.limit >= limit else b"")
+        others = (peer for peer in awaited if peer not in elsewhere)
+        return self.evaluations >= limit and all(self._confirmed.get(peer, 0) >= limit for peer in others)
 
     def note_scores(self, best: float, found: float) -> bool:
         """Whether they are an improvement."""
         scores = max(self._best, best), max(self._found, found, best)
         if is_news := scores != (self._best, self._found):
             (self._best, self._found), self._began_s, self._made, self._confirmed = scores, math.inf, {}, {}
+            self._ring = StallSum()
         return is_news
 
     def note_time(self, elapsed_s: float) -> None:
@@ -59,7 +81,22 @@ class Stall:
         if own_score <= self._found and self.evaluations >= limit:
             self._confirmed[peer] = self.evaluations
 
-    def snapshot(self, members: Collection[int]) -> Improvement:
+    def sum_of(self, index: int, groups: int, limit: int) -> StallSum:
+        made = sum(count for place, count in self._made.items() if place % groups == index)
+        confirmed = peerset.of(peer for peer, seen in self._confirmed.items() if seen >= limit)
+        return StallSum((self._best, self._found), limit, made, peerset.pack(confirmed))
+
+    def hear(self, ring: StallSum) -> None:
+        if ring.scores == (self._best, self._found):
+            self._ring = msgspec.structs.replace(ring, made=max(ring.made, self._ring.made))
+
+    def forget_other_groups(self, index: int, groups: int) -> None:
+        self._made = {place: count for place, count in self._made.items() if place % groups == index}
+
+    def without_counts(self) -> Improvement:
+        return Improvement(self._best, None, self._began_s, self._found)
+
+    def snapshot(self, members: peerset.PeerSet) -> Improvement:
         self._confirmed = {peer: seen for peer, seen in self._confirmed.items() if peer in members}
         return Improvement(self._best, None, self._began_s, self._found, dict(self._made), dict(self._confirmed))
 

@@ -4,12 +4,13 @@ It goes by the time that the peer has been awake. An evaluator that is busy has 
 it, so slow evaluations raise no alarm.
 """
 
-import enum
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from evoring.model import views
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.register import Register
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
@@ -17,21 +18,14 @@ from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import ProgressTable
-from evoring.peer.termination.token import lap_s
+from evoring.peer.termination.sums import Flag
 
 PATIENCE_S = 30.0
 QUIET_S = 60.0
 TIMEOUTS = 3  # since a result may be evaluated again before it is handed over
-LAPS = 4
+UNHEARD_S = 36.0
 RESTART = "Their logs may say why. Restart them: they lose nothing by it."
 NETWORK = "See that they can reach the other peers, and be reached, by TCP as well as UDP. Or else restart them."
-
-
-class Lack(enum.IntFlag):
-    ACTIVITY = enum.auto()
-    WORK = enum.auto()  # activity, and a reason to have none
-    COPIES = enum.auto()
-    DELIVERIES = enum.auto()
 
 
 class Sign(NamedTuple):
@@ -51,7 +45,7 @@ class Watchdog:
         replicator: Replicator,
         termination: Termination,
     ) -> None:
-        self.lacks = Lack(0)
+        self.lacks = 0  # a sum of flags
         self._ctx = ctx
         self._register = register
         self._progress = progress
@@ -66,7 +60,7 @@ class Watchdog:
     def look(self) -> None:
         """Call every few seconds."""
         ctx, breeder, members = self._ctx, self._breeder, self._ctx.members
-        self._now_s, self.lacks = self._progress.clock.awake_s, Lack(0)
+        self._now_s, self.lacks = self._progress.clock.awake_s, 0
         if self._register.finished or not self._is_well_connected:
             self._signs = {}
             return
@@ -75,42 +69,45 @@ class Watchdog:
         is_overdue = self._still_s("result", made, not is_busy) > QUIET_S + TIMEOUTS * ctx.run.problem.timeout_s
         done = made, self._migration.deliveries
         if self._still_s("activity", done, is_busy and not is_overdue) > QUIET_S:
-            self.lacks |= Lack.ACTIVITY
+            self.lacks |= Flag.NO_ACTIVITY
         if self._still_s("work", done, (is_busy and not is_overdue) or self._may_rest) > QUIET_S:
-            self.lacks |= Lack.WORK
+            self.lacks |= Flag.NO_WORK
         if (
             self._still_s("copies", None, self._replicator.fresh_copies() or not self._replicator.holders())
             > PATIENCE_S
         ):
-            self.lacks |= Lack.COPIES
+            self.lacks |= Flag.NO_COPIES
         has_none = not self._state.outbox.holds_up_the_finish
         if self._still_s("deliveries", self._migration.deliveries, has_none) > PATIENCE_S:
-            self.lacks |= Lack.DELIVERIES
-        others = members.up & ctx.config.everyone
+            self.lacks |= Flag.NO_DELIVERIES
+        others = members.up & self._progress.group
         self._signs = {key: sign for key, sign in self._signs.items() if isinstance(key, str) or key in others}
         for peer in others:
             row = self._progress.rows.get(peer)
             self._still_s(peer, row and (row.incarnation, row.tick), peer == ctx.me)
+
+    def unheard(self) -> PeerSet:
+        """The live peers of this group whose rows have long stayed the same."""
+        by_s = self._now_s - UNHEARD_S
+        return peerset.of(key for key, sign in self._signs.items() if isinstance(key, int) and sign.since_s < by_s)
 
     def obstacles(self) -> Iterator[views.Obstacle]:
         """Those of the whole ring."""
         members, register = self._ctx.members, self._register
         if register.finished or not self._is_well_connected:
             return
-        heard_by_s = self._now_s - PATIENCE_S - LAPS * lap_s(members.size)
-        if silent := [key for key, (_, s) in self._signs.items() if isinstance(key, int) and s < heard_by_s]:
+        flagged = self._progress.flagged
+        if silent := list(self.unheard() | flagged(Flag.UNHEARD) & members.up):
             yield views.Obstacle("no_progress", "Peers are up, but no news of their work arrives.", silent, NETWORK)
-        rows = [row for row in self._progress.rows.values() if members.is_alive(row.peer)]
-        rows = [row for row in rows if row.incarnation == members.incarnation_of(row.peer)]
         for lack, message, remedy in (
-            (Lack.COPIES, "No other peer takes a copy of these peers' islands.", NETWORK),
-            (Lack.DELIVERIES, "The results of these peers do not reach the archive.", NETWORK),
-            (Lack.WORK, "Peers that should be at work have finished nothing for too long.", RESTART),
+            (Flag.NO_COPIES, "No other peer takes a copy of these peers' islands.", NETWORK),
+            (Flag.NO_DELIVERIES, "The results of these peers do not reach the archive.", NETWORK),
+            (Flag.NO_WORK, "Peers that should be at work have finished nothing for too long.", RESTART),
         ):
-            if peers := [row.peer for row in rows if row.lacks & lack]:
+            if peers := list(flagged(lack) & members.up):
                 yield views.Obstacle("no_progress", message, peers, remedy)
-        is_explained = register.owes_imports or any(row.waits or row.lacks & Lack.WORK for row in rows)
-        quiet = [row.peer for row in rows if row.lacks & Lack.ACTIVITY]
+        is_explained = register.owes_imports or (flagged(Flag.WAITS) | flagged(Flag.NO_WORK)) & members.up
+        quiet = list(flagged(Flag.NO_ACTIVITY) & members.up)
         if len(quiet) == len(members.up) and not (is_explained or register.awaited - members.up):
             yield views.Obstacle("no_progress", "No peer evaluates, and yet the run does not finish.", quiet, RESTART)
 

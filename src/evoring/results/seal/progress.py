@@ -22,9 +22,14 @@ def progress_of(config: Config, tables: Sequence[progress.ProgressSnapshot], sig
     # Every peer keeps samples of the run's progress, and the one that saw the most has the best account.
     longest = max((t.history for t in tables if t.history), key=lambda h: (h[-1].evaluations, len(h)), default=[])
     clocks = (table.elapsed_s for table in tables if table.counts_from_s == config.finished_after_s)
+    total = Totals.sum([progress.former_total(config, known), *totals.values()])
+    if config.by_id.keys() - {row.peer for table in tables for row in table.rows}:
+        # In a large ring, a folder has the rows of one group only, beside the sum of all.
+        sums = (table.sums.total for table in tables if table.sums)
+        total = max([total, *sums], key=lambda each: each.evaluations)
     return Progress(
         counts,
-        Totals.sum([progress.former_total(config, known), *totals.values()]),
+        total,
         max([config.finished_after_s, *clocks]),
         latest(cause for table in tables for cause in table.causes),
         [Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign) for s in longest],

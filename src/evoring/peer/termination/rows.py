@@ -1,0 +1,60 @@
+"""What one peer reports of its progress. Only that peer writes its row, and a later row replaces an earlier one."""
+
+import typing
+
+from evoring.model.views import InFlight, Outcome
+from evoring.model.vitals import Vitals
+from evoring.peer.membership.totals import Totals
+from evoring.peer.rpc.calls import Message
+from evoring.peer.saved.manifest import Losses
+
+OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
+LOST = OUTCOMES.index("lost")
+
+
+class Row(Message, frozen=True, gc=False):
+    peer: int
+    incarnation: int
+    tick: int  # grows within an incarnation
+    session: int
+    step: int  # of the last commit
+    time: int  # Unix seconds, of that commit
+    evaluations: int
+    failures: int
+    settled_claims: int
+    missing_copies: int
+    disk_fails: bool
+    outcome: int  # index into OUTCOMES
+    started: int  # Unix seconds
+    evaluations_fail: bool
+    stuck: bool  # it finds no new structure
+    infeasible: int = 0
+    forgets_ids: bool = False
+    reserved: int = 0  # this and `rate` are no longer used
+    rate: int = 0
+    made: int = 0  # evaluations of this session, saved or not
+    losses: Losses = Losses()
+    waits: bool = False  # for its state to be saved
+    vitals: Vitals = Vitals()
+    per_hour: int = 0  # its recent evaluations
+    archive_percent: int = 0
+    http: str = ""
+    state_time: int = 0  # these two are of its last start, if that lost work
+    lost_evaluations: int = 0
+    open_lineage: int = 0  # a digest of the one that heads its open island; 0: none
+    sheltered_lineages: int = 0
+    successes: int | None = None  # in a thousand recent children
+    tally: tuple[int, int] = (0, 0)  # see `archive/losses.py`
+    pruned: int = 0
+    in_flight: tuple[InFlight, ...] = ()
+    advanced: int = 0  # evaluations that a restart would take up again
+    done_under: int = -1  # this version of the rules, so that these counts are its last
+    reach: object = None  # no longer used
+    lacks: int = 0  # see `watchdog`
+    missing_files: int = 0  # of the history
+    reported: float = 0.0  # when, by the ring's clock
+
+    @property
+    def totals(self) -> Totals:
+        losses = self.losses
+        return Totals(self.evaluations, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost)

@@ -1,0 +1,137 @@
+"""In a ring of several groups, every peer has the right counts though none has every row."""
+
+import asyncio
+
+import pytest
+
+from evoring.model.search import StopRules
+from evoring.peer import status
+from evoring.peer.api import PeerApi
+from evoring.peer.membership import peerset, totals
+from evoring.peer.termination import groups
+from evoring.proving.faults import Drain, FullDisk, Join, Kill, Leave, Recover, Retire
+from evoring.proving.history import Evaluation
+from evoring.proving.workload import Shape
+from tests.peer.test_budget import Plain
+from tests.peer.test_configure import follow
+from tests.peer.test_true_reasons import SMALL, Steps
+from tests.peer.watched import calm, events, evolving, watch
+
+PEERS, COST_S = 20, 0.5
+
+
+@pytest.fixture(autouse=True)
+def small_groups(monkeypatch):
+    monkeypatch.setattr(groups, "GROUP_PEERS", 5)
+
+
+def ring(*faults, **changes):
+    changes = {"duration_s": 25, "warm_up": 0, "settle_s": 3} | changes
+    return calm(PEERS, SMALL, workload=Shape(cost_s=COST_S, fill_cost_s=COST_S), faults=faults, **changes)
+
+
+def group(index):
+    return tuple(groups.groups_of(peerset.of(range(PEERS)))[index])
+
+
+def made(run, until=float("inf")):
+    return sum(each.end <= until for each in run.history.all(Evaluation))
+
+
+async def ask(stage, machine, question):
+    """Runs `question(api)` in that machine's peer."""
+    process, answers = machine.processes[0], []
+
+    async def answer():
+        answers.append(await question(PeerApi(process.peer)))
+
+    stage.clock.post(stage.now(), process.loop, process.peer.node.ctx.spawn, answer())
+    while not answers:
+        await asyncio.sleep(0.01)
+    return answers[0]
+
+
+def observe(scenario, problem=None, must_pass=True):
+    """The run, the last nodes, and what each peer knew at each second without asking anybody."""
+    said, last = [], {}
+
+    def note(stage, node):
+        said.append((stage.now(), status.of_ring(node, None, False)))
+
+    def look(stage, machines):
+        last.clear()
+        last.update(evolving(machines))
+        for id, node in last.items():
+            stage.clock.post(stage.now(), machines[id].processes[0].loop, note, stage, node)
+
+    return watch(scenario, look, problem=problem, must_pass=must_pass), last, said
+
+
+def test_counts_are_as_recent_as_they_claim_and_a_peer_keeps_only_the_rows_of_its_group():
+    run, nodes, said = observe(ring())
+    running = [(time, told) for time, told in said if 8 < time < 25]
+    for time, told in running:
+        assert told.counts_age_s < 3
+        assert made(run, time - told.counts_age_s - 1.1) <= told.evaluations <= made(run, time)  # results wait a tick
+        assert told.evaluations_per_minute == pytest.approx(60 * PEERS / COST_S, rel=0.1)
+    assert len(running) > 15 * PEERS
+    assert {tuple(sorted(node.progress.rows)) for node in nodes.values()} == set(map(group, range(4)))
+
+
+def test_the_claims_of_other_groups_are_settled():
+    run, nodes, _ = observe(ring(settle_s=12))
+    known = [
+        any(node.claims.known.is_recent(bytes.fromhex(each.id)) for node in nodes.values())
+        for each in run.history.all(Evaluation)
+        if each.end < 15
+    ]
+    assert len(known) > 300 and all(known)
+
+
+def test_a_group_that_is_down_as_a_whole_stays_counted():
+    run, _, said = observe(ring(Kill(at_s=10, for_s=12, victims=group(1))))
+    late = [(time, told) for time, told in said if 17 < time - run.zero_s < 22]
+    assert late and all(
+        made(run, time - 4) - 6 * len(group(1)) <= told.evaluations <= made(run, time) for time, told in late
+    )
+
+
+def test_leavers_are_credited_in_full_and_nobody_is_counted_twice_as_groups_split_and_merge(monkeypatch):
+    monkeypatch.setattr(totals, "LISTED", 0)  # as in a large wave, no credit can be put right later
+    faults = Join(at_s=3, victims=(20, 21)), Drain(at_s=10, victims=tuple(range(3, 17)))
+    run, nodes, said = observe(ring(*faults, spare=2))
+    assert all(told.evaluations <= made(run, time) for time, told in said)
+    assert len(nodes) == 8 and {node.progress.total.evaluations for node in nodes.values()} == {made(run)}
+
+
+@pytest.mark.parametrize("kept_groups", [3, 1])
+def test_whole_groups_that_are_given_up_are_credited_with_their_last_sums(kept_groups):
+    gone = tuple(peer for index in range(kept_groups, 4) for peer in group(index))
+    order = Retire(at_s=22, victims=gone) if kept_groups == 3 else Recover(at_s=22, victims=group(0)[:1])
+    run, nodes, _ = observe(ring(Leave(at_s=12, victims=gone), order, duration_s=32))
+    theirs = sum(each.peer in gone for each in run.history.all(Evaluation))
+    (credit,) = {node.progress.former_total.evaluations for node in nodes.values()}
+    assert theirs - 7 * len(gone) <= credit <= theirs
+
+
+@pytest.mark.parametrize("faults", [(), (Drain(at_s=4, victims=(2, 3, 4, 5, 6)),)])
+def test_the_budget_is_exact(faults):
+    assert made(watch(ring(*faults, stop=StopRules(evaluations=500)), problem=Plain())) == 500
+
+
+def test_the_stall_rule_counts_the_whole_ring():
+    run, _, _ = observe(ring(stop=StopRules(evaluations_without_improvement=300), duration_s=40), Steps(10**9))
+    assert {each.fields["reason"] for each in events(run, "done")} == {"the best has not improved in 300 evaluations"}
+    assert 300 <= made(run) < 300 + 12 * PEERS / COST_S
+
+
+def test_a_peer_shows_the_rows_and_the_troubles_of_other_groups():
+    asker, sick = group(0)[0], group(1)[0]
+
+    async def script(stage, machines):
+        await asyncio.sleep(14)
+        return await ask(stage, machines[asker], PeerApi.status), await ask(stage, machines[asker], PeerApi.ring)
+
+    _, (told, table) = follow(ring(FullDisk(at_s=5, for_s=15, victims=(sick,))), script)
+    assert [each.peers for each in told.obstacles if each.kind == "disk"] == [[sick]]
+    assert len(table.members) == PEERS and all(each.evaluations > 15 for each in table.members)
