@@ -97,3 +97,11 @@ groups:
           severity: warning
         annotations:
           summary: The best of run {{ $labels.run }} cannot be read until absent peers return; `evoring status` names them.
+
+      - alert: EvoringEntriesLost
+        expr: max by (run) (evoring_ring_lost_entries) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: Acknowledged entries of run {{ $labels.run }} have lost every copy; see `evoring status`.

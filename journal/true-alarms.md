@@ -45,12 +45,12 @@ in numbers, paths or names are one cause, as are those of one kind and length fr
 failures of breeding, which are no evaluations. `status` has the first line of the latest five.
 
 `status` also gives each peer's version of evoring and a hash of the problem's code. It judges about the last 50 evaluations of each,
-or the last 30 s of evaluating if that is more. A share of failures must move by up to 12 points before an alarm about it changes again.
+or the last 10 s of evaluating if that is more. A share of failures must move by up to 12 points before an alarm about it changes again.
 
 | Obstacle | Raised | Headline |
 |---|---|---|
 | `failing`, naming peers | For a share of failures that is three times the lower quartile's and 12 points more, or 35 points more. A peer with few evaluations needs more. | Needs attention |
-| `failing`, naming none | When a third fail throughout the ring | Needs attention |
+| `failing`, naming none | When [25 to 30%](bugs/status-passes-off-old-news.md) fail throughout the ring | Needs attention |
 | `slow` | For a peer whose typical evaluation takes three times as long as on the peers that have made more, longer than nine in ten of theirs, and 20 ms more | Unchanged |
 
 Structures differ in cost, so a slow peer that has made the most evaluations, as by having more evaluators, is not named.

@@ -233,6 +233,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A finished search ignored start_from and points](start-from-ignored-by-a-finished-folder.md)
 - [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
 - [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
+- [`status` said "healthy" after entries had lost every copy](status-calls-a-ring-with-lost-entries-healthy.md)
+- [`status` passed off old counts as current, and was silent about a best that it held back](status-passes-off-old-news.md)
+- [The checker asked a stand-in for exact ranks](checker-asks-a-stand-in-for-exact-ranks.md)
 - [`status` said "finished" before its last counts came](status-says-finished-before-its-last-counts.md)
 - [`status` said that no copy was missing while leaders had two](status-says-no-copy-is-missing-beside-a-full-disk.md)
 - [An export from stopped disks called ranks exact that lacked leaders](stopped-disks-call-a-list-with-lost-leaders-exact.md)

@@ -37,6 +37,13 @@ def test_peers_that_fail_alike_are_never_blamed(peers, cost_s, share):
     assert changes(looks) == ([[], [("failing", [])]] if share > 0.33 else [[]])
 
 
+@pytest.mark.parametrize("cost_s", [0.02, 0.2])
+def test_a_third_that_begin_to_fail_are_reported_within_25_s(cost_s):
+    rng, calm = random.Random(0), 2000
+    looks = watch(3, lambda peer, step: (step > calm and rng.random() < 1 / 3, cost_s), calm + round(25 / cost_s))
+    assert changes(looks) == [[], [("failing", [])]]
+
+
 def test_a_failing_peer_is_named_until_it_is_mended():
     rng = random.Random(0)
     looks = watch(8, lambda peer, step: (rng.random() < (0.4 if peer == 5 and step < 1500 else 0.01), 1), 2000)

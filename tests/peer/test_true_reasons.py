@@ -10,7 +10,6 @@ from evoring.model.health import pressing
 from evoring.model.search import IslandSettings, StopRules
 from evoring.peer import status
 from evoring.peer.termination.shares import Use, share_out
-from evoring.peer.termination.stall import Improvement, Stall
 from evoring.proving.faults import Drain, Join, Kill, Partition, Pause, Stop, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
@@ -89,12 +88,6 @@ def test_a_run_with_nothing_feasible_stalls():
             raise Infeasible
 
     assert reasons(stall(2, (), Nothing(1), duration_s=30)) == {STALLED}
-
-
-def test_the_stall_of_format_2_is_taken_over():
-    counts = Stall()
-    counts.merge(Improvement(1.0, 400, 20.0), ring_evaluations=1000)
-    assert (counts.evaluations, counts.seconds(50.0)) == (600, 30.0)
 
 
 def test_a_ring_that_is_suspended_does_not_spend_its_duration():

@@ -188,7 +188,7 @@ class FakeApi:
             members=tuple(range(self.peers)),
             margin=(self.peers - 1) // 2 - len(self.down),
             counts_age_s=1.2,
-            restarts=views.Restarts(dict(Counter(each.outcome for each in self.members if each.outcome))),
+            restarts=views.Restarts(dict(Counter(each.outcome for each in self.members if each.outcome)), 0, 1, 1.0),
         )
         return replace(status, **self.changes)
 

@@ -298,6 +298,21 @@ def test_it_says_when_its_peer_is_silent_and_recovers(served, page):
     expect(page.locator("#best")).to_have_text("0.38")
 
 
+def test_its_verdict_does_not_wait_for_a_read_of_candidates_that_hangs(page, small):
+    visit(page, small)
+    page.evaluate("() => { entries.loadSome = () => new Promise(() => (window.hangs = true)); wake(); }")
+    page.wait_for_function("() => window.hangs")
+    small.api.error = Unsure("paused")
+    expect(page.locator("#state")).to_have_text("no contact", timeout=15_000)
+
+
+def test_it_shows_lost_entries_and_the_age_of_the_counts(page, small):
+    small.api.changes = {"lost_entries": 7, "missing_copies": 0, "counts_age_s": 31.0}
+    visit(page, small)
+    expect(page.locator("#room-note")).to_contain_text("3 copies of each, every copy of 7 lost")
+    expect(page.locator("#evaluations-note")).to_contain_text("counted 31")
+
+
 def test_an_answer_that_it_cannot_draw_does_not_leave_the_last_verdict_up(page, small):
     visit(page, small)
     small.api.changes = {"token": None}

@@ -17,7 +17,7 @@ def scrape(client):
 
 def test_a_scrape_reports_the_ring_without_polling_it(served, client):
     values = scrape(client)
-    assert served.api.calls == [("this_peer",), ("status", False), ("ring",)]
+    assert served.api.calls == [("this_peer",), ("status", False)]
     assert values["evoring_ring_peers", "down"] == 17
     assert values["evoring_ring_state", "running"] == 1
     assert values["evoring_ring_restarts", "lost"] == 1

@@ -20,7 +20,7 @@ UNSURE = ("no_majority", "unheard", "lost_disks")
 
 def report(status: Status, members: list[Member], link: str) -> str:
     rows = {
-        "Progress": progress(status),
+        "Progress": progress(status) + _age(status),
         "In flight": _in_flight(status),
         "Ends": _end(status),
         "Best": _best(status),
@@ -123,6 +123,12 @@ def progress(status: Status) -> str:
     return f"{status.evaluations:,} evaluations{failed} in {duration(status.elapsed_s)}{rate}"
 
 
+def _age(status: Status) -> str:
+    if status.state != "running":
+        return ""
+    return "; not counted lately" if status.counts_age_s is None else f"; counted {duration(status.counts_age_s)} ago"
+
+
 def _in_flight(status: Status) -> str:
     lines = [
         f"{each.id[:12]} on peer {each.peer}: step {each.step:,.10g}"
@@ -154,7 +160,8 @@ def _end(status: Status) -> str:
 
 def _best(status: Status) -> str:
     if status.best:
-        return f"{status.best.fitness:.6g}  ({status.best.id})"
+        is_held = any(each.kind == "held_back" for each in status.obstacles)
+        return f"{status.best.fitness:.6g}  ({status.best.id})" + "; a better one is held back: see below" * is_held
     refused = status.state != "waiting" and any(each.kind in UNSURE for each in status.obstacles)
     if refused:
         return "cannot be read now: see below"
@@ -227,7 +234,11 @@ def _copies(status: Status) -> str:
         status.missing_copies, f"{status.missing_copies:,} are missing"
     )
     files = f", {status.missing_files:,} of them of the history" if status.missing_files else ""
-    return f"{status.copies} of each archive entry; {missing}{files}"
+    lost = f"every copy of {status.lost_entries:,} is lost" if status.lost_entries else ""
+    rest = (
+        "" if lost and not status.missing_copies else missing + files + " that live peers know of" * bool(status.absent)
+    )
+    return "; ".join(filter(None, (f"{status.copies} of each archive entry", lost, rest)))
 
 
 def _token(status: Status) -> str:

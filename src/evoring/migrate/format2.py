@@ -12,6 +12,9 @@ from evoring.peer.membership.config import Phase
 from evoring.peer.storage import meta
 
 _PHASE = 7  # its place in a config
+_MEMBERS, _FORMER_EVALUATIONS = 0, 14  # and theirs
+_IMPROVEMENT, _ROW_EVALUATIONS = 6, 6  # their places in a progress table, and in one of its rows
+_IMPROVEMENT_FIELDS = 3  # later formats have more
 _OTHER_REFS, _TO_RETRY = 4, 16  # their places in the head of a saved state
 _HEAD_DEFAULTS: list[Any] = [0, 0, (), (), 0, None, (), (), {}, (), 0, ()]  # of places 5 to 16
 
@@ -20,6 +23,19 @@ def drop_config_from_before_the_start(connection: sqlite3.Connection, source: So
     """Format 2 could change the stop rules before the start. Today a stored config means that the run has begun."""
     if (config := meta.get(connection, "config", list[Any])) and config[_PHASE] == Phase.WAITING:
         meta.delete(connection, "config")
+
+
+def count_the_stall(connection: sqlite3.Connection, source: Source) -> None:
+    """Format 2 kept the ring's count at the last improvement. Today the evaluations since then are kept."""
+    table = meta.get(connection, "ledger", list[Any]) or []
+    if len(table) > _IMPROVEMENT and len(table[_IMPROVEMENT]) == _IMPROVEMENT_FIELDS:
+        score, count_then, elapsed_s = table[_IMPROVEMENT]
+        config = meta.get(connection, "config", list[Any])
+        members = {member[0] for member in config[_MEMBERS]} if config else {row[0] for row in table[0]}
+        count = sum(row[_ROW_EVALUATIONS] for row in table[0] if row[0] in members)
+        count += config[_FORMER_EVALUATIONS] if config else 0
+        table[_IMPROVEMENT] = [score, None, elapsed_s, score, {0: max(0, count - count_then)}]
+        meta.put(connection, "ledger", table)
 
 
 def move_retries(connection: sqlite3.Connection, source: Source) -> None:

@@ -13,6 +13,7 @@ STEPS: list[tuple[int, Step]] = [
     (3, format1.drop_claims),
     (3, format2.drop_config_from_before_the_start),
     (3, format2.move_retries),
+    (3, format2.count_the_stall),
     # From here on, the database has the tables and values of format 3.
     (3, digests.make_room),
     (3, imports.name_folders),

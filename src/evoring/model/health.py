@@ -5,7 +5,7 @@ from typing import Literal
 from evoring.model.views import Obstacle, Status, View
 
 # By themselves, these do no harm.
-ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow", "importing")
+ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow", "importing", "held_back")
 
 
 class Health(View, frozen=True):
@@ -27,7 +27,8 @@ def health(status: Status) -> Health:
     kinds: list[str] = [each.kind for each in pressing(status)]
     reason = f" ({status.stop_reason})" if status.stop_reason else ""
     if status.state == "finished":
-        return Health("finished", "finished", f"Finished{reason}.", kinds)
+        loss = ", and has lost entries: see below" * bool(status.lost_entries)
+        return Health("finished", "finished", f"Finished{reason}{loss}.", kinds)
     if status.state == "waiting":
         headline = f"Waiting for `evoring start`, with {status.up} of {status.peers} peers up."
         return Health("waiting", "waiting", headline, kinds)

@@ -144,6 +144,9 @@ ObstacleKind = Literal[
     "no_room",
     "refilling",
     "lost_leaders",
+    "lost_entries",
+    "held_back",
+    "old_counts",
     "unsaved",
     "no_token",
     "no_progress",
@@ -242,6 +245,7 @@ class Status(View, frozen=True):
     missing_files: int = 0  # how many of the `missing_copies` are of the history
     counts_age_s: float | None = None  # how long ago the peers reported these counts; None if that is not known
     restarts: Restarts = Restarts()
+    lost_entries: int = 0  # acknowledged entries of which no member has a copy
 
     @property
     def absent(self) -> list[int]:

@@ -11,7 +11,7 @@ import msgspec
 
 from evoring.model.views import Obstacle
 
-WINDOW_S = 30.0  # of the moving averages, within the bounds below
+WINDOW_S = 10.0  # of the moving averages, within the bounds below
 FEWEST, MOST = 50, 2000  # evaluations in a window
 ASSUMED_SUCCESSES = 10  # so that a few early failures raise no alarm
 ENOUGH_TO_JUDGE = 20
@@ -20,8 +20,8 @@ FAR = 3.0  # times the usual peer
 FAILING_MARGIN_PERCENT = 12
 FAILING_GAP_PERCENT = 35  # far enough, however many fail elsewhere
 CHANCE = 500  # percent, divided by the evaluations seen: what luck adds to a short record
-MANY_FAIL_PERCENT = 27
-DEADBAND_PERCENT = 6
+MANY_FAIL_PERCENT = 24  # with the deadband, it must stay below a third
+DEADBAND_PERCENT = 6  # for the fewest evaluations. It narrows as their noise does
 SLOW_MARGIN_MS = 20  # less may be the machine's scheduler
 
 _FIGURE = re.compile(r"\d+(?:\.\d+)?(?:e[-+]\d+)?")
@@ -61,7 +61,7 @@ class Gauge:
         self._mean_s += (cost_s - self._mean_s) / min(self._seen, FEWEST)
         window = min(max(WINDOW_S / self._mean_s, FEWEST), MOST)
         self._percent += (100 * failed - self._percent) / min(self._seen + ASSUMED_SUCCESSES, window)
-        band = min(DEADBAND_PERCENT, self._percent / 3)
+        band = min(DEADBAND_PERCENT * math.sqrt(FEWEST / min(max(self._seen, FEWEST), window)), self._percent / 3)
         self._steady_percent = min(max(self._steady_percent, self._percent - band), self._percent + band)
         if not failed:
             self._successes += 1

@@ -96,7 +96,7 @@ class Node:
             lambda: self.progress.elapsed_s,
         )
         self.census: Census = Census(ctx, self.register, self.progress, lambda: self.watchdog.unheard())
-        self.token = TokenRing(ctx, self.register, self._on_heartbeat)
+        self.token = TokenRing(ctx, self.register, self.progress.clock, self._on_heartbeat)
 
         self.snapshots = SavedStateStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
@@ -127,7 +127,8 @@ class Node:
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
-        self.losses = LossCounter(ctx, self.archive, self.index, self.leader_poll, scatter, self._tallies_of)
+        parts = self.archive, self.index, self.leader_poll, scatter
+        self.losses = LossCounter(ctx, self.register, *parts, self.progress.doubts, self._tallies_of)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
         self.inventories = Inventories(ctx, self.register)
@@ -241,6 +242,7 @@ class Node:
             self.room,
             self.watchdog,
             self.history,
+            self.losses,
         )
 
     def _adopt(self, owner: int, snapshot: SavedState) -> None:
@@ -249,7 +251,8 @@ class Node:
         self.evaluates_until = max(self.evaluates_until, now())
 
     async def _tallies_of(self, peers: PeerSet) -> dict[int, tuple[Tally, int]]:
-        return {row.peer: (row.tally, row.missing_copies) for row in (await self.census.rows_of(peers)).rows}
+        rows = (await self.census.rows_of(peers)).rows
+        return {row.peer: (row.archived, row.missing_copies) for row in rows if row.archived}
 
     def _on_progress_merged(self) -> None:
         self.ctx.members.failing_disks = self.progress.failing_disks() - peerset.of([self.ctx.me])
@@ -263,9 +266,12 @@ class Node:
 
     def _on_heartbeat(self, heartbeat: Heartbeat | None) -> None:
         self.ctx.spawn(self.leader_poll.poll(heartbeat))
-        self.ctx.spawn(self.census.take())
+        self.ctx.spawn(self._take_stock())
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())
+
+    async def _take_stock(self) -> None:
+        await self.losses.check(await self.census.take())
 
     def _heirs(self) -> PeerSet:
         """Those that stay. A peer with notice goes in any case, so it waits only a while for any that cannot store."""

@@ -19,6 +19,7 @@ from evoring.peer.termination.sums import Flag, Signs
 from evoring.peer.waiting import now
 
 TOKEN_OVERDUE_S = 20.0
+OLD_COUNTS_S = 20.0
 THIN_MARGIN = 0.1  # of the voters
 STATES: tuple[Literal["waiting", "running", "finished"], ...] = ("waiting", "running", "finished")
 OTHER_RING_SHOWN_S = 120.0
@@ -110,6 +111,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         former_lost=former.lost,
         in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
+        lost_entries=node.progress.doubts.lost_entries,
         restarts=views.Restarts(
             {OUTCOMES[outcome]: count for outcome, count in signs.outcomes.items()},
             total.recovered,
@@ -213,6 +215,7 @@ def awaits_its_check(node: Node) -> bool:
 
 def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.Obstacle]:
     members, run_state, config = node.ctx.members, node.register.run_state, node.ctx.config
+    yield from _lost_entries(node)
     yield from _obstacles_to_membership(node)
     if awaits_its_check(node):
         yield views.Obstacle("applying", f"{UNCHECKED.capitalize()}.", [], "Wait. If that fails, its log says why.")
@@ -270,6 +273,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         message = "No peer in reach has the weights of some leaders, so `top` is exact only above them."
         remedy = "Start their holders with their disks. If those are gone, wait for better results to replace them."
         yield views.Obstacle("lost_leaders", message, [], remedy)
+    yield from _what_is_out_of_date(node)
     yield from node.watchdog.obstacles()
     if node.register.run_state.imports.has_mixed_scores:
         yield MIXED_SCORES
@@ -277,6 +281,25 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         yield node.import_obstacle() if node.import_obstacle else IMPORTING
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
+
+
+def _lost_entries(node: Node) -> Iterator[views.Obstacle]:
+    if lost := node.progress.doubts.lost_entries:
+        message = f"No member has a copy of {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
+        remedy = "Start a peer on any folder that held them. If all are gone, submit them again, or restore a backup."
+        yield views.Obstacle("lost_entries", message, [], remedy)
+
+
+def _what_is_out_of_date(node: Node) -> Iterator[views.Obstacle]:
+    """Without a majority, another obstacle says why."""
+    if node.register.finished or node.ctx.members.margin < 0:
+        return
+    if node.leader_poll.overdue_score > node.register.run_state.best_rank[0]:
+        message = "The best is held back: a better result waits for its copies, or to be evaluated again."
+        yield views.Obstacle("held_back", message, [], f"It is shown once {node.register.copies} peers have stored it.")
+    if min(node.progress.age_s(node.progress.sums.as_of), node.ctx.wall_clock() - node.ctx.began) > OLD_COUNTS_S:
+        message = "The counts are out of date, since this peer has had no recent news of the others' work."
+        yield views.Obstacle("old_counts", message, [], "Ask again, or ask another peer. Check the network and load.")
 
 
 def _obstacles_to_membership(node: Node) -> Iterator[views.Obstacle]:
@@ -298,8 +321,8 @@ def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> 
     """`unnamed` are the peers that are down and that no other obstacle names."""
     run_state = node.register.run_state
     awaited = list(node.register.awaited)
-    if node.token.silence_s > TOKEN_OVERDUE_S:
-        message = f"No token has been seen for {node.token.silence_s:.0f} s."
+    if node.token.unheard_s > TOKEN_OVERDUE_S:
+        message = f"No token has been seen for {node.token.unheard_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
     if unnamed and not node.ctx.config.is_larger_side(node.ctx.members.up):
         message = "Most members are down, voters or not. Finishing and retiring need most of them."

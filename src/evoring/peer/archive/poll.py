@@ -110,6 +110,7 @@ class Outcome(Request[None], frozen=True):
     epoch: int = 0
     began: float = -math.inf  # by the ring's clock
     era: int = 0  # of that clock
+    overdue: float = -math.inf  # the best score that waits for its copies, or for its check
 
 
 class AskToPoll(Request[Outcome], frozen=True):
@@ -132,6 +133,7 @@ class LeaderPoll:
         self.outcome = Outcome()  # the latest that holds for this peer's index
         self.ranking: list[Label] = []  # that index, when it was taken in
         self.missing: list[Label] = []  # at this peer's own last poll, best first
+        self.overdue_score = -math.inf  # as the last poll found it
         self._complete = self.outcome  # the latest outcome that every live peer answered for
         self._ctx = ctx
         self._register = register
@@ -216,6 +218,7 @@ class LeaderPoll:
             epoch,
             began,
             era,
+            first.overdue[0],
         )
         self._scatter.broadcast(outcome)
         self._accept(outcome)
@@ -304,6 +307,7 @@ class LeaderPoll:
     def _accept(self, outcome: Outcome) -> None:
         """The epoch goes first. A poll that this peer asked for counts for its own, which the hub may not know yet."""
         self._index.save_soon()
+        self.overdue_score = outcome.overdue
         is_later = (outcome.epoch, outcome.began) > (self.outcome.epoch, self.outcome.began)
         if is_later and outcome.unsure < HIGHEST:
             self.outcome, self.ranking = outcome, self._index.ranking

@@ -19,6 +19,7 @@ from collections.abc import Callable, Iterable, Iterator
 from msgspec.structs import astuple, replace
 
 from evoring.model.errors import Unsure
+from evoring.peer.archive.losses import Tally
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
@@ -41,6 +42,7 @@ FRESH_S = 3.0  # older sums mean that a census has been missed
 SPACING_S = 0.05
 CATCH_UP_S = 1.0
 OUT_OF_TOUCH_S = 4.5
+DOUBTS_TOLD = 4
 GROUPS_SETTLED = 4  # a census tells every peer how far the claims of so many groups are settled
 
 
@@ -58,6 +60,7 @@ class GroupCount(Message, frozen=True):
     as_of: float
     summary: Summary
     table: ProgressSnapshot  # without rows
+    doubts: list[Tally]  # a few that only this group may know of
 
 
 class CountGroup(Request[GroupCount], frozen=True):
@@ -109,7 +112,8 @@ class Census:
         ctx.rpc.serve(FetchRows, self._on_fetch)
         ctx.rpc.serve(Exchange, self._on_exchange)
 
-    async def take(self) -> None:
+    async def take(self) -> list[Tally]:
+        """Gives some tallies that the groups have in doubt (see `archive/losses.py`)."""
         ctx, progress = self._ctx, self._progress
         config, era, began = ctx.config, ctx.rpc.clock.era, ctx.ring_time()
         groups, number = groups_of(config.everyone), progress.summary.number + 1
@@ -133,6 +137,7 @@ class Census:
                 if count.relay == ctx.me:
                     self._on_publish(Publish(summary, table, peerset.pack(group)), ctx.me)
                 ctx.rpc.tell([count.relay], Publish(summary, table, peerset.pack(group)))
+        return [tally for count in answers for tally in count.doubts]
 
     def _add_up(self, groups: tuple[PeerSet, ...], counts: list[GroupCount | None], former: Totals, sums: Sums) -> Sums:
         members, last = self._ctx.members, self._progress.sums
@@ -294,6 +299,7 @@ class Census:
         await self._collect(group)
         rows = progress.snapshot(group, progress.notes_digest).rows
         times = sorted(row.reported for row in current(ctx, rows) if ctx.members.is_alive(row.peer))
+        doubts = [tally for tally, lost in progress.doubts.lost.items() if not lost and sender != ctx.me]
         return GroupCount(
             relay=ctx.me,
             totals=Totals.sum(row.totals for row in rows),
@@ -301,6 +307,7 @@ class Census:
             as_of=times[len(times) // 10] if times else math.inf,
             summary=self._summary_of(group, request) if request.groups > 1 else Summary(),
             table=progress.heading(request.notes),
+            doubts=ctx.rng.sample(doubts, min(len(doubts), DOUBTS_TOLD)),
         )
 
     def _summary_of(self, group: PeerSet, request: CountGroup) -> Summary:

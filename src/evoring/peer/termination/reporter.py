@@ -6,7 +6,7 @@ import math
 
 import msgspec
 
-from evoring.peer.archive.losses import own_tally
+from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore
@@ -47,6 +47,7 @@ class ProgressReporter:
         room: Room,
         watchdog: Watchdog,
         history: HistoryCopies,
+        losses: LossCounter,
     ) -> None:
         self._ctx = ctx
         self._progress = progress
@@ -63,7 +64,9 @@ class ProgressReporter:
         self._room = room
         self._watchdog = watchdog
         self._history = history
+        self._losses = losses
         self._rate = RateMeter()
+        self._per_hour = 0
         self._ticks = itertools.count()
         self._is_restored = False
 
@@ -74,17 +77,19 @@ class ProgressReporter:
         mine = own.evaluations if own and not self._is_restored else self._state.evaluations
         return self._progress.others_evaluations + mine
 
-    def _per_hour(self) -> int:
+    def _measure_the_rate(self) -> int:
+        """Results come in on the tick. Readings between ticks would be off in the same way on all peers at once."""
         if self._termination.done:  # if the run is continued, the time until then is no part of its rate
             self._rate = RateMeter()
-        return self._rate.per_hour(self._state.vector.current.evaluations)
+        self._per_hour = self._rate.per_hour(self._state.vector.current.evaluations)
+        return self._per_hour
 
     async def run(self) -> None:
         """From when the islands are restored."""
         progress = self._progress
         self._is_restored = True
         for turn in itertools.count(1):
-            self._per_hour()
+            self._measure_the_rate()
             await asyncio.sleep(self._ctx.tick_in(SAMPLE_EVERY_S))
             self._watchdog.look()
             last = progress.history[-1] if progress.history else None
@@ -138,10 +143,10 @@ class ProgressReporter:
             sheltered_lineages=len(set(lineages)) - bool(lineages),
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
             vitals=msgspec.structs.replace(vitals, evaluators=max(1, breeder.slots)),
-            per_hour=self._per_hour(),
+            per_hour=0 if self._termination.done else self._per_hour or self._measure_the_rate(),
             archive_percent=math.ceil(100 * pinned_bytes / self._room.submits_share_bytes),
             http=ctx.http,
-            tally=own_tally(ctx, self._archive),
+            archived=self._losses.own_tally(),
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
             lost_evaluations=self._reporter.lost_evaluations,
             pruned=state.pruned,

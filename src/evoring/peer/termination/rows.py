@@ -4,6 +4,7 @@ import typing
 
 from evoring.model.views import InFlight, Outcome
 from evoring.model.vitals import Vitals
+from evoring.peer.archive.losses import Tally
 from evoring.peer.membership.totals import Totals
 from evoring.peer.rpc.calls import Message
 from evoring.peer.saved.manifest import Losses
@@ -44,7 +45,7 @@ class Row(Message, frozen=True, gc=False):
     open_lineage: int = 0  # a digest of the one that heads its open island; 0: none
     sheltered_lineages: int = 0
     successes: int | None = None  # in a thousand recent children
-    tally: tuple[int, int] = (0, 0)  # see `archive/losses.py`
+    tally: tuple[int, int] = (0, 0)  # no longer used
     pruned: int = 0
     in_flight: tuple[InFlight, ...] = ()
     advanced: int = 0  # evaluations that a restart would take up again
@@ -53,6 +54,7 @@ class Row(Message, frozen=True, gc=False):
     lacks: int = 0  # see `watchdog`
     missing_files: int = 0  # of the history
     reported: float = 0.0  # when, by the ring's clock
+    archived: Tally | None = None  # in its own segment
 
     @property
     def totals(self) -> Totals:

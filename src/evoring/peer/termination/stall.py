@@ -18,7 +18,7 @@ from evoring.peer.rpc.calls import Message
 
 class Improvement(Message, frozen=True):
     score: float = -math.inf  # of the best
-    evaluations: int | None = None  # in place of `made`, format 2 has the ring's count at the time
+    evaluations: int | None = None  # no longer used
     elapsed_s: float = math.inf  # when it was first known
     found: float = -math.inf  # the highest score
     # Since then, by place, so that it does not grow with the ids. A place that changes hands loses a few.
@@ -100,10 +100,9 @@ class Stall:
         self._confirmed = {peer: seen for peer, seen in self._confirmed.items() if peer in members}
         return Improvement(self._best, None, self._began_s, self._found, dict(self._made), dict(self._confirmed))
 
-    def merge(self, other: Improvement, ring_evaluations: int) -> None:
+    def merge(self, other: Improvement) -> None:
         self.note_scores(other.score, other.found)
         if (other.score, max(other.found, other.score)) == (self._best, self._found):
-            made = other.made if other.evaluations is None else {0: ring_evaluations - other.evaluations}
             self.note_time(other.elapsed_s)
-            for mine, theirs in ((self._made, made), (self._confirmed, other.confirmed)):
+            for mine, theirs in ((self._made, other.made), (self._confirmed, other.confirmed)):
                 mine.update({key: count for key, count in theirs.items() if count > mine.get(key, 0)})

@@ -26,6 +26,7 @@ from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.heartbeat import Heartbeat, Identity, Mark
+from evoring.peer.termination.clock import RunClock
 from evoring.peer.waiting import AutoResetEvent, first_successes, now, within
 
 PASS_S = 0.5
@@ -62,7 +63,9 @@ class Defer(Request[bool], frozen=True):
 
 
 class TokenRing:
-    def __init__(self, ctx: Context, register: Register, on_heartbeat: Callable[[Heartbeat | None], None]) -> None:
+    def __init__(
+        self, ctx: Context, register: Register, clock: RunClock, on_heartbeat: Callable[[Heartbeat | None], None]
+    ) -> None:
         self.on_heartbeat = on_heartbeat  # the holder's duty
         self.seen = VOID  # the newest sign of the highest token
         self.last_holder: int | None = None
@@ -70,6 +73,8 @@ class TokenRing:
         self.held: Mark | None = None
         self._ctx = ctx
         self._register = register
+        self._clock = clock
+        self._heard_awake_s = 0.0
         self._visited = self.seen  # the token when it was last here
         self._best_score: float | None = None
         self._passed_to: int | None = None
@@ -84,6 +89,11 @@ class TokenRing:
     @property
     def silence_s(self) -> float:
         return now() - self._heard_at
+
+    @property
+    def unheard_s(self) -> float:
+        """The part of the silence for which this peer was awake, and so could have heard of a token."""
+        return self._clock.awake_s - self._heard_awake_s
 
     @property
     def best_score(self) -> float | None:
@@ -180,7 +190,7 @@ class TokenRing:
         elif _progress(mark) <= _progress(self.seen):
             return
         self.seen, self.last_holder, self.last_seen = mark, holder, self._ctx.wall_clock()
-        self._heard_at = now()
+        self._heard_at, self._heard_awake_s = now(), self._clock.awake_s
 
     def _on_run_state(self) -> None:
         """A holder that learns of the last done report need not wait for its next heartbeat."""

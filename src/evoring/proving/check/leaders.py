@@ -291,6 +291,8 @@ class _Truth:
         has_forgotten = self._may_have_lost_the_index(facts.began, call.end)
         if not has_forgotten and not may_have_lost_all_copies(facts, call.end):
             return -inf
+        if has_forgotten and self._has_lost_an_empty_index(call):
+            return inf
         ranked = sorted(self._copied.values(), key=lambda of_id: -max(each.fitness * facts.sign for each in of_id))
         for of_id in ranked:
             best = max(each.fitness * facts.sign for each in of_id)
@@ -300,6 +302,12 @@ class _Truth:
             if of_id[0].time < call.end and self._is_gone(copied, call):
                 return inf if has_forgotten else best
         return -inf
+
+    def _has_lost_an_empty_index(self, call: Call) -> bool:
+        """A stand-in began before any result had its copies. It cannot know that the lost members had found none."""
+        first = min((of_id[0].time for of_id in self._copied.values()), default=inf)
+        is_refilled = sum(of_id[0].time < self._as_of(call) for of_id in self._copied.values()) >= self.size
+        return not is_refilled and any(each.first("boot") < min(first, call.end) for each in self._facts.stand_ins)
 
     def _is_gone(self, copied: list[Acknowledgement], call: Call) -> bool:
         return next(self._holders(copied, call), None) is None

@@ -5,9 +5,9 @@ const TOP_REFRESH_MS = 30000;
 const YOUNG_S = 300; // until then, the leaders change all the time
 const SURVEY_MS_A_PEER = 100; // lineages and failures are gathered from every peer
 const LINEAGES = 20;
-const LAP_MS_A_PEER = 10; // the token brings each peer's row once a lap, so reading the table sooner shows nothing new
-const HIDDEN_LAPS = 30;
-const LAST_COUNTS_MS = 200; // they arrive up to a lap after the finish, when the peer may be about to exit
+const TABLE_MS_A_PEER = 10; // in a large ring, the table of peers is fetched from many of them
+const HIDDEN_FACTOR = 30;
+const LAST_COUNTS_MS = 200; // they may arrive after the finish, when the peer is about to exit
 const WATCH_S = 25;
 
 const overview = new Reading();
@@ -92,7 +92,16 @@ async function refresh() {
   }
 }
 
-// Only the best, the leaders, the lineages and the failures make the peer ask others.
+// Reads that follow one another can take several timeouts to fail, and the verdict must not stay up for that long.
+async function keepingTheVerdictCurrent(reads) {
+  const ended = Promise.all(reads);
+  while (!(await Promise.race([ended, sleep(REFRESH_MS)]))) {
+    await overview.refresh(readOverview);
+    if (overview.error || !overview.value.status.best) doubtTheBest();
+    render();
+  }
+}
+
 async function refreshOnce() {
   await overview.refresh(readOverview);
   const status = overview.value?.status;
@@ -103,8 +112,8 @@ async function refreshOnce() {
   membership.note(status);
   if (status.failure_causes.length && !document.hidden && !isGathering) gatherFailures(status);
   const lineagesMs = Math.max(TOP_REFRESH_MS, SURVEY_MS_A_PEER * status.peers);
-  await Promise.all([
-    ring.refresh(() => read("ring"), LAP_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_LAPS : 1), `${status.epoch} ${status.state}`),
+  await keepingTheVerdictCurrent([
+    ring.refresh(() => read("ring"), TABLE_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_FACTOR : 1), `${status.epoch} ${status.state}`),
     status.best && refreshLeaders(status),
     status.best && !document.hidden && lineages.refresh(() => read(`lineages?k=${LINEAGES}`), lineagesMs, `${status.best.id} ${status.epoch}`),
   ]);

@@ -105,7 +105,9 @@ function showFigures(status, best, members, isLive) {
   const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}${status.pruned ? `, ${count(status.pruned)} pruned` : ""}`;
   const majority = margin < 0 ? `${count(-margin)} short of a majority` : `a majority survives ${counted(margin, "more failure")}`;
   const fullest = Math.max(0, ...members.map((member) => member.archive_share));
-  const copies = `${status.copies} copies of each, ${status.missing_copies ? count(status.missing_copies) : "none"} missing`;
+  const missing = status.missing_copies ? `${count(status.missing_copies)} missing` : !status.lost_entries && "none missing";
+  const copies = [`${status.copies} copies of each`, missing, status.lost_entries && `every copy of ${count(status.lost_entries)} lost`].filter(Boolean).join(", ");
+  const age = status.counts_age_s === null ? "not counted lately" : `counted ${duration(status.counts_age_s)} ago`;
   const left = remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;
   const [isOver, then] = [status.state === "finished", "at the last contact"];
   const throughput = isOver
@@ -116,7 +118,7 @@ function showFigures(status, best, members, isLive) {
     : ["Peers up", `${count(up)} / ${count(peers)}`, !isLive ? then : status.members.length && !isOver ? majority : ""];
   const figures = [
     ["best", "Best fitness", ...bestFigure(status, best)],
-    ["evaluations", "Evaluations", count(status.evaluations), failed],
+    ["evaluations", "Evaluations", count(status.evaluations), isLive && status.state === "running" ? `${failed}; ${age}` : failed],
     ["rate", "Throughput", ...throughput],
     ["up", ...presence],
     ["room", "Archive room used", percent(fullest), `where it is fullest; ${copies}`],

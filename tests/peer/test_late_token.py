@@ -1,0 +1,29 @@
+"""On full cores a heartbeat is late, and the peers that wait for it must not each make a token."""
+
+import asyncio
+
+from evoring.peer.rpc.health import Health
+from evoring.peer.termination.token import TokenRing
+from tests.peer.test_true_reasons import SMALL
+from tests.peer.watched import calm, events, watch
+
+
+def test_a_lost_token_is_replaced_by_a_few_peers_though_no_answer_comes_in_time(monkeypatch):
+    pass_on, hear = TokenRing._pass, TokenRing.hear
+
+    async def lose_the_first(ring, mark, arrived):
+        if mark.identity[0] == 1 and mark.hops == 3:
+            ring.held = None
+        else:
+            await pass_on(ring, mark, arrived)
+
+    def hear_late(ring, heartbeat):
+        asyncio.get_running_loop().call_later(3.0 * (heartbeat.mark.identity[0] > 1), hear, ring, heartbeat)
+        return True
+
+    monkeypatch.setattr(Health, "is_crowded", True)
+    monkeypatch.setattr(TokenRing, "_pass", lose_the_first)
+    monkeypatch.setattr(TokenRing, "hear", hear_late)
+    monkeypatch.setattr(TokenRing, "_on_defer", lambda *_: None)
+    run = watch(calm(24, SMALL, warm_up=0, duration_s=25, settle_s=1))
+    assert 1 <= len(events(run, "token_replaced")) <= 4
