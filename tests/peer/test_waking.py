@@ -1,10 +1,12 @@
 """A peer that wakes calls no old list exact, though no process is left that has counted the time (P8)."""
 
 import asyncio
+import contextlib
 
 import pytest
 from msgspec.structs import replace
 
+from evoring.model.errors import Unsure
 from evoring.proving.faults import Kill
 from tests.peer.test_configure import follow
 from tests.peer.test_exact_ranks import spawn
@@ -36,7 +38,8 @@ def test_a_peer_that_wakes_among_restarted_peers_calls_no_old_list_exact(earlier
         machines[0].resume()
         tops = []
         for _ in range(20):
-            tops.append(await machines[0].request("top", (SIZE, True)))
+            with contextlib.suppress(Unsure):  # a retired peer refuses reads for a moment, as it takes its new id
+                tops.append(await machines[0].request("top", (SIZE, True)))
             await asyncio.sleep(0.1)
         await asyncio.sleep(5)
         return earlier, tops, await insist(machines[0], "top", SIZE)
@@ -44,5 +47,6 @@ def test_a_peer_that_wakes_among_restarted_peers_calls_no_old_list_exact(earlier
     cuts = (Kill(at_s=2 + 8 * cut, for_s=1, victims="everyone") for cut in range(earlier_power_cuts))
     faults = *cuts, Kill(at_s=47, for_s=1, victims=(1, 2, 3, 4))
     _, (earlier, tops, later) = follow(replace(five(), warm_up=0, duration_s=85, faults=faults), script)
+    assert len(tops) >= 20 - is_retired
     assert not [top for top in tops if lacking(top, earlier)]
     assert later.exact_to == SIZE
