@@ -2,13 +2,15 @@
 
 import asyncio
 
-from evoring.peer.rpc.health import Health
+from evoring.peer.membership.placement import ring_order
+from evoring.peer.rpc.health import MAX_SLACK_S, Health
 from evoring.peer.termination.token import TokenRing
+from evoring.proving.faults import Partition
 from tests.peer.test_true_reasons import SMALL
 from tests.peer.watched import calm, events, watch
 
 
-def test_a_lost_token_is_replaced_by_a_few_peers_though_no_answer_comes_in_time(monkeypatch):
+def test_a_lost_token_is_replaced_by_one_peer_though_no_answer_comes_in_time(monkeypatch):
     pass_on, hear = TokenRing._pass, TokenRing.hear
 
     async def lose_the_first(ring, mark, arrived):
@@ -22,8 +24,17 @@ def test_a_lost_token_is_replaced_by_a_few_peers_though_no_answer_comes_in_time(
         return True
 
     monkeypatch.setattr(Health, "is_crowded", True)
+    monkeypatch.setattr(Health, "slack_s", 1.0)
     monkeypatch.setattr(TokenRing, "_pass", lose_the_first)
     monkeypatch.setattr(TokenRing, "hear", hear_late)
     monkeypatch.setattr(TokenRing, "_on_defer", lambda *_: None)
     run = watch(calm(24, SMALL, warm_up=0, duration_s=25, settle_s=1))
-    assert 1 <= len(events(run, "token_replaced")) <= 4
+    assert len(events(run, "token_replaced")) == 1
+
+
+def test_the_last_peer_of_the_ring_still_makes_one_in_time_if_it_is_cut_off(monkeypatch):
+    monkeypatch.setattr(Health, "is_crowded", True)
+    monkeypatch.setattr(Health, "slack_s", MAX_SLACK_S)
+    cut = Partition(at_s=5, for_s=25, victims=(last := ring_order(24)[-1],))
+    run = watch(calm(24, SMALL, warm_up=0, duration_s=30, settle_s=1, faults=(cut,)), must_pass=False)
+    assert events(run, "token_replaced", last)[0].time - run.zero_s - 5 < 20

@@ -271,7 +271,7 @@ class Node:
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
     async def _take_stock(self) -> None:
-        await self.losses.check(await self.census.take())
+        await self.losses.check(await self.census.on_heartbeat())
 
     def _heirs(self) -> PeerSet:
         """Those that stay. A peer with notice goes in any case, so it waits only a while for any that cannot store."""

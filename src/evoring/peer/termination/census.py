@@ -38,7 +38,9 @@ RELAY_S = 0.5  # with twice the slack, how long a relay has before the next one 
 RELAYS_TRIED = 3
 ANSWER_S = 1.5
 TURN_S = 15.0  # a relay serves for this long, so that its connections to its group are used more than once
-FRESH_S = 3.0  # older sums mean that a census has been missed
+FRESH_S = 3.0  # a peer whose sums are older gets new ones before it answers
+LAST_HEARTBEAT_S = 2.0
+TINY_PEERS = 8
 SPACING_S = 0.05
 CATCH_UP_S = 1.0
 OUT_OF_TOUCH_S = 4.5
@@ -111,6 +113,13 @@ class Census:
         ctx.rpc.serve(AskCensus, self._on_ask_census)
         ctx.rpc.serve(FetchRows, self._on_fetch)
         ctx.rpc.serve(Exchange, self._on_exchange)
+
+    async def on_heartbeat(self) -> list[Tally]:
+        """In a ring of one group, a peer that needs later counts takes a census itself at little cost. Unless that ring
+        is tiny, every other heartbeat is therefore left out, which saves a tenth of a calm peer's messages."""
+        progress = self._progress
+        is_recent = progress.age_s(progress.sums.began) < LAST_HEARTBEAT_S
+        return [] if is_recent and progress.is_whole and len(progress.group) > TINY_PEERS else await self.take()
 
     async def take(self) -> list[Tally]:
         """Gives some tallies that the groups have in doubt (see `archive/losses.py`)."""
@@ -188,7 +197,8 @@ class Census:
 
     async def accounts_of(self, peers: PeerSet) -> dict[int, Account]:
         """For the config that removes these peers. Raises Unsure."""
-        rows = [] if self._progress.is_whole else (await self.rows_of(peers, latest=True)).rows
+        are_here = self._progress.is_whole and all(peer in self._progress.rows for peer in peers)
+        rows = [] if are_here else (await self.rows_of(peers, latest=True)).rows
         return dict.fromkeys(peers, Account()) | self.estimates(peers) | {row.peer: Account(row.totals) for row in rows}
 
     def estimates(self, peers: PeerSet) -> dict[int, Account]:
@@ -227,7 +237,9 @@ class Census:
 
     @property
     def _is_fresh(self) -> bool:
-        return self._progress.clock.is_current and self._progress.age_s(self._progress.sums.began) <= FRESH_S
+        progress = self._progress
+        has_signs = progress.is_whole or progress.summary.number > 0
+        return has_signs and progress.clock.is_current and progress.age_s(progress.sums.began) <= FRESH_S
 
     def _spacing_s(self) -> float:
         return SPACING_S + self._ctx.members.size / 2000 + self._ctx.health.slack_s

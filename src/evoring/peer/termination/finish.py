@@ -35,7 +35,7 @@ from evoring.peer.waiting import AutoResetEvent, now, within
 
 LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
-ALL_STUCK_S = 3.0
+ALL_STUCK_S = 3.75
 PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
 FAILURES_AT_THE_END = 5
 EXHAUSTED = "the search space has run out: no new structure could be bred"

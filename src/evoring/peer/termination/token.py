@@ -9,8 +9,8 @@ a lost one can be replaced eagerly:
   a token with a higher serial number, unless one that sits before it on the ring answers and so takes that on (the
   bully rule). Each asks only a few, so silence costs a peer a few calls, where a token of its own would cost a poll.
   The highest identity wins.
-- On a full core a late heartbeat or answer is no sign of a loss, and each new token would add a poll to the load. There
-  a peer waits the longer, the more live peers sit before it, so that the first one's token reaches the rest in time.
+- On a full core, answers are as late as the heartbeat, and each new token would add a poll to the load. There a peer
+  asks those before it one at a time, and waits for their answers for as long as P6 allows.
 
 The token fits in any datagram. The counts go through the `census`, and done reports through the register.
 """
@@ -38,8 +38,8 @@ DEFER_S = 0.35
 DEFER_HEDGE_S = 0.1
 DEFER_TO_PEERS = 8
 DEFER_WITHIN_S = 6.0
+CROWDED_DEFER_S = 10.0  # with the silence and the largest slack, under 20 s
 MAX_PASS_S = 2.0
-TURN_S = 0.5  # on a full core, the wait for each live peer that sits before this one
 LAST_REPORTS = 32  # so many peers, the last to be done, report to the holder without waiting for its poll
 LAP = 1 << 16  # more positions than a ring has
 VOID = Mark((0, 0, 0), 0, 0, 0)
@@ -215,28 +215,21 @@ class TokenRing:
             if self.silence_s >= SILENCE_S - 1e-3 and self._ctx.config.is_started:
                 # Also lets a peer that was paused read the heartbeats that are waiting for it.
                 await asyncio.sleep(DEFER_HEDGE_S + self._ctx.health.slack_s)
-                await self._wait_for_its_turn(heard_at)
                 if self._heard_at == heard_at and not await self._defer() and self._heard_at == heard_at:
                     self._make("token_replaced")
 
-    async def _wait_for_its_turn(self, heard_at: float) -> None:
-        health, began = self._ctx.health, now()
-        while self._heard_at == heard_at and health.is_crowded:
-            if now() - began >= health.slack_s + TURN_S * len(self._peers_before()):
-                return
-            await asyncio.sleep(HEARTBEAT_S)
-
-    def _peers_before(self) -> list[int]:
-        return list(itertools.takewhile(self._ctx.me.__ne__, self._ctx.members.clockwise(0)))
-
     async def _defer(self) -> bool:
-        ctx, before = self._ctx, self._peers_before()
+        ctx = self._ctx
+        before = list(itertools.takewhile(lambda peer: peer != ctx.me, ctx.members.clockwise(0)))
         peers = dict.fromkeys([*before[-1:], *ctx.rng.sample(before, min(len(before), DEFER_TO_PEERS))])
+        timeout_s, hedge_s, within_s = DEFER_S, DEFER_HEDGE_S, DEFER_WITHIN_S
+        if ctx.health.is_crowded:
+            timeout_s, hedge_s, within_s = CROWDED_DEFER_S / 2, CROWDED_DEFER_S / DEFER_TO_PEERS, CROWDED_DEFER_S
 
         async def ask(peer: int) -> bool | None:
-            return await ctx.rpc.call(peer, Defer(self.seen.identity), DEFER_S, ctx.health.tries(2)) or None
+            return await ctx.rpc.call(peer, Defer(self.seen.identity), timeout_s, ctx.health.tries(2)) or None
 
-        return bool(await within(DEFER_WITHIN_S, first_successes(map(ctx.spawn, map(ask, peers)), 1, DEFER_HEDGE_S)))
+        return bool(await within(within_s, first_successes(map(ctx.spawn, map(ask, peers)), 1, hedge_s)))
 
     def _on_defer(self, request: Defer, sender: int) -> bool:
         return self._ctx.config.is_started and self.seen.identity >= request.identity
