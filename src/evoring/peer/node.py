@@ -173,6 +173,7 @@ class Node:
         ctx, state, register, wake = self.ctx, self.state, self.register, AutoResetEvent()
 
         def look() -> None:
+            self.progress_reporter.note_results()
             self.termination.look()
 
         def follow_the_settings() -> None:

@@ -66,7 +66,6 @@ class ProgressReporter:
         self._history = history
         self._losses = losses
         self._rate = RateMeter()
-        self._per_hour = 0
         self._ticks = itertools.count()
         self._is_restored = False
 
@@ -77,19 +76,18 @@ class ProgressReporter:
         mine = own.evaluations if own and not self._is_restored else self._state.evaluations
         return self._progress.others_evaluations + mine
 
-    def _measure_the_rate(self) -> int:
-        """Results come in on the tick. Readings between ticks would be off in the same way on all peers at once."""
+    def note_results(self) -> None:
         if self._termination.done:  # if the run is continued, the time until then is no part of its rate
             self._rate = RateMeter()
-        self._per_hour = self._rate.per_hour(self._state.vector.current.evaluations)
-        return self._per_hour
+        elif self._is_restored:
+            self._rate.note(self._state.vector.current.evaluations)
 
     async def run(self) -> None:
         """From when the islands are restored."""
         progress = self._progress
         self._is_restored = True
         for turn in itertools.count(1):
-            self._measure_the_rate()
+            self.note_results()
             await asyncio.sleep(self._ctx.tick_in(SAMPLE_EVERY_S))
             self._watchdog.look()
             last = progress.history[-1] if progress.history else None
@@ -143,7 +141,7 @@ class ProgressReporter:
             sheltered_lineages=len(set(lineages)) - bool(lineages),
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
             vitals=msgspec.structs.replace(vitals, evaluators=max(1, breeder.slots)),
-            per_hour=0 if self._termination.done else self._per_hour or self._measure_the_rate(),
+            per_hour=0 if self._termination.done else self._rate.per_hour(),
             archive_percent=math.ceil(100 * pinned_bytes / self._room.submits_share_bytes),
             http=ctx.http,
             archived=self._losses.own_tally(),

@@ -18,13 +18,17 @@ class RateMeter:
     def __init__(self) -> None:
         self._changes: deque[tuple[float, int]] = deque()  # when the count was seen to have grown, and to what
 
-    def per_hour(self, count: int) -> int:
-        """Given the count so far. It must be asked every few seconds."""
+    def note(self, count: int) -> None:
+        """Call this as results come in. They come in batches, so a reading at another time is off by up to a batch."""
         changes = self._changes
         if not changes or (count > changes[-1][1] and now() - changes[-1][0] >= LEAST_INTERVAL_S):
             changes.append((now(), count))
         while len(changes) > LEAST_INTERVALS + 1 and changes[-1][0] - changes[1][0] >= WINDOW_S:
             changes.popleft()
+
+    def per_hour(self) -> int:
+        if not (changes := self._changes):
+            return 0
         (began, before), (ended, after) = changes[0], changes[-1]
         longest_s = max((later[0] - earlier[0] for earlier, later in itertools.pairwise(changes)), default=0.0)
         is_working = ended > began and now() - ended < STALLED_AFTER_INTERVALS * longest_s
