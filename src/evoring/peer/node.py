@@ -82,21 +82,7 @@ class Node:
 
         self.offers, self.transfer = Offers(ctx), Transfer(ctx)
         self._wire_the_archive(scatter)
-        self.progress: ProgressTable = ProgressTable(
-            ctx, lambda: self.progress_reporter.own_row(), self._on_progress_merged
-        )
-        self.promoter = Promoter(
-            ctx,
-            self.archive,
-            self.register,
-            self.writer,
-            self.repair,
-            self.room,
-            self.leader_poll,
-            lambda: self.progress.elapsed_s,
-        )
-        self.census: Census = Census(ctx, self.register, self.progress, lambda: self.watchdog.unheard())
-        self.token = TokenRing(ctx, self.register, self.progress.clock, self._on_heartbeat)
+        self._wire_the_progress()
 
         self.snapshots = SavedStateStore(ctx)
         surveyor = Surveyor(ctx, self.snapshots, scatter, self.progress.heard_of)
@@ -167,6 +153,24 @@ class Node:
             lambda: self.token.hold_a_round(),
         )
         self.leaderboard = Leaderboard(ctx, self.register, self.index, self.leader_poll, self.listing, self.best)
+
+    def _wire_the_progress(self) -> None:
+        ctx = self.ctx
+        self.progress: ProgressTable = ProgressTable(
+            ctx, lambda: self.progress_reporter.own_row(), self._on_progress_merged
+        )
+        self.promoter = Promoter(
+            ctx,
+            self.archive,
+            self.register,
+            self.writer,
+            self.repair,
+            self.room,
+            self.leader_poll,
+            lambda: self.progress.elapsed_s,
+        )
+        self.census: Census = Census(ctx, self.register, self.progress, lambda: self.watchdog.unheard())
+        self.token = TokenRing(ctx, self.register, self.progress.clock, self._on_heartbeat)
 
     def _wire_the_search(self, scatter: ScatterGather, evaluator: Evaluator) -> None:
         """The ending looks at the breeder, and the breeder asks the ending, so some links are looked up late."""
