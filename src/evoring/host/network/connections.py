@@ -39,6 +39,7 @@ UNSENT_BYTES = 512 * 1024  # that the kernel takes. A short payload waits behind
 
 HELLO_BYTES = OVERHEAD_BYTES + StreamCipher.KEY_BYTES
 _IP_BIND_ADDRESS_NO_PORT = 24  # Python 3.11 has no name for it
+_TCP_NOTSENT_LOWAT = 25  # conda-forge's Python has no name for it
 _TCP_INFO = struct.Struct("=2xB21xI16xI20xI")  # tcpi_retransmits, tcpi_unacked, tcpi_last_data_sent and tcpi_rtt
 
 
@@ -183,7 +184,7 @@ def _prepare_to_dial(connection: socket.socket, local_ip: str) -> None:
     # Pick it at connect, when it need only be unique for the destination: 600 peers may share one address.
     connection.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNACKNOWLEDGED_S * 1000))
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+    connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, UNSENT_BYTES)
     connection.bind((local_ip, 0))
 
 
