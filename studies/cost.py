@@ -21,6 +21,7 @@ from pathlib import Path
 from evoring.client import Client
 from evoring.launch.addresses import reserve
 from evoring.model.files import load_run
+from evoring.proving.drill import procfs
 
 PROBLEM = """\
 import mmap, os, time
@@ -66,11 +67,12 @@ def cpu_s(pid: int | str, thread: int | str) -> float:
 
 def sample(folder: Path, pids: list[int]) -> Counter[str]:
     used: dict[str, float] = Counter({"time": time.monotonic()})  # type: ignore[assignment]
+    tree = procfs.Family()
     for pid in pids:
         for thread in os.listdir(f"/proc/{pid}/task"):
             used["loop" if int(thread) == pid else "threads"] += cpu_s(pid, thread)
-            for worker in Path(f"/proc/{pid}/task/{thread}/children").read_text().split():
-                used["workers"] += cpu_s(worker, worker)
+        for worker in tree.of(pid)[1:]:
+            used["workers"] += cpu_s(worker, worker)
     for path in folder.glob("used-*"):
         with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as words:
             problem_s, evaluations, busy_s = memoryview(words[:]).cast("d")

@@ -165,7 +165,7 @@ def test_each_part_imports_only_lower_ones(parent, order):
     assert upward == []
 
 
-@pytest.mark.parametrize("module", ["evoring.evaluate.worker", "evoring.cli.peer"])
+@pytest.mark.parametrize("module", ["evoring.evaluate.worker_main", "evoring.cli.peer"])
 def test_the_workers_start_before_anything_imports_the_event_loop(module):
     program = f"import sys, {module}; print(*sys.modules)"
     assert "asyncio" not in subprocess.check_output([sys.executable, "-c", program], text=True).split()

@@ -20,6 +20,7 @@ import numpy as np
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import EvoringError
+from evoring.proving.drill import procfs
 from studies.fleet.cloud import signal_machine
 from studies.long_run.problem import LOG, RECORD
 
@@ -100,12 +101,12 @@ class Machine:
         for path in self._ring.data(name).rglob("*"):
             with suppress(FileNotFoundError):
                 disk[path.relative_to(self._ring.data(name)).parts[0]] += path.stat().st_blocks * 512
-        children = "".join(path.read_text() for path in Path(f"/proc/{where.pid}/task").glob("*/children"))
+        below = procfs.Family().of(where.pid or 0)[1:]  # its servers and its one evaluator, which share memory
         return {
             "age_s": time.time() - where.since,
             "launcher_mb": _resident_mb(launcher),
             "peer_mb": _resident_mb(where.pid),
-            "evaluator_mb": sum(map(_resident_mb, children.split())),
+            "evaluator_mb": max(map(_resident_mb, below), default=0),
             "open_files": len(os.listdir(f"/proc/{where.pid}/fd")),
             "disk_mb": {part: round(size / 1e6, 1) for part, size in disk.items()},
         }

@@ -153,10 +153,10 @@ UNUSABLE = {
 
 
 @on_uvloop
-async def test_unusable_results_fail_and_the_worker_goes_on(tmp_path):
+async def test_unusable_results_fail_and_a_new_worker_goes_on(tmp_path):
     with a_pool(tmp_path) as pool:
         first, *outputs, last = await evaluate(pool, PID, *UNUSABLE, PID)
-    assert first.record.fitness == last.record.fitness
+    assert first.record.fitness != last.record.fitness
     for output, expected in zip(outputs, UNUSABLE.values(), strict=True):
         assert isinstance(output, Failed)
         assert expected in output.error
@@ -282,7 +282,9 @@ async def test_a_new_worker_never_runs_a_changed_problem(tmp_path, monkeypatch, 
     (version := tmp_path / "version").write_text("1")
     with a_pool(tmp_path, version_file=str(version)) as pool:
         getattr(version, change)("2")
-        _, refused = await evaluate(pool, "os._exit(1)", PID)
+        assert isinstance((await evaluate(pool, "os._exit(1)", PID))[1], Evaluated), "a fork has the problem as it was"
+        pool.reload({})
+        (refused,) = await evaluate(pool, PID)
         assert error in refused.error and not refused.began
 
 

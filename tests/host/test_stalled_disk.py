@@ -4,7 +4,6 @@ A named pipe that nobody reads stands for a file on a disk that hangs.
 """
 
 import asyncio
-import errno
 import logging
 import os
 import re
@@ -12,14 +11,12 @@ import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 import pytest
 
 from evoring.client import Client
-from evoring.evaluate import blame, slot, spool
+from evoring.evaluate import slot, spool
 from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.protocol import Raised
 from evoring.evaluate.spool import Spool
 from evoring.host import disk as disk_module
 from evoring.host.history import Backlog, Files
@@ -81,30 +78,6 @@ async def test_a_worker_that_cannot_be_killed_is_replaced_and_fails_no_structure
             (failure,) = await evaluate(pool, "os._exit(1)")
         assert not failure.began and "stuck" in failure.error
         assert isinstance((await evaluate(pool, "Result(1)"))[0], Evaluated)
-
-
-@on_uvloop
-async def test_a_disk_error_fails_a_structure_at_its_third_try_if_the_machine_is_sound(tmp_path):
-    fills = "open('/dev/full', 'wb', 0).write(b'x')"
-    with a_pool(tmp_path) as pool:
-        failures = await evaluate(pool, fills, fills, "1 / 0", fills)
-        assert [each.began for each in failures] == [False, False, True, True]
-        assert os.strerror(errno.ENOSPC) in failures[-1].error
-
-
-def test_a_machine_that_cannot_write_fails_no_structure_but_drops_its_checkpoints_in_the_end(monkeypatch):
-    def full(**options):
-        return open("/dev/full", "wb")
-
-    monkeypatch.setattr("tempfile.TemporaryFile", full)
-    one, error = blame.Blame(), OSError(errno.ENOSPC, "full")
-    judge = partial(one.judge, b"id", error, Raised(1, "full", "", 0.0))
-    assert all(judge().blames_machine for _ in range(20))
-    assert one.may_keep_checkpoints(b"id", error)
-    monkeypatch.setattr(blame, "PATIENCE_S", -1.0)
-    assert judge().blames_machine and not one.may_keep_checkpoints(b"id", error)
-    monkeypatch.undo()  # it was they that had filled the disk
-    assert not judge().blames_machine
 
 
 def test_a_submit_that_the_disk_fails_is_not_called_a_failure(tmp_path, held):  # noqa: F811

@@ -6,10 +6,10 @@ import sys
 
 SCRIPT = """
 import os, signal
-from evoring.evaluate import worker
+from evoring.evaluate import worker_main
 
 os.register_at_fork(after_in_child=lambda: os.kill(os.getpid(), signal.SIGTERM))  # it runs before the worker's
-worker._leave_signals_to_the_peer()
+worker_main._leave_signals_to_the_peer()
 if os.fork() == 0:
     os._exit(0)
 print(os.waitstatus_to_exitcode(os.wait()[1]), len(signal.pthread_sigmask(signal.SIG_BLOCK, [])))

@@ -1,13 +1,8 @@
 """A full disk hides no loss, and keeps no small ring from its finish."""
 
-from unittest.mock import MagicMock
-
 import pytest
 from msgspec.structs import replace
 
-from evoring.peer.ports import Failed
-from evoring.peer.saved.manifest import Waiting
-from evoring.peer.search.failures import Failures
 from evoring.proving.faults import FullDisk, PowerLoss, StalledDisk, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import Load
@@ -56,12 +51,3 @@ def test_leaders_that_a_full_disk_has_refused_count_as_missing_copies():
     run = watch(calm(peers=3, islands=SMALL, duration_s=100, faults=(FullDisk(at_s=10, for_s=60, victims=(1,)),)), look)
     at = {round(time - run.zero_s): count for time, count in missing.items()}
     assert (at[8], at[65] > 0, at[98]) == (0, True, 0)
-
-
-def test_tries_without_an_outcome_count_once_when_their_structure_fails():
-    failures = Failures(MagicMock(), MagicMock(pop=lambda id: None), MagicMock(), lambda: True, print)
-    for id in (b"a", b"a", b"b"):
-        failures.note_vain_try(id, Failed(1, "full", "", 0.0, began=False))
-    assert failures.in_a_row == 3
-    failures.note(Waiting(1, b"a", b"1", (), 0), Failed(1, "full", "", 0.0))
-    assert failures.in_a_row == 2

@@ -12,7 +12,7 @@ import os, signal
 
 def evaluate(self, structure, parents, evaluate=Hill.evaluate):
     if structure == "deadly":
-        os.kill(os.getppid(), signal.SIGKILL)
+        os.kill(int(os.environ["EVORING_PEER_PID"]), signal.SIGKILL)
         time.sleep(600)
     return evaluate(self, structure, parents)
 

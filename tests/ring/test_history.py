@@ -18,14 +18,9 @@ UNEVEN = """
 import os, random
 
 class Uneven(Hill):
-    checks = 0
-
     def evaluate(self, structure, parents):
         peer, x = os.environ.get("EVORING_PEER"), structure["x"]
-        is_check = "EVORING_CHECK" in os.environ
-        self.checks += is_check
-        # Only its first check fails: five in a row would keep it out for longer than `start` waits.
-        if peer == "1" and (self.checks == 1 if is_check else random.random() < 0.5):
+        if peer == "1" and random.random() < 0.5:
             raise OSError(f"=1+1;\\x1b[2J sensor {x} of 32 is unreadable")
         time.sleep(0.12 if peer == "2" else 0)
         return Result(-abs(x), b"weights", {"note": "=2+2;é"})

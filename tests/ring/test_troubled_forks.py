@@ -10,11 +10,14 @@ from tests.ring.test_forks import PROBLEM, entries, write_search
 
 # The outage is counted in calls, so that it lasts as long on any machine.
 AWAY = """
-calls = itertools.count()
+def earlier_calls():
+    with open(HOME / "calls", "a") as calls:
+        calls.write("x")
+        return calls.tell() - 1
 
 def away_for_a_while(method):
     def call(*arguments):
-        if Path("outage").exists() and 0 <= next(calls) - int(Path("outage").read_text()) < 5:
+        if (HOME / "outage").exists() and 0 <= earlier_calls() - int((HOME / "outage").read_text()) < 5:
             raise OSError("the data is away")
         return method(*arguments)
     return call
@@ -51,14 +54,14 @@ def test_the_fork_of_a_noisy_search_goes_on_after_a_result_has_failed(tmp_path):
 
 @pytest.mark.parametrize("begins_at", [0, 5])
 def test_an_outage_fails_no_result_of_a_noisy_problem(tmp_path, begins_at):
-    search = write_search(tmp_path / "project", 1, code=f"import itertools\n{PROBLEM}{AWAY}")
+    search = write_search(tmp_path / "project", 1, code=f"{PROBLEM}\nHOME = Path({str(tmp_path)!r}){AWAY}")
     old, new = RingFolder(tmp_path / "old"), RingFolder(tmp_path / "new")
     noisy = search.read_text().replace("[problem]\n", "[problem]\nnoisy = true\n")
     search.write_text(noisy.replace("evaluations = 1", "evaluations = 20").replace("size = 10", "size = 100"))
     evoring("run", search, "--peers", 1, "--dir", old.path)
     search.write_text(noisy.replace("slope = 1", "slope = 2").replace("size = 10", "size = 100"))
     evoring("fork", old.run_file, "--out", fork := tmp_path / "fork.toml", "--search", search)
-    (search.parent / "outage").write_text(str(begins_at))
+    (tmp_path / "outage").write_text(str(begins_at))
     evoring("run", fork, "--from", old.path, "--dir", new.path)
     assert len(entries(old)) >= 20 and entries(old).keys() <= entries(new).keys()
 

@@ -76,8 +76,10 @@ def _described(failure: Failure) -> str:
         where += f" ({', '.join(f'{count:,} on {peer}' for peer, count in worst)})"
     ago = words.duration(max(0.0, time.time() - failure.time))
     lines = [f"On {where}; the last {ago} ago"]
+    if failure.vain_tries:
+        lines.append(f"{failure.vain_tries:,} of these were blamed on the machine, and spent no budget")
     if failure.id:
         structure = "" if failure.structure is None else as_json(failure.structure)
         lines.append(f"Example {failure.id} {structure[:STRUCTURE_SHOWN]}{'...' * (len(structure) > STRUCTURE_SHOWN)}")
     details = textwrap.indent("\n".join([*lines, failure.traceback]).rstrip(), "  ")
-    return f"{failure.count:,} x {failure.error}\n{details}"
+    return f"{failure.count + failure.vain_tries:,} x {failure.error}\n{details}"

@@ -22,6 +22,7 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.local import LocalRing
 from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
+from evoring.model.causes import almost_all_failed
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.files import load_run_as_written, write_run
 from evoring.model.health import health
@@ -212,3 +213,5 @@ def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
     except NotFound:
         raise EvoringError("no evaluation gave a fitness") from None
     say(f"\nThe best candidate:\n{words.candidate(best)}\n\n`evoring export --dir {folder.path}` writes the results.")
+    if reason := almost_all_failed(status.evaluations, status.failures):
+        raise EvoringError(reason)

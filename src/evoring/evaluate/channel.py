@@ -6,15 +6,33 @@ import select
 import socket
 from collections import OrderedDict
 
+import msgspec
+
 from evoring.evaluate import protocol
 from evoring.evaluate.arena import Segments
 from evoring.evaluate.problem import Parent
 from evoring.evaluate.protocol import BREEDS, EVALUATIONS, FLUSHES, FRAMES_SENT, TICKET, URGENT, ParentName
 from evoring.model.record import Record
+from evoring.model.search import ProblemSettings
 from evoring.system.framing import LENGTH
 
 PARENT_CACHE_BYTES = 4 * 1024 * 1024
 PARENT_OVERHEAD_BYTES = 1024
+
+
+def read_settings(stream: int) -> ProblemSettings:
+    """They come first on a worker's stream, and count as no frame."""
+    (length,) = LENGTH.unpack(_read_exactly(stream, LENGTH.size))
+    return msgspec.msgpack.decode(_read_exactly(stream, length), type=ProblemSettings)
+
+
+def _read_exactly(stream: int, size: int) -> bytearray:
+    data = bytearray()
+    while len(data) < size:
+        if not (more := os.read(stream, size - len(data))):
+            raise ConnectionResetError
+        data += more
+    return data
 
 
 class Channel:
@@ -40,9 +58,9 @@ class Channel:
         return self.words[FRAMES_SENT] > self._frames_read
 
     def read(self) -> protocol.Request:
-        (length,) = LENGTH.unpack(self._read_exactly(LENGTH.size))
+        (length,) = LENGTH.unpack(_read_exactly(self.stream.fileno(), LENGTH.size))
         self._frames_read += 1
-        return protocol.decode_request(self._read_exactly(length))
+        return protocol.decode_request(_read_exactly(self.stream.fileno(), length))
 
     def flush(self) -> None:
         if self.is_fork:
@@ -58,18 +76,12 @@ class Channel:
     def ring(self) -> None:
         self.doorbell.send(b"!")
 
-    def tell(self, reply: protocol.Reply) -> None:
-        protocol.append_frame(self.outgoing, reply)
+    def tell(self, *replies: protocol.Reply) -> None:
+        """After whatever is in `outgoing`."""
+        for reply in replies:
+            protocol.append_frame(self.outgoing, reply)
         self.flush()
         self.ring()
-
-    def _read_exactly(self, size: int) -> bytes:
-        data = b""
-        while len(data) < size:
-            if not (more := self.stream.recv(size - len(data), socket.MSG_WAITALL)):
-                raise ConnectionResetError
-            data += more
-        return data
 
 
 class Taker:

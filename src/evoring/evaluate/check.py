@@ -52,6 +52,7 @@ TRIES = 3
 FINGERPRINTS = 64 + LATE_FILES
 HASHES = 16
 LONGEST_PAUSE_S = 30.0
+FIRST_PAUSE_S, PAUSE_GROWTH = 0.005, 1.3  # 20 tries take 4 s, so a machine that fails by chance is hardly delayed
 LARGEST_SCALE = 1.0  # a typical fitness may be a penalty, or a million times a good one
 ROUNDING_SCALE = 0.01  # of a typical fitness; the default tolerance makes that 8 steps of a float32
 AFFORDABLE_S = 600.0  # see `_can_wait`
@@ -264,12 +265,16 @@ class Check:
                 self._noise_sought_at = abs(self._own.best[0][0].fitness)
                 await self._reproduce(worker, self._own.best, insist=False, suspects_results=True)
 
+    @property
+    def has_control(self) -> bool:
+        """Whether `works` has a structure to try."""
+        return bool(self._typical() or self._latest)
+
     async def works(self, worker: Subject, instead: Sample = ()) -> bool:
         """Whether a structure that has been evaluated before still can be, or the one that is given."""
         if not (sample := instead or next(iter(self._typical() or self._latest), ())):
             return True
-        async with self._turn:
-            found = await worker.repeat(sample, ANY_SCORE)
+        found = await worker.repeat(sample, ANY_SCORE)  # without the turn, as every slot may need its own at once
         if instead and isinstance(found, Repeat):
             self._latest = [(found.record,)]
         return isinstance(found, Repeat)
@@ -459,7 +464,7 @@ class Check:
     async def _repeats(self, worker: Subject, sample: Sample, scale: float, insist: bool) -> list[Repeat]:
         """Until the last agrees with the sample or with an earlier one. Empty if it could not be evaluated."""
         found: list[Repeat] = []
-        failures = itertools.count(1)
+        pause_s = FIRST_PAUSE_S
         while True:
             output = await worker.repeat(sample, scale)
             if isinstance(output, Repeat):
@@ -475,7 +480,7 @@ class Check:
                 return []
             else:
                 self.complain(output)
-                await asyncio.sleep(min(next(failures) ** 2 / 2, LONGEST_PAUSE_S))
+                await asyncio.sleep(pause_s := min(pause_s * PAUSE_GROWTH, LONGEST_PAUSE_S))
 
     async def _refuse_hash(self, why: str) -> NoReturn:
         await self._refuse(f"its code or data has changed, and {why} whether that matters", advice_for(self._hashed))

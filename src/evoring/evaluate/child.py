@@ -1,28 +1,30 @@
 """One worker process, as its parent sees it. Nothing here needs an event loop, so a peer can start it first of all."""
 
 import contextlib
-import fcntl
 import mmap
 import os
 import select
 import signal
 import socket
-import subprocess
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from evoring.evaluate import protocol
-from evoring.evaluate.spawn import start_worker
+from evoring.evaluate.devices import VISIBLE
+from evoring.evaluate.server import STATUS
+from evoring.evaluate.spawn import ForkServer, socket_pair
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings
-from evoring.system.framing import Deframer, FrameTooLong
+from evoring.system.framing import LENGTH, Deframer, FrameTooLong
 from evoring.system.relay import STANDARD_ERROR
 
 LOAD_TIMEOUT_S = 600.0  # or the timeout of an evaluation, if that is longer
+CLOSE_S = 2.0
 _READ_BYTES = 512 * 1024
 ONE_THREAD = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS"), "1"
@@ -30,14 +32,16 @@ ONE_THREAD = dict.fromkeys(
 
 
 class WorkerProcess:
-    """Starts loading the problem at once.
+    """It is asked for at once, and has loaded the problem a while later. Without a `server` it gets its own."""
 
-    The worker leads a process group and holds the read end of a pipe, the lifeline, which is set up so that the kernel
-    sends SIGKILL to that whole group when the write end closes. Only this process holds the write end. So the worker
-    and its children end with us however we die, even while they spin in native code.
-    """
-
-    def __init__(self, settings: ProblemSettings, environment: Mapping[str, str], output: int = STANDARD_ERROR) -> None:
+    def __init__(
+        self,
+        settings: ProblemSettings,
+        environment: Mapping[str, str],
+        output: int = STANDARD_ERROR,
+        server: ForkServer | None = None,
+    ) -> None:
+        self.server = server or ForkServer()
         self.settings = settings
         self.environment = environment
         self.output = output
@@ -46,42 +50,43 @@ class WorkerProcess:
         self._outgoing = bytearray()
         self._incoming = memoryview(mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE))  # resident only as far as used
         self._deframer = Deframer()
+        self._status: int | None = None
+        try:
+            encoded = msgspec.msgpack.encode(settings)
+        except OverflowError:  # Python reads more from TOML than the format allows
+            reason = "an integer in its options does not fit 64 bits; write it as a string"
+            raise cannot_load(settings, reason) from None
         with contextlib.ExitStack() as ours, contextlib.ExitStack() as theirs:
-            self.stream, their_stream = socket.socketpair()
-            ours.enter_context(self.stream)
-            theirs.enter_context(their_stream)
-            self.doorbell, their_doorbell = socket.socketpair()
-            ours.enter_context(self.doorbell)
-            theirs.enter_context(their_doorbell)
-            their_lifeline, _ = _pipe(theirs, ours)
+            self.stream, their_stream = socket_pair(ours, theirs)
+            self.doorbell, their_doorbell = socket_pair(ours, theirs)
+            self.lifeline, their_lifeline = socket_pair(ours, theirs)  # readable once the worker has ended
             # Some builds of Python lack memfd_create. Written, since a mapped hole in a full file system is fatal.
-            shared = theirs.enter_context(tempfile.TemporaryFile(dir="/dev/shm")).fileno()
+            shared = theirs.enter_context(tempfile.TemporaryFile(dir="/dev/shm", buffering=0)).fileno()
             os.write(shared, bytes(protocol.SHARED_BYTES))
             self.words = protocol.shared_words(shared)
             self.trial = protocol.trial_fields(self.words)
             self.words[protocol.RUNNING_JOB] = protocol.NO_JOB
             for end in (self.stream, their_stream):
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _READ_BYTES)  # the kernel caps this silently
-            self.stream.setblocking(False)
-            self.doorbell.setblocking(False)
-            descriptors = (their_stream.fileno(), their_doorbell.fileno(), shared, their_lifeline)
+            for end in (self.stream, self.doorbell, self.lifeline):
+                end.setblocking(False)
+            descriptors = their_stream.fileno(), their_doorbell.fileno(), shared
             threads = dict.fromkeys(ONE_THREAD, str(settings.threads))
-            self._process = start_worker(descriptors, {**threads, **environment}, output)
-            fcntl.fcntl(their_lifeline, fcntl.F_SETOWN, -self._process.pid)
-            fcntl.fcntl(their_lifeline, fcntl.F_SETSIG, signal.SIGKILL)
-            fcntl.fcntl(their_lifeline, fcntl.F_SETFL, os.O_ASYNC)
+            self.server.start_worker({**threads, **environment}, their_lifeline.fileno(), output, descriptors)
             self._resources = ours.pop_all()
-        try:
-            self.send(protocol.Load(settings))
-        except OverflowError:  # Python reads more from TOML than the format allows
-            self.close()
-            raise cannot_load(
-                settings, "an integer in its options does not fit 64 bits; write it as a string"
-            ) from None
+        self._server_starts = self.server.starts
+        self._outgoing += LENGTH.pack(len(encoded)) + encoded
+        self.flush()
+
+    def distrust_server(self) -> None:
+        """What it has loaded may be out of date. Later workers come from a new one, unless they do so already."""
+        if self.server.starts == self._server_starts:
+            self.server.close()
 
     @property
     def pid(self) -> int:
-        return self._process.pid
+        """Known once the problem is loaded."""
+        return self.loaded.pid
 
     @property
     def running_job(self) -> int:
@@ -91,10 +96,11 @@ class WorkerProcess:
     def load_timeout_s(self) -> float:
         return max(LOAD_TIMEOUT_S, self.settings.timeout_s)
 
-    def send(self, request: protocol.Request) -> bool:
+    def send(self, *requests: protocol.Request) -> bool:
         """Like `flush`, says whether everything has been written."""
-        protocol.append_frame(self._outgoing, request)
-        self.words[protocol.FRAMES_SENT] += 1
+        for request in requests:
+            protocol.append_frame(self._outgoing, request)
+            self.words[protocol.FRAMES_SENT] += 1
         return self.flush()
 
     def flush(self) -> bool:
@@ -135,26 +141,38 @@ class WorkerProcess:
         return replies
 
     def has_ended(self) -> bool:
-        """A fork of the worker may keep its descriptors open. This does not reap, so the group's id stays ours."""
-        return self.hung_up or self._process.has_ended()
+        """A fork of the worker may keep its descriptors open, so they do not always tell."""
+        return self.hung_up or self.reap() is not None
 
     def kill(self) -> None:
-        if self._process.returncode is None:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self._process.pid, signal.SIGKILL)
+        with contextlib.suppress(OSError):
+            self.lifeline.shutdown(socket.SHUT_WR)
 
     def reap(self) -> str | None:
-        """After `kill`: how the process ended, or None if it has not yet."""
-        code = self._process.poll()
-        if code is None:
-            return None
+        """How the worker ended, or None until it and all its processes have."""
+        if self._status is None:
+            try:
+                told = self.lifeline.recv(STATUS.size)
+            except (BlockingIOError, TimeoutError):
+                return None
+            except OSError:
+                told = b""
+            self._status = STATUS.unpack(told)[0] if told else -signal.SIGKILL  # without a word if its server died
+        code = self._status
         return f"was killed by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
 
-    def close(self, wait_s: float = 2.0) -> None:
+    def release(self) -> None:
+        """Ends the worker, and leaves its server for the next."""
         self.kill()
         self._resources.close()
-        with contextlib.suppress(subprocess.TimeoutExpired):  # a process stuck on a dead mount does not die
-            self._process.wait(timeout=wait_s)
+
+    def close(self) -> None:
+        self.server.close()
+        self.kill()
+        with contextlib.suppress(OSError):
+            self.lifeline.settimeout(CLOSE_S)  # a process that is stuck on a dead mount does not die
+            self.reap()
+        self.release()
 
     def wait_until_loaded(self) -> dict[str, str]:
         """Block until the problem is loaded, and give its identity."""
@@ -176,7 +194,7 @@ class WorkerProcess:
             if ended:
                 self.close()
                 reason = f"its process {self.reap()}"
-                if self._process.returncode in (-signal.SIGKILL, -signal.SIGTERM):  # no fault of the problem's
+                if self._status in (-signal.SIGKILL, -signal.SIGTERM):  # no fault of the problem's
                     raise Unsure(str(cannot_load(self.settings, reason)))
                 break
         raise cannot_load(self.settings, reason)
@@ -187,6 +205,28 @@ class WorkerProcess:
         poll.register(self.doorbell, select.POLLIN)
         poll.poll(LOAD_TIMEOUT_S * 1000)
         self.answer_doorbell()
+
+
+def start_workers(
+    settings: ProblemSettings,
+    environments: Sequence[Mapping[str, str]],
+    held: contextlib.ExitStack,
+    output: int = STANDARD_ERROR,
+) -> list[WorkerProcess]:
+    """Workers share a server if they have the same GPUs, since a library may note those when it is imported."""
+    servers: defaultdict[str | None, ForkServer] = defaultdict(ForkServer)
+    workers: list[WorkerProcess] = []
+    held.callback(close_all, workers)
+    for environment in environments:
+        workers.append(WorkerProcess(settings, environment, output, servers[environment.get(VISIBLE)]))
+    return workers
+
+
+def close_all(workers: Sequence[WorkerProcess]) -> None:
+    for worker in workers:  # first, so that they end side by side
+        worker.kill()
+    for worker in workers:
+        worker.close()
 
 
 def cannot_load(settings: ProblemSettings, reason: str) -> InvalidInput:

@@ -48,7 +48,7 @@ class _Order:
 class JobQueue:
     def __init__(self, workers: int) -> None:
         self.pending: dict[int, _Order] = {}  # by job
-        self.breed_s = math.inf  # what a child took lately
+        self.breed_s = {False: math.inf, True: math.inf}  # what a child took lately, by whether it had parents
         self._workers = workers
         self._arena = Arena()
         self.board: Block = self._arena.put(bytes(protocol.BOARD_BYTES))
@@ -79,7 +79,8 @@ class JobQueue:
                 breeds.append(job)
             else:
                 self._post_evaluation(job)
-        together = max(1, int(BREED_TOGETHER_S / max(self.breed_s, 1e-6)))
+        slowest_s = max((self.breed_s[bool(job.parents)] for job in breeds), default=math.inf)
+        together = max(1, int(BREED_TOGETHER_S / max(slowest_s, 1e-6)))
         if len(self.pending) < self._workers:
             together = min(together, 1 + len(breeds) // (self._workers + 1))
         for start in range(0, len(breeds), together):
@@ -88,6 +89,10 @@ class JobQueue:
             seeds = [(job.job, hex(job.seed), self._name(job.parents, parents)) for job in some]
             self._post(BREEDS, _encode(seeds), {job.job: job for job in some}, parents)
         self.flush()
+
+    def note_breeding(self, job: Breed, seconds: float) -> None:
+        before_s = self.breed_s[bool(job.parents)]
+        self.breed_s[bool(job.parents)] = seconds if before_s == math.inf else before_s + (seconds - before_s) / 4
 
     def flush(self) -> None:
         """A pipe holds some thousands of tickets. The rest wait here."""

@@ -87,6 +87,11 @@ class WorkerPool:
             check.pass_on = self._emit
         self._keep_looking()
 
+    @property
+    def first_pid(self) -> int:
+        """That of the first slot's present worker."""
+        return self._slots[0].pid
+
     def submit(self, jobs: Sequence[Job]) -> None:
         if self.first_random and (job := next((j for j in jobs if isinstance(j, Breed) and not j.parents), None)):
             self._emit(Bred(job.job, self.first_random.id, self.first_random.open().structure))
@@ -96,6 +101,9 @@ class WorkerPool:
     def _post(self, jobs: Sequence[Job]) -> None:
         self._queue.post(jobs)
         self._keep_looking()
+
+    def breed_s(self, has_parents: bool) -> float:
+        return self._queue.breed_s[has_parents]
 
     async def outputs(self) -> list[Output]:
         while not self._outputs:
@@ -116,6 +124,11 @@ class WorkerPool:
     def in_flight(self) -> list[InFlight]:
         """The furthest first."""
         return sorted(filter(None, map(Slot.in_flight, self._slots)), key=lambda each: -each.step)
+
+    def reload(self, changes: Mapping[str, str]) -> None:
+        """Has the problem loaded anew, with these changes to the environment. Running evaluations end first."""
+        for slot in self._slots:
+            slot.reload(changes)
 
     def give_notice(self, deadline: float, is_hurried: bool) -> None:
         self._is_hurried = is_hurried

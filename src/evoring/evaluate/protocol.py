@@ -16,7 +16,6 @@ import msgspec
 from evoring.evaluate.arena import Block
 from evoring.model.candidate import Metrics
 from evoring.model.record import Record
-from evoring.model.search import ProblemSettings
 from evoring.system.framing import LENGTH
 
 BATCH_S = 0.25  # the shortest time between two looks
@@ -26,10 +25,9 @@ LEADER_S = 0.2  # the longest that a result above the floor waits for a look
 # The shared words. Neither side needs a system call to read or write them.
 RUNNING_JOB = 0  # set by the worker: whom to blame for a crash or a timeout
 FRAMES_SENT = 1  # set by the peer: tells the worker, between two jobs, whether there is anything to read
-BREED_NS = 2  # set by the worker: what its last children took, each
-FLUSHES = 3  # set by the worker: tells the peer whether there is anything to read
-TRIAL = 4  # here begin the `TrialFields`
-ORDER = 8  # here begins the ticket that the worker took last
+FLUSHES = 2  # set by the worker: tells the peer whether there is anything to read
+TRIAL = 3  # here begin the `TrialFields`
+ORDER = 7  # here begins the ticket that the worker took last
 TICKET = struct.Struct("qqiiq")  # the order's number, the count of evaluations up to it, and its block
 TICKET_AT = 8 * ORDER
 SHARED_BYTES = TICKET_AT + TICKET.size
@@ -80,10 +78,18 @@ class Message(msgspec.Struct, array_like=True, tag=True, frozen=True, gc=False):
     pass
 
 
-class Load(Message, frozen=True):
-    """The first frame."""
+class GivenBack(Message, frozen=True):
+    """The rest of an order for children, which have turned out too slow to breed together."""
 
-    settings: ProblemSettings
+    order: int
+
+
+class Leaving(Message, frozen=True):
+    """A worker that has ended in good order, so that a new one can take its place."""
+
+    spool: tuple[int, int, int] | None = None  # see `SpoolWriter.position`
+    previous: int = 0  # the job of its last evaluation
+    must_load_alone: bool = False  # the slot's next workers must not share a loaded problem
 
 
 class Start(Message, frozen=True):
@@ -92,6 +98,17 @@ class Start(Message, frozen=True):
     stem: bytes  # of its spool: a path, which need not be valid Unicode
     board: Block
     workers: int
+    after: Leaving  # the last message of the slot's previous worker, whose spool this one goes on with
+
+
+class Amend(Message, frozen=True):
+    """An entry for the spool, which replaces any for the same job: the verdict on an outcome of an earlier worker."""
+
+    entry: "Scored | Raised"
+
+
+class Leave(Message, frozen=True):
+    """The worker is to end before its next job."""
 
 
 class Reproduce(Message, frozen=True):
@@ -122,12 +139,14 @@ class Loaded(Message, frozen=True):
     identity: dict[str, str]
     inputs: tuple[bytes, ...]
     rescores: bool
+    pid: int = 0
 
 
 class Child(Message, frozen=True):
     job: int
     id: bytes
     structure: bytes
+    seconds: float
 
 
 class Scored(Message, frozen=True):
@@ -146,7 +165,7 @@ class Doubted(Message, frozen=True):
     No job runs until `Resume`.
     """
 
-    result: Scored | None  # None: the evaluation raised
+    outcome: "Scored | Raised"
     inputs: tuple[bytes, ...]
     shared: tuple[str, ...] = ()  # see `scratch`
 
@@ -178,10 +197,11 @@ class Raised(Message, frozen=True):
     pruned: Metrics | None = None
     is_interrupted: bool = False
     blames_machine: bool = False  # like the last, no outcome of the structure
+    may_be_at_fault: bool = False  # the structure, although the machine is blamed
 
 
-Request = Load | Start | Reproduce | Invent | Hash | Resume
-Reply = Loaded | Child | Scored | Raised | Doubted | Hashed | Wrote
+Request = Start | Amend | Leave | Reproduce | Invent | Hash | Resume
+Reply = Loaded | Leaving | GivenBack | Child | Scored | Raised | Doubted | Hashed | Wrote
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode
 decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode

@@ -37,6 +37,10 @@ class Seeded:
             self.rescore = problem.rescore
         self.identity = {**getattr(problem, "identity", {}), IDENTITY_KEY: digest[:16]}
 
+    @property
+    def is_spent(self) -> bool:
+        return getattr(self._problem, "is_spent", False)
+
     def random(self, rng: Random) -> Structure:
         if self._not_offered:
             return self._not_offered.pop().structure  # every peer offers it, and the claims let one evaluate it

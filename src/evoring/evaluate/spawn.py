@@ -1,75 +1,71 @@
-"""Starts a worker, as the leader of a new process group: a new interpreter, or a fork of the program that called
-`minimize`, if the environment names that program's fork server.
+"""The client of the fork server; see `server`."""
 
-A connection to the server stands for one fork. It carries the descriptors and the environment one way; and the fork's
-id and, later, its exit status the other. The server reaps only when it closes, so the group's id stays ours till then.
-"""
-
+import array
+import marshal
 import os
-import select
-import signal
 import socket
-import struct
 import subprocess
 import sys
+import threading
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
-import msgspec
-
-FORK_SERVER = "EVORING_FORK_SERVER"  # the path of its socket
-NUMBER = struct.Struct("i")
+FORK_SERVER = "EVORING_FORK_SERVER"  # the path of the socket of a server that is a fork of the caller of `minimize`
+_QUEUE_BYTES = 1024 * 1024  # for the requests that wait while the problem loads; the kernel caps this silently
 
 
-class Interpreter(subprocess.Popen[bytes]):
-    def __init__(self, descriptors: Sequence[int], environment: Mapping[str, str], output: int) -> None:
-        super().__init__(
-            [sys.executable, "-P", "-u", "-m", "evoring.evaluate.worker", *map(str, descriptors)],
-            stdin=subprocess.DEVNULL,
-            stdout=output,
-            stderr=output,
-            pass_fds=descriptors,
-            process_group=0,
-            env={**os.environ, **environment},
-        )
+class ForkServer:
+    """Starts a server, as a new interpreter, whenever a worker is wanted and there is none."""
 
-    def has_ended(self) -> bool:
-        """This does not reap, so the group's id stays ours."""
-        return os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+    def __init__(self, may_share: bool = True) -> None:
+        self.starts = 0
+        self._may_share = may_share
+        self._requests: socket.socket | None = None
+        self._held = ExitStack()
+
+    def start_worker(self, environment: Mapping[str, str], lifeline: int, output: int, others: Sequence[int]) -> None:
+        """Does not wait for the worker. `environment` adds to ours, and all that it prints goes to `output`."""
+        message = [marshal.dumps((dict(environment), self._may_share))]
+        rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [lifeline, output, *others]))]
+        if self._requests:
+            with suppress(ConnectionError):  # the server has died
+                self._requests.sendmsg(message, rights)
+                return
+        self.close()
+        self._requests = self._connect(environment, output)
+        self._requests.sendmsg(message, rights)
+
+    def close(self) -> None:
+        """The server ends after its last worker. A later worker comes from a new one, which loads the problem anew."""
+        self._requests = None
+        self._held.close()
+
+    def _connect(self, environment: Mapping[str, str], output: int) -> socket.socket:
+        self.starts += 1
+        if path := os.environ.get(FORK_SERVER):
+            requests = self._held.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+            requests.connect(path)
+            return requests
+        with ExitStack() as theirs:
+            requests, their_requests = socket_pair(self._held, theirs, socket.SOCK_DGRAM)
+            _, owner = socket_pair(self._held, theirs)
+            requests.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _QUEUE_BYTES)
+            descriptors = their_requests.fileno(), owner.fileno()
+            server = subprocess.Popen(
+                [sys.executable, "-P", "-u", "-m", "evoring.evaluate.worker_main", *map(str, descriptors)],
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                pass_fds=descriptors,
+                process_group=0,
+                env={**os.environ, **environment},
+            )
+        threading.Thread(target=server.wait, name="fork server", daemon=True).start()
+        return requests
 
 
-class Fork:
-    """As much of `Interpreter` as is used."""
-
-    def __init__(self, server: str, descriptors: Sequence[int], environment: Mapping[str, str], output: int) -> None:
-        self.returncode: int | None = None
-        with ExitStack() as attempt:
-            self._connection = attempt.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
-            self._connection.connect(server)
-            socket.send_fds(self._connection, [msgspec.json.encode(environment)], [output, *descriptors])
-            if not (answer := self._connection.recv(NUMBER.size)):
-                raise ConnectionResetError(0, "the calling program could not be forked")
-            self.pid: int = NUMBER.unpack(answer)[0]
-            attempt.pop_all()
-        self._ending = select.poll()
-        self._ending.register(self._connection, select.POLLIN)
-
-    def has_ended(self) -> bool:
-        return bool(self._ending.poll(0))
-
-    def poll(self) -> int | None:
-        return self.wait(0)
-
-    def wait(self, timeout: float) -> int | None:
-        if self.returncode is None and self._ending.poll(timeout * 1000):
-            with self._connection:
-                answer = self._connection.recv(NUMBER.size)
-            self.returncode = NUMBER.unpack(answer)[0] if answer else -signal.SIGKILL
-        return self.returncode
-
-
-def start_worker(descriptors: Sequence[int], environment: Mapping[str, str], output: int) -> Interpreter | Fork:
-    """`environment` adds to the one that the worker inherits. All that it prints goes to `output`."""
-    if server := os.environ.get(FORK_SERVER):
-        return Fork(server, descriptors, environment, output)
-    return Interpreter(descriptors, environment, output)
+def socket_pair(
+    ours: ExitStack, theirs: ExitStack, kind: socket.SocketKind = socket.SOCK_STREAM
+) -> tuple[socket.socket, socket.socket]:
+    one, other = socket.socketpair(socket.AF_UNIX, kind)
+    return ours.enter_context(one), theirs.enter_context(other)

@@ -19,7 +19,7 @@ import re
 import struct
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -34,18 +34,27 @@ MARKS = Path("/dev/shm")
 _HEADER = struct.Struct(">BIQI")  # version, lap, monotonic nanoseconds, length
 _NAME = re.compile(r"(\d+)-\d+\.[01]", re.ASCII)  # process, worker, file
 
+observer: Callable[[], None] | None = None  # a drill sets this in a worker, to learn of each write
+
+Position = tuple[int, int, int]  # the lap, when it began, and the offset in its file
+
 
 class Spooler:
     """The worker's end. It waits for each write, on a thread, unless the disk has stalled."""
 
-    def __init__(self, stem: bytes) -> None:
-        self._writer = SpoolWriter(stem)
+    def __init__(self, stem: bytes, position: Position | None = None) -> None:
+        self._writer = SpoolWriter(stem, position)
         self._mark = _mark_of(Path(os.fsdecode(stem)))
         self._entries: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()  # None: the mark has been set
         self._written = threading.Lock()  # released once for each entry
         self._written.acquire()
         self._is_stalled = False
         threading.Thread(target=self._write_all, name="spool", daemon=True).start()
+
+    @property
+    def position(self) -> Position | None:
+        """None if a write may still be under way."""
+        return None if self._is_stalled else self._writer.position
 
     def append(self, entry: bytes | memoryview) -> None:
         if self._is_stalled and not self._written.acquire(blocking=False):
@@ -58,6 +67,8 @@ class Spooler:
             self._entries.put(None)
         elif was_stalled:  # from here on, the entries themselves show the gap
             _remove([self._mark])
+        if observer:
+            observer()
 
     def _write_all(self) -> None:
         """It has a timeout only while there is a mark, as `minimize` takes no process with one for deadlocked."""
@@ -79,12 +90,15 @@ class Spooler:
 class SpoolWriter:
     """One worker's files. Everything here blocks."""
 
-    def __init__(self, stem: bytes) -> None:
+    def __init__(self, stem: bytes, position: Position | None = None) -> None:
         self._stem = stem
         self._descriptors: dict[int, int] = {}
-        self._lap = 0
-        self._lap_began_ns = time.monotonic_ns()
-        self._offset = 0
+        self._lap, self._lap_began_ns, self._offset = position or (0, time.monotonic_ns(), 0)
+
+    @property
+    def position(self) -> Position:
+        """Where another writer can go on."""
+        return self._lap, self._lap_began_ns, self._offset
 
     def append(self, scored: bytes | memoryview) -> None:
         now_ns = time.monotonic_ns()
@@ -98,6 +112,7 @@ class SpoolWriter:
                 self._offset = 0
             if side not in self._descriptors:
                 self._descriptors[side] = self._create(side)
+                self._offset = min(self._offset, os.fstat(self._descriptors[side]).st_size)
             written = os.pwritev(self._descriptors[side], (header, scored), self._offset)
         except OSError:
             return
@@ -107,7 +122,7 @@ class SpoolWriter:
     def _create(self, side: int) -> int:
         with contextlib.suppress(FileExistsError):
             os.mkdir(os.path.dirname(self._stem), 0o700)
-        return os.open(b"%s.%d" % (self._stem, side), os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        return os.open(b"%s.%d" % (self._stem, side), os.O_WRONLY | os.O_CREAT, 0o600)
 
 
 class Spool:
@@ -143,7 +158,12 @@ class Spool:
             raise OSError(errno.EIO, "the disk had stalled")
         if self._error is not None:
             raise self._error
-        return [scored for _, scored in sorted(entries, key=lambda entry: entry[0])]
+        # A failure may be taken back after another worker has given the same job a score.
+        scored = {each.job for _, each in entries if isinstance(each, Scored)}
+        ordered = (each for _, each in sorted(entries, key=lambda entry: entry[0]))
+        return [
+            each for each in ordered if not (isinstance(each, Raised) and each.blames_machine and each.job in scored)
+        ]
 
     def forget_earlier(self) -> None:
         _remove_soon([*self._marks, *self._earlier])

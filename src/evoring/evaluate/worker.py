@@ -1,20 +1,21 @@
-"""The worker process: a loop that takes jobs from the queue, and never waits for the peer while there are any."""
+"""A worker's job loop, which takes jobs from the queue and never waits for the peer while there are any.
 
-import gc
+User code that has failed may have left anything behind, so the worker then ends and a new one takes its place.
+"""
+
 import os
 import signal
-import sys
 import threading
 import time
 from typing import NoReturn, TypeVar
 
-from evoring.evaluate import problem, protocol
-from evoring.evaluate.blame import PAUSE_S, Blame
+import msgspec
+
+from evoring.evaluate import blame, problem, protocol
 from evoring.evaluate.channel import Channel, Taker
 from evoring.evaluate.inputs import Fingerprints, Inputs
 from evoring.evaluate.problem import Parent
 from evoring.evaluate.protocol import (
-    BREED_NS,
     BREEDS,
     CHECK_JOB,
     LIMIT,
@@ -25,15 +26,16 @@ from evoring.evaluate.protocol import (
 )
 from evoring.evaluate.scratch import Scratch
 from evoring.evaluate.spool import Spooler
-from evoring.evaluate.trial import Interrupted, Trials, note_signal
+from evoring.evaluate.surroundings import Surroundings
+from evoring.evaluate.trial import Interrupted, Trials
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings
 
 T = TypeVar("T")
 
-NICENESS = 10
 RETRIES = 4  # of an evaluation that raises while its inputs keep changing
+LONGEST_BREEDING_S = 0.1  # of one order, which cannot be withdrawn once a worker has it
 LEAK_SLACK_BYTES = 64 * 1024 * 1024
 LEAK_CHECK_EVALUATIONS = 16
 LEAK_CHECK_S = 1.0
@@ -62,6 +64,7 @@ class Worker:
     """An evaluation leaves the caches cold, which makes every line between two of them ten times as dear."""
 
     def __init__(self, channel: Channel, loaded: Problem, inputs: Inputs, settings: ProblemSettings) -> None:
+        inputs.enter_worker()
         self._inputs = inputs
         self._passed_inputs = inputs.fingerprints()  # the peer sends `Start` once these have passed
         self._tolerance, self._sign = settings.tolerance, settings.sign
@@ -69,21 +72,30 @@ class Worker:
         self._problem = loaded
         self._peer: int | None = None
         self._previous = 0
-        self._blame = Blame()
         self._has_started, inputs.on_output = False, self._tell_output
+        inputs.on_shared_folder = self._leave_to_load_alone
         self._trials = Trials(settings, channel.words, inputs)
         self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
-        start = self._answer_until(protocol.Start)
-        self._has_started = True
-        self._taker, self._spool, self._workers = Taker(channel, start), Spooler(start.stem), start.workers
+        self._surroundings = Surroundings()
+        self._surroundings.keep_what_imports_set()
+        self._is_spent = False  # it leaves as soon as it holds no job
+        while not isinstance(start := channel.read(), protocol.Start):
+            self._answer_between_jobs(start)
+        self._has_started, self._previous, self._workers = True, start.after.previous, start.workers
+        self._taker, self._spool = Taker(channel, start), Spooler(start.stem, start.after.spool)
 
-    def work(self) -> None:
-        """Returns when this process had better be replaced."""
+    def _leave(self, must_load_alone: bool = False) -> NoReturn:
+        """A job that has no outcome yet goes back into the queue, and a request goes to the next worker."""
+        position = self._spool.position if self._has_started else None
+        self._channel.tell(protocol.Leaving(position, self._previous, must_load_alone))
+        os._exit(0)
+
+    def work(self) -> NoReturn:
         channel, taker, leak_watch = self._channel, self._taker, LeakWatch()
         has_outputs, evaluation_s = False, 0.0
-        while True:
+        while not self._is_spent:
             while channel.has_request():
-                self._answer(channel.read())
+                self._answer_between_jobs(channel.read())
             if (taken := taker.take()) is None:
                 if has_outputs:
                     channel.ring()
@@ -100,54 +112,87 @@ class Worker:
                 evaluation_s = self._evaluate(protocol.decode_evaluate_order(order), priority != URGENT)
                 if priority == URGENT:
                     channel.ring()
-                if leak_watch.leaks(evaluation_s):
-                    return
+                self._is_spent |= leak_watch.leaks(evaluation_s)
             has_outputs = priority != URGENT
+        self._leave()
 
     def _answer_until(self, kind: type[T]) -> T:
         while not isinstance(request := self._channel.read(), kind):
             self._answer(request)
+            self._channel.tell()
         return request
 
+    def _answer_between_jobs(self, request: protocol.Request) -> None:
+        """The answer and the leaving share a write, so the peer never starts a worker that is about to leave."""
+        self._answer(request)
+        if self._is_spent:
+            self._leave()
+        self._channel.tell()
+
     def _answer(self, request: protocol.Request) -> None:
+        outgoing = self._channel.outgoing
+        if self._is_spent and isinstance(request, protocol.Reproduce | protocol.Invent):
+            self._leave()
         if isinstance(request, protocol.Hash):
-            self._channel.tell(self._inputs.hash(request))
+            protocol.append_frame(outgoing, self._inputs.hash(request))
         elif isinstance(request, protocol.Reproduce):
-            self._channel.tell(self._reproduce(*request.sample, scale=request.scale))
+            protocol.append_frame(outgoing, self._reproduce(*request.sample, scale=request.scale))
         elif isinstance(request, protocol.Invent):
-            self._channel.tell(self._child(CHECK_JOB, request.seed, []))
+            protocol.append_frame(outgoing, self._child(CHECK_JOB, request.seed, []))
+        elif isinstance(request, protocol.Amend):
+            self._spool.append(msgspec.msgpack.encode(request.entry))
+        elif isinstance(request, protocol.Leave):
+            self._is_spent = True
+
+    def _after_user_code(self) -> None:
+        if self._channel.is_fork:
+            os._exit(1)
+        self._channel.words[RUNNING_JOB] = NO_JOB
+        self._surroundings.restore()
+        if getattr(self._problem, "is_spent", False):
+            self._is_spent = True
+
+    @property
+    def _may_interrupt(self) -> bool:
+        """Only user code in this thread may use the channel, since any other may find it in use."""
+        is_ours = threading.current_thread() is threading.main_thread() and not self._channel.is_fork
+        return is_ours and self._channel.words[RUNNING_JOB] != NO_JOB
 
     def _tell_output(self, name: str) -> None:
-        """Only from user code in this thread, since any other may find the channel in use."""
-        is_ours = threading.current_thread() is threading.main_thread() and not self._channel.is_fork
-        if is_ours and self._channel.words[RUNNING_JOB] != NO_JOB:
+        if self._may_interrupt:
             self._channel.tell(protocol.Wrote(name))
+
+    def _leave_to_load_alone(self) -> None:
+        """The problem is about to write by a path that it noted while it loaded, and which all forks therefore have."""
+        if self._may_interrupt:
+            self._leave(must_load_alone=True)
 
     def _breed(self, order: protocol.BreedOrder) -> None:
         """The children share one write. A crash may lose them, but their seeds give them again."""
         channel, began = self._channel, time.monotonic()
         for job, seed, names in order:
             protocol.append_frame(channel.outgoing, self._child(job, int(seed, 16), self._taker.parents(names)))
-        channel.words[BREED_NS] = int(1e9 * (time.monotonic() - began) / len(order))
+            if job != order[-1][0] and (self._is_spent or time.monotonic() - began > LONGEST_BREEDING_S):
+                protocol.append_frame(channel.outgoing, protocol.GivenBack(channel.words[protocol.ORDER]))
+                break
         channel.flush()
 
     def _child(self, job: int, seed: int, parents: list[Parent]) -> protocol.Child | protocol.Raised:
         self._channel.words[RUNNING_JOB], began = job, time.monotonic()
         try:
-            return protocol.Child(job, *problem.breed(self._problem, seed, parents))
+            return protocol.Child(job, *problem.breed(self._problem, seed, parents), time.monotonic() - began)
         except BaseException as error:  # sys.exit() in user code is just another failure
-            return _raised(job, error, began)
+            return self._raised(job, error, began)
         finally:
-            if self._channel.is_fork:
-                os._exit(1)
-            self._channel.words[RUNNING_JOB] = NO_JOB
+            self._after_user_code()
 
     def _evaluate(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
         """Gives the time that it took."""
         job, id, structure, names, peer, bar, floor = order
         channel, trials, parents = self._channel, self._trials, self._taker.parents(names)
         if peer != self._peer:  # the id may come late, or change
-            self._peer, os.environ["EVORING_PEER"] = peer, str(peer)
+            self._peer = peer
+            self._surroundings.set_variable("EVORING_PEER", str(peer))
         reply: protocol.Scored | protocol.Raised | None = None
         tries = 0
         while reply is None:
@@ -169,16 +214,13 @@ class Worker:
                 inputs = inputs or self._inputs.fingerprints()
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
-                keep = keep or self._blame.may_keep_checkpoints(id, error)
-                raised = _raised(job, trials.fail(error, keep), began, self._previous)
-                reply = self._blame.judge(id, error, raised, ())
+                keep = keep or blame.is_a_disk_fault(error)
+                raised = self._raised(job, trials.fail(error, keep), began, self._previous)
+                reply = blame.judge(error, raised)
             trials.subject = None
-            channel.words[RUNNING_JOB] = NO_JOB
-            if channel.is_fork:
-                os._exit(1)
+            self._after_user_code()
             shared = self._scratch.shared() if self._scratch else ()
             if reply is None:
-                self._blame.note_result()
                 seconds, score = time.monotonic() - began, record.fitness * self._sign
                 kept: Record | None = record
                 shared = shared if shared and self._can_be_repeated(score < bar) else ()
@@ -190,9 +232,8 @@ class Worker:
                     reply = protocol.Scored(job, kept, seconds, (), None, self._previous, is_loser)
             elif reply.is_interrupted or reply.blames_machine:
                 channel.tell(reply)
-                time.sleep(PAUSE_S * reply.blames_machine)
                 return reply.seconds
-            elif inputs != self._passed_inputs and not self._stands(inputs) and tries <= RETRIES:
+            elif inputs != self._passed_inputs and not self._stands(reply, inputs) and tries <= RETRIES:
                 reply = None
         self._previous = job
         start = protocol.append_frame(channel.outgoing, reply)
@@ -209,16 +250,15 @@ class Worker:
 
     def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...]) -> Record | None:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
-            start = protocol.append_frame(frame := bytearray(), result)
-            self._spool.append(memoryview(frame)[start:])
+            self._spool.append(msgspec.msgpack.encode(result))
         self._channel.tell(protocol.Doubted(result, result.inputs, shared))
         if record := self._answer_until(protocol.Resume).record:
             self._passed_inputs = result.inputs
         return record
 
-    def _stands(self, inputs: Fingerprints) -> bool:
+    def _stands(self, raised: protocol.Raised, inputs: Fingerprints) -> bool:
         """The outcome of an evaluation that has raised. Wrong data can make a structure infeasible, or lag."""
-        self._channel.tell(protocol.Doubted(None, inputs))
+        self._channel.tell(protocol.Doubted(raised, inputs))
         if stands := self._answer_until(protocol.Resume).stands:
             self._passed_inputs = inputs
         return stands
@@ -243,82 +283,15 @@ class Worker:
             error = self._trials.fail(error, keep=False)
             while isinstance(error, Interrupted):  # that is no finding, and the peer is about to exit
                 signal.pause()
-            return _raised(CHECK_JOB, error, began)
+            return self._raised(CHECK_JOB, error, began)
         finally:
             self._trials.subject = None
-            self._channel.words[RUNNING_JOB] = NO_JOB
-            os.environ.pop(protocol.CHECKING, None)
+            self._after_user_code()
 
-
-def _raised(job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
-    seconds = time.monotonic() - began
-    if isinstance(error, Pruned):
-        line, is_interrupted = problem.describe(error)[0].removeprefix("Pruned: "), isinstance(error, Interrupted)
-        return protocol.Raised(job, line, "", seconds, True, previous, error.last_report or {}, is_interrupted)
-    return protocol.Raised(job, *problem.describe(error), seconds, isinstance(error, Infeasible), previous)
-
-
-def _leave_signals_to_the_peer() -> None:
-    """Slurm and systemd signal every process of a job, which must not count as a failed evaluation.
-
-    Unlike SIG_IGN, a handler does not pass to programs that user code starts, and forks get the default back.
-    Until they have it the signals are blocked, or a fork that is terminated at once would live on.
-    """
-    defaults = {number: signal.signal(number, note_signal) for number in (signal.SIGTERM, signal.SIGINT)}
-    thread = threading.local()
-
-    def block() -> None:
-        thread.mask = signal.pthread_sigmask(signal.SIG_BLOCK, defaults)
-
-    def unblock() -> None:
-        signal.pthread_sigmask(signal.SIG_SETMASK, thread.mask)
-
-    def restore() -> None:
-        for number, default in defaults.items():
-            if signal.getsignal(number) is note_signal:
-                signal.signal(number, default)
-        unblock()
-
-    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=restore)
-
-
-def _load_and_work(channel: Channel) -> None:
-    request = channel.read()
-    assert isinstance(request, protocol.Load)
-    try:
-        inputs = Inputs(request.settings)
-        loaded = problem.load(request.settings, os.curdir)
-        identity = problem.identity_of(loaded)
-        fingerprints = inputs.loaded()
-    except BaseException as error:
-        protocol.append_frame(channel.outgoing, protocol.Raised(NO_JOB, *problem.describe(error), 0.0))
-        channel.flush()
-        return
-    # Only now, so that loading is quick on a busy core. The group takes in any threads and children made so far.
-    os.setpriority(os.PRIO_PGRP, 0, os.getpriority(os.PRIO_PROCESS, 0) + NICENESS)
-    channel.tell(protocol.Loaded(identity, fingerprints, hasattr(loaded, "rescore")))
-    gc.freeze()
-    Worker(channel, loaded, inputs, request.settings).work()
-
-
-def main() -> NoReturn:
-    descriptors = [int(argument) for argument in sys.argv[1:]]
-    del sys.argv[1:]  # user modules may parse arguments on import
-    serve(descriptors)
-
-
-def serve(descriptors: list[int]) -> NoReturn:
-    """Forks of a program that called `minimize` begin here."""
-    stream, doorbell, shared, _lifeline = descriptors
-    for descriptor in descriptors:
-        os.set_inheritable(descriptor, False)
-    _leave_signals_to_the_peer()
-    try:
-        _load_and_work(Channel(stream, doorbell, shared))
-    except ConnectionError:
-        os._exit(1)  # the peer has gone
-    os._exit(0)  # without waiting for threads that user code left running
-
-
-if __name__ == "__main__":
-    main()
+    def _raised(self, job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
+        seconds = time.monotonic() - began
+        if isinstance(error, Pruned):
+            line, is_interrupted = problem.describe(error)[0].removeprefix("Pruned: "), isinstance(error, Interrupted)
+            return protocol.Raised(job, line, "", seconds, True, previous, error.last_report or {}, is_interrupted)
+        self._is_spent |= not isinstance(error, Infeasible)
+        return protocol.Raised(job, *problem.describe(error), seconds, isinstance(error, Infeasible), previous)

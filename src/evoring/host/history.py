@@ -222,7 +222,7 @@ class Files:
         name, table = self._tables[peer]
         table = _bounded(table + failures)
         self._put(name, msgspec.json.encode(table))
-        self._tables[peer], self.sizes[name] = (name, table), sum(each.count for each in table)
+        self._tables[peer], self.sizes[name] = (name, table), sum(each.count + each.vain_tries for each in table)
 
     def count_apart(self, peer: int) -> None:
         """An empty table keeps the next process from going back to an earlier one."""
@@ -387,7 +387,10 @@ class HistoryLog(History):
     def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None:
         example = msgspec.json.decode(structure) if structure and len(structure) <= EXAMPLE_BYTES else None
         name = id.hex() if id else None
-        one = Failure(failure.error, peer, time.time(), 1, {peer: 1}, failure.traceback, name, example)
+        count = int(failure.began)
+        one = Failure(
+            failure.error, peer, time.time(), count, {peer: count}, failure.traceback, name, example, 1 - count
+        )
         with self._failures_lock:
             self._failures.append(one)
             if len(self._failures) > 4 * CAUSES:
@@ -495,7 +498,9 @@ def _bounded(failures: list[Failure]) -> list[Failure]:
     table = causes.combined(failures)
     newest = max(table, key=lambda each: each.time)
     rare = [each for each in table[CAUSES:] if each is not newest]
-    others = [Failure(OTHER_CAUSES, each.peer, each.time, each.count, each.peers) for each in rare]
+    others = [
+        Failure(OTHER_CAUSES, each.peer, each.time, each.count, each.peers, vain_tries=each.vain_tries) for each in rare
+    ]
     return causes.combined([each for each in table if each not in rare] + others)
 
 

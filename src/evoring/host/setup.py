@@ -7,7 +7,7 @@ from pathlib import Path
 from socket import socket
 
 from evoring.evaluate import devices, protocol, updates
-from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.child import WorkerProcess, start_workers
 from evoring.evaluate.hashing import require_hashes
 from evoring.evaluate.workspace import Workspace
 from evoring.host.folder import LAUNCHER_LOCK, TRIALS, DataFolder
@@ -72,15 +72,14 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
         "EVORING_PEER_PID": str(os.getpid()),
         protocol.TRIALS: str(trials),
     }
-    relay, workers = Relay(), []
+    relay = Relay()
     held.callback(relay.close)
-    for slot in range(options.first_slot, options.first_slot + options.evaluators):
-        own = devices.environment_of(slot, run.problem.gpus)
-        try:
-            workers.append(WorkerProcess(run.problem, environment | own, relay.inlet))
-        except OSError as error:
-            raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
-        held.callback(workers[-1].close)
+    slots = range(options.first_slot, options.first_slot + options.evaluators)
+    environments = [environment | devices.environment_of(slot, run.problem.gpus) for slot in slots]
+    try:
+        workers = start_workers(run.problem, environments, held, relay.inlet)
+    except OSError as error:
+        raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
     return Setup(folder, endpoint, http, workers, trials, relay)
 
 

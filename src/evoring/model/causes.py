@@ -50,9 +50,11 @@ def latest(causes: Iterable[C]) -> list[C]:
 def combined(failures: list[Failure]) -> list[Failure]:
     """Each cause with its latest example and the sum of its counts, the most frequent first."""
     counts: dict[str, Counter[int]] = {}
+    vain = Counter[str]()
     for each in failures:
+        vain[_key(each)] += each.vain_tries
         counts.setdefault(_key(each), Counter()).update(each.peers)
-    totals = ((each, counts[_key(each)]) for each in latest(failures))
+    totals = ((replace(each, vain_tries=vain[_key(each)]), counts[_key(each)]) for each in latest(failures))
     summed = (replace(each, count=peers.total(), peers=dict(sorted(peers.items()))) for each, peers in totals)
     return sorted(summed, key=lambda each: -each.count)
 
@@ -78,3 +80,10 @@ def gathered(
     heard = [Failure(e.error, e.peer, e.time, 1, {e.peer: 1}) for e in unknown]
     found = combined(failures + heard)
     return Failures(found, unreachable, max(0, total - sum(each.count for each in found)))
+
+
+def almost_all_failed(evaluations: int, failures: int) -> str | None:
+    """Why a finished search is no success, if over nine in ten of its evaluations failed and under 100 did not."""
+    if evaluations - failures < min(evaluations / 10, 100):
+        return f"{failures:,} of the {evaluations:,} evaluations failed, so the search has found next to nothing"
+    return None

@@ -198,7 +198,7 @@ def order_of(name: str) -> tuple[int, int]:
 
 
 def table_size(content: bytes) -> int:
-    return sum(each.count for each in causes.decode_table(content))
+    return sum(each.count + each.vain_tries for each in causes.decode_table(content))
 
 
 def fullest_tables(copies: Iterable[Mapping[str, bytes]]) -> dict[str, bytes]:

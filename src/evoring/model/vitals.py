@@ -25,6 +25,7 @@ DEADBAND_PERCENT = 6  # for the fewest evaluations. It narrows as their noise do
 SLOW_MARGIN_MS = 20  # less may be the machine's scheduler
 
 _FIGURE = re.compile(r"\d+(?:\.\d+)?(?:e[-+]\d+)?")
+ALL_FAIL = "On some peers every evaluation fails."
 _REMEDY = "`evoring failures` shows the causes. They keep trying meanwhile."
 
 
@@ -95,7 +96,7 @@ def _failing(peers: Mapping[int, Vitals], all_fail: list[int]) -> Iterator[Obsta
     if usual.steady_percent >= MANY_FAIL_PERCENT:  # then any peer has long runs of failures
         all_fail = [peer for peer in all_fail if not peers[peer].costly_ms]
     if all_fail:
-        yield Obstacle("failing", "On some peers every evaluation fails.", all_fail, _REMEDY)
+        yield Obstacle("failing", ALL_FAIL, all_fail, _REMEDY)
     rest = {peer: each for peer, each in judged.items() if peer not in all_fail}
     limit = min(FAR * usual.steady_percent + FAILING_MARGIN_PERCENT, usual.steady_percent + FAILING_GAP_PERCENT)
     if named := sorted(peer for peer, each in rest.items() if each.steady_percent >= limit + CHANCE / each.seen):

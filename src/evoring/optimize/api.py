@@ -14,8 +14,9 @@ import msgspec
 from evoring.evaluate.devices import environment_of, within_gpus
 from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Result, Structure
+from evoring.model.causes import almost_all_failed
 from evoring.model.checks import convert
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import FUNCTION_ISLANDS
 from evoring.model.search import Count, IslandSettings, ProblemSettings, Search, Seconds, StopRules
 from evoring.optimize import forking, shipping
@@ -163,6 +164,11 @@ def _optimize(
     assert running.opened
     result = result_in(running.opened.dir, encoding)
     running.check_flat(result.top)
+    if reason := almost_all_failed(result.evaluations, result.failures):
+        raise EvoringError(
+            f"{reason}. `evoring failures --dir {result.dir}` says why, and evoring.load({str(result.dir)!r}) gives "
+            "the rest. For a point that is not meant to have a score, raise evoring.Infeasible"
+        )
     if result.evaluations == running.opened.evaluations:
         failed = f", in which {result.failures:,} evaluations failed" if result.failures else ""
         bar.note(f"nothing new was searched: this is the result of the finished search in {result.dir}{failed}")

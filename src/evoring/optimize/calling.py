@@ -1,9 +1,11 @@
 """The problem of the runs that `minimize` and `maximize` make: it calls the caller's function, in an evaluator."""
 
 import math
+import mmap
 from collections.abc import Sequence
 from random import Random
 
+from evoring.evaluate import generators, sharing
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.optimize import randomness, shipping, task
 from evoring.optimize.doubts import Doubts
@@ -16,13 +18,21 @@ class CallersProblem(FunctionProblem):
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)
+        # Whether each generator needs a seed of its own in every evaluator. All forks share this memory. A function
+        # that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on its state.
+        self._is_drawn_from = mmap.mmap(-1, len(given.generators) + 1)
+        sharing.in_each_worker(self._begin)
+
+    def _begin(self) -> None:
         if task.inherited:
             self._doubts.begin()
-        randomness.reseed_globals()
-        for generator in given.generators if given.noisy else ():
-            randomness.reseed(generator)
-        # A function that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on it.
-        self._untried = [] if given.noisy else [(each, randomness.state_of(each)) for each in given.generators]
+        generators.reseed_globals()
+        self._untried: list[tuple[int, object]] = []
+        for index, generator in enumerate(self._task.generators):
+            if self._task.noisy or self._is_drawn_from[index]:
+                generators.reseed(generator)
+            else:
+                self._untried.append((index, generators.state_of(generator)))
 
     def random(self, rng: Random) -> Structure:
         seed = self.identity.get("seed")
@@ -41,7 +51,8 @@ class CallersProblem(FunctionProblem):
         finally:
             self._task.flush()
         untried, self._untried = self._untried, []
-        drawn_from = [each for each, state in untried if randomness.state_of(each) != state]
-        for generator in drawn_from:  # every evaluator's first draw is the same, which would hide the noise
-            randomness.reseed(generator)
+        drawn_from = [index for index, state in untried if generators.state_of(self._task.generators[index]) != state]
+        for index in drawn_from:  # every evaluator's first draw is the same, which would hide the noise
+            self._is_drawn_from[index] = True
+            generators.reseed(self._task.generators[index])
         return self.evaluate(structure, parents) if drawn_from else result

@@ -6,6 +6,7 @@ Once the function itself proves to be at fault, that kind of failure is no longe
 """
 
 import os
+import signal
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +18,7 @@ from evoring.model.candidate import Structure
 
 Kind = Literal["fails", "crashes", "deadlocks"]
 LOOK_S = 0.1
+CRASH_HELD_S = 1.5
 DEADLOCK_LOOKS = 3
 _FUTEX = {"x86_64": "202", "ppc64le": "221", "s390x": "238"}.get(os.uname().machine, "98")
 _FUTEX_PRIVATE = 128
@@ -32,7 +34,7 @@ class Doubts:
         self._scratch = scratch
         self._slate: int | None = None
         self._stuck_looks: dict[str, int] = {}
-        self._next_look = 0.0
+        self._next_look = self._held_until = 0.0
 
     def open(self) -> None:
         for kind in get_args(Kind):
@@ -55,6 +57,13 @@ class Doubts:
             while self._question("fails").exists():
                 time.sleep(LOOK_S / 5)
 
+    def hold_crash(self, pid: int, status: int) -> None:
+        """In the server, for each fork that ends. The caller gets time to stop the ring before a crash counts."""
+        if status not in (0, -signal.SIGKILL) and self.report("crashes", pid):
+            self._held_until = self._held_until or time.monotonic() + CRASH_HELD_S
+            time.sleep(max(0.0, self._held_until - time.monotonic()))
+        (self._scratch / str(pid)).unlink(missing_ok=True)
+
     def report(self, kind: Kind, pid: int) -> bool:
         """Whether the caller will look into it. The fork's slate must stay as it is until then."""
         with suppress(FileNotFoundError):
@@ -76,9 +85,6 @@ class Doubts:
             if self._question(kind).exists() and (slate := self._scratch / kind).exists():
                 return Doubt(kind, msgspec.json.decode(slate.read_bytes().partition(b"\n")[0]))
         return None
-
-    def forget(self, pid: int) -> None:
-        (self._scratch / str(pid)).unlink(missing_ok=True)
 
     def _question(self, kind: Kind) -> Path:
         return self._scratch / f"{kind}?"

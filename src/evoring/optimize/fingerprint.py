@@ -187,6 +187,9 @@ class _Hasher:
     def digest(self, value: object) -> bytes:
         if value is None or type(value) in (bool, int, float, complex, str):
             return hashlib.sha256(ascii(value).encode()).digest()
+        if _is_opaque(value):
+            self.live.add(id(value))
+            return self._seen.setdefault(id(value), (value, self.digest(type(value).__name__)))[1]
         if isinstance(value, bytes | bytearray | _Bytes):
             return hashlib.sha256(value.view if isinstance(value, _Bytes) else value).digest()
         if id(value) not in self._seen:
@@ -258,7 +261,7 @@ class _Hasher:
         module = definition.__module__
         if isinstance(definition, FunctionType) and self._is_users(module):
             self._functions.append(definition)
-            self._note_strings(values := [value for _, value in _names(definition)])
+            self._note_strings(values := [value for _, value in _names(definition) if not _is_opaque(value)])
             for table in (each for each in values if type(each) in (dict, list, tuple)):
                 self._held.update(_strings_in(table))
         is_users = module in sys.modules and self._is_users(module)
@@ -279,6 +282,13 @@ class _Hasher:
 
 class _Bytes(NamedTuple):
     view: memoryview
+
+
+def _is_opaque(value: object) -> bool:
+    """Whether it is a proxy that raises even when asked for its class, as `isinstance` does."""
+    with suppress(Exception):
+        return not isinstance(value.__class__, type)
+    return True
 
 
 def _of_array(value: Any) -> list[object]:

@@ -3,14 +3,16 @@
 So the ring ends cleanly however the caller does, and the caller's signal handlers, limits and threads stay its own.
 """
 
+import fcntl
 import itertools
 import os
 import re
 import signal
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -30,10 +32,11 @@ from evoring.launch.local import LocalRing
 from evoring.launch.supervisor import STOP_SIGNALS, Plan, Supervisor
 from evoring.model.candidate import structure_id
 from evoring.model.causes import cause_of
-from evoring.model.errors import EvoringError, InvalidInput, NoRoom, Unsure
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, NoRoom, Unsure
 from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
+from evoring.model.vitals import ALL_FAIL
 from evoring.optimize import giving, inputs, outcome, randomness, sameness, shipping
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
 from evoring.peer.ports import Evaluated, Failed
@@ -41,6 +44,7 @@ from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
+OUTAGE_S, OUTAGE_TOLD_S = 300.0, 3.0
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
 LEAST_REPEATS = 8
@@ -48,6 +52,8 @@ _NOISY_ADVICE = "set `noisy = true` under [problem]", "pass `noisy=True` in the 
 _VERSION_ADVICE = ". If code or data changes without changing any score, give a version from the start"
 _RESTORE_ADVICE = "during the search. No score from after that was kept: restore the data, and the same call resumes"
 _OWN_FRAME = re.compile(rf'  File "{re.escape(str(Path(__file__).parents[1]))}/.*\n(    .*\n)*')
+
+_folders: list[int] = []  # the descriptor of the one that is claimed
 
 
 def main() -> None:
@@ -76,6 +82,9 @@ def _let_caller_interrupt() -> None:
 
 def _stop_with_caller() -> None:
     os.read(sys.stdin.fileno(), 1)
+    for descriptor in _folders:
+        with suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     os.kill(os.getpid(), signal.SIGINT)
 
 
@@ -111,7 +120,7 @@ def _open_and_search(request: Request) -> None:
     for number in itertools.count(1):
         folder = RingFolder(Path(request.dir if number == 1 else f"{request.dir}-{number}"))
         folder.create()
-        with folder.claim([0]):
+        with _claimed(folder):
             try:
                 run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request, reason)
             except _Changed as change:
@@ -124,6 +133,26 @@ def _open_and_search(request: Request) -> None:
                 _search(folder, run, request)
                 _reevaluate(folder, run, request)
             return
+
+
+@contextmanager
+def _claimed(folder: RingFolder) -> Iterator[None]:
+    """Waits for a launcher whose caller has gone, as its evaluations may take a while to save. Any other is refused.
+
+    Such a launcher shows itself by a lock on the folder, which it takes before it begins to stop.
+    """
+    with ExitStack() as held:
+        held.callback(os.close, descriptor := os.open(folder.path, os.O_RDONLY))
+        try:
+            held.enter_context(folder.claim([0]))
+        except Conflict:
+            with suppress(OSError):
+                fcntl.flock(descriptor, fcntl.LOCK_SH)
+                fcntl.flock(descriptor, fcntl.LOCK_UN)
+            held.enter_context(folder.claim([0]))
+        _folders.append(descriptor)
+        held.callback(_folders.clear)
+        yield
 
 
 def _search(folder: RingFolder, run: Run, request: Request) -> None:
@@ -253,9 +282,31 @@ def _mark_as_mixed(folder: RingFolder, reason: str) -> None:
 
 class _Follower:
     def __init__(self) -> None:
-        self._linked = False
+        self._linked = self._has_told = False
+        self._began = time.monotonic()
+        self._evaluations = 0
+        self._outage_began: float | None = None
+
+    def _watch_for_an_outage(self, status: Status) -> None:
+        """A ring waits for ever, but a caller may be a script that nobody watches. The longer it has run, the longer
+        it waits."""
+        is_out = status.evaluations == self._evaluations and any(o.message == ALL_FAIL for o in status.obstacles)
+        self._evaluations, now = status.evaluations, time.monotonic()
+        if not is_out:
+            self._outage_began = None
+        elif self._outage_began is None:
+            self._outage_began = now
+        elif (waited_s := now - self._outage_began) > max(OUTAGE_S, self._outage_began - self._began):
+            raise EvoringError(
+                f"every evaluation has failed for {waited_s:.0f} s, so the search stops after {status.evaluations:,}. "
+                "`evoring failures` says why, and the same call resumes"
+            )
+        elif waited_s > OUTAGE_TOLD_S and not self._has_told:
+            self._has_told = True
+            _note("every evaluation fails now. The search waits for that to pass, and spends no budget meanwhile")
 
     def show(self, client: Client, status: Status) -> None:
+        self._watch_for_an_outage(status)
         if not self._linked:
             self._linked = True
             _note(f"dashboard at {dashboard_link(client.run, client.address)}")

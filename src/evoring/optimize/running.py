@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 import msgspec
 from msgspec.structs import replace
 
+from evoring.evaluate.surroundings import Surroundings
 from evoring.model import errors
 from evoring.model.candidate import Candidate
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
@@ -25,6 +26,7 @@ from evoring.optimize.task import Task
 TRIES = 4  # of a failure, which may be one that comes and goes
 NOISY_TRIES = 12
 _IN_A_FORK = "in a fork of this program, which lacks its threads and connections"
+_LEFT_OUT = "Whatever the function writes to it is left out; use a plain file for that, or return metrics"
 _ADVICE = "Start threads and open connections inside the function, and set up the rest when its module is imported"
 
 
@@ -41,6 +43,8 @@ class Running:
             self._is_whole = server.is_whole
             if not server.is_whole:
                 self._doubts.open()
+            for name in server.detached:
+                self._bar.note(f"{name} is open, and several writers would ruin it. {_LEFT_OUT}")
 
             def watch() -> None:
                 server.check()
@@ -109,10 +113,14 @@ class Running:
         with forking.NO_FORK:
             from evoring.optimize.problem import result_of
 
-        with suppress(Exception):
+        surroundings = Surroundings()
+        try:
             fitness = float(result_of(self._task.function(value)).fitness)
-            return fitness if math.isfinite(fitness) else None
-        return None
+        except Exception:
+            return None
+        finally:
+            surroundings.restore()
+        return fitness if math.isfinite(fitness) else None
 
     def _try(self, doubt: Doubt, environment: Mapping[str, str], descriptor: int) -> Tried:
         tries = NOISY_TRIES if self._task.noisy else TRIES if doubt.kind == "fails" else 1

@@ -19,8 +19,8 @@ from typing import Any, BinaryIO
 import cloudpickle
 import msgspec
 
+from evoring.evaluate import generators, sharing
 from evoring.model.errors import InvalidInput
-from evoring.optimize import randomness
 from evoring.optimize.task import Task
 
 DESCRIPTOR = "EVORING_FUNCTION_DESCRIPTOR"  # of that file, in the environment of the launcher
@@ -77,7 +77,8 @@ def unpack() -> Task:
     del os.environ[VARIABLE]
     for (module, name), value in settings.items():
         setattr(importlib.import_module(module), name, value)
-    task.generators = randomness.generators()
+    task.generators = generators.find()
+    sharing.forbid()
     return task
 
 

@@ -144,8 +144,9 @@ class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
     traceback: str
     seconds: float
     infeasible: bool = False  # the problem says so, which is no failure
-    began: bool = True  # False if no evaluator process could be started for it
+    began: bool = True  # False: it has no outcome, as its machine could not evaluate
     pruned: Metrics | None = None  # its last report, if it was; it is then `infeasible` too
+    may_be_at_fault: bool = False  # the structure, although the job has no outcome
 
 
 class Held(msgspec.Struct, frozen=True):
@@ -169,6 +170,9 @@ class Evaluator(Protocol):
     slots: int  # how many jobs run at once
     timeout_s: float  # for one job; a new value also holds for those that have begun
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
+
+    def breed_s(self, has_parents: bool) -> float:
+        """What making such a child has taken lately. It is infinite until one has been made."""
 
     def submit(self, jobs: Sequence[Job]) -> None:
         """Never blocks."""

@@ -207,6 +207,14 @@ class Evaluation(Item, frozen=True):
     found: float | None = None  # when it really ended, if the evaluator's check then held it until `end`
 
 
+class Unspooled(Item, frozen=True):
+    """A real worker ended after its function had logged this evaluation, and before it had written to its spool."""
+
+    peer: int
+    pid: int
+    id: str
+
+
 class Inherited(Item, frozen=True):
     """From the fitness log of the run that this one is a fork of."""
 
@@ -302,7 +310,8 @@ class BareLoop(Item, frozen=True):
 
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
-    | Child | Evaluation | Inherited | Call | Listing | Holdings | Usage | WrongMachine | BareLoop | ClockOffset
+    | Child | Evaluation | Unspooled
+    | Inherited | Call | Listing | Holdings | Usage | WrongMachine | BareLoop | ClockOffset
 )  # fmt: skip
 ItemT = TypeVar("ItemT", bound=Item)
 

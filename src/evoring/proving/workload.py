@@ -25,12 +25,13 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from evoring.evaluate import spool
 from evoring.evaluate.protocol import CHECKING
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.search import Count, Seconds
 from evoring.proving.faults import Share
-from evoring.proving.history import Child, Evaluation, Item, Recipe, Writer
+from evoring.proving.history import SUFFIX, Child, Evaluation, Item, Recipe, Unspooled, Writer
 
 PLACE = "EVORING_DRILL_PLACE"  # of the process, whose id may be another
 FACTORY = "evoring.proving.workload:Workload"
@@ -170,8 +171,22 @@ class Workload(Landscape):
 def fitness_log(folder: str) -> tuple[int, int, Callable[[Item], None]]:
     """The place and the pid of this evaluator's peer, and what appends to its log."""
     peer = int(os.environ.get(PLACE, os.environ.get("EVORING_PEER", -1)))
-    add = Writer(Path(folder), f"fitness-{peer}-{os.getpid()}").add if folder and peer >= 0 else _forget
+    add = _logger(Path(folder), f"{peer}-{os.getpid()}") if folder and peer >= 0 else _forget
     return peer, int(os.environ.get("EVORING_PEER_PID", 0)), add
+
+
+def _logger(folder: Path, name: str) -> Callable[[Item], None]:
+    """A second file names the latest evaluation until the worker has written to its spool, and is empty otherwise."""
+    writer = Writer(folder, f"fitness-{name}")
+    unspooled = os.open(folder / f"unspooled-{name}-{time.time_ns()}{SUFFIX}", os.O_WRONLY | os.O_CREAT, 0o644)
+    spool.observer = lambda: os.ftruncate(unspooled, 0)
+
+    def add(item: Item) -> None:
+        if isinstance(item, Evaluation):
+            os.pwrite(unspooled, msgspec.json.encode(Unspooled(item.peer, item.pid, item.id)) + b"\n", 0)
+        writer.add(item)
+
+    return add
 
 
 def _sleep(cost_s: float, wall_s: float, cpu_s: float) -> float:

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.evaluate.check import LARGEST_SCALE, Passes, Repeat, Subject
-from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.child import start_workers
 from evoring.evaluate.devices import environment_of, within_gpus
 from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which_files
 from evoring.evaluate.memory import recall
@@ -147,7 +147,7 @@ async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
     workspace = held.enter_context(closing(Workspace(run)))
     environments = [environment_of(slot, settings.gpus) for slot in range(within_gpus(workers, settings.gpus))]
     environments = [each | workspace.environment | {SCRATCH: str(spool)} for each in environments]
-    processes = [held.enter_context(closing(WorkerProcess(settings, each))) for each in environments]
+    processes = start_workers(settings, environments, held)
     for process in processes:
         check_identity(process.wait_until_loaded(), identity)
     return held.enter_context(closing(WorkerPool(processes, identity, spool)))

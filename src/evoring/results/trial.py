@@ -59,7 +59,7 @@ async def _try_problem(run: Run, workspace: Workspace, count: int, seed: int, sh
     attempts: list[Attempt] = []
     steps: list[_Step] = []
     settings, memory_bytes = run.problem, 0
-    async with one_evaluator(settings, workspace) as (pool, process):
+    async with one_evaluator(settings, workspace) as (pool, _):
         load_s = time.monotonic() - began
         for index in range(count):
             chosen = rng.sample(steps * (1 + (len(steps) == 1)), 2) if steps and 2 * index >= count else []
@@ -69,7 +69,7 @@ async def _try_problem(run: Run, workspace: Workspace, count: int, seed: int, sh
                 pool, attempts[-1], Breed(next(numbers), rng.getrandbits(64), parents), next(numbers)
             ):
                 steps.append(step)
-            memory_bytes = max(memory_bytes, peak_memory(process.pid))
+            memory_bytes = max(memory_bytes, peak_memory(pool.first_pid))
             show(attempts[-1])
         run = replace(run, reference=reference_from(await pool.first_worker.hash(Hash())))
     async with one_evaluator(settings, workspace) as (pool, _):

@@ -48,5 +48,5 @@ class Sampler:
         self._cpu_s, self._is_busy = time.thread_time(), False
 
 
-if role := "peer" if "peer" in sys.orig_argv else "worker" if "evoring.evaluate.worker" in sys.orig_argv else "":
+if role := "peer" if "peer" in sys.orig_argv else "worker" if "evoring.evaluate.worker_main" in sys.orig_argv else "":
     Sampler(f"{os.environ['SAMPLES']}/{role}-{os.getpid()}")

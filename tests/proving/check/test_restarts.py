@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.proving.history import Evaluation, Event
+from evoring.proving.history import Evaluation, Event, Unspooled
 from tests.proving.check.story import Story, key
 
 
@@ -35,26 +35,25 @@ def test_a_process_that_ends_on_a_working_disk_loses_no_finished_result(how, kep
 
 
 @pytest.mark.parametrize(
-    ("cost", "how", "slots", "ends", "lost", "verdict"),
+    ("how", "unspooled", "lost", "verdict"),
     [
-        ("burnt", "kill", 1, [60.4998], 1, "kept"),
-        ("slept", "kill", 1, [60.501], 1, "kept"),  # an evaluator outlives its peer by a moment
-        ("burnt", "kill", 2, [60.498, 60.499], 2, "kept"),
-        ("burnt", "kill", 1, [60.498, 60.499], 2, "breached"),  # it had gone on to the next
-        ("burnt", "kill", 2, [60.2, 60.499], 2, "breached"),
-        ("burnt", "kill", 1, [60.2], 1, "breached"),
-        ("burnt", "term", 1, [60.4998], 1, "breached"),
-        ("simulated", "kill", 1, [60.4998], 1, "breached"),
+        ("kill", [True], 1, "kept"),
+        ("kill", [True, True], 2, "kept"),
+        ("kill", [False], 1, "breached"),  # however shortly before the kill
+        ("kill", [False, True], 2, "breached"),
+        ("term", [True], 1, "breached"),
     ],
 )
-def test_a_kill_may_take_only_what_each_real_function_was_about_to_return(cost, how, slots, ends, lost, verdict):
-    story = Story(cost=cost, slots=slots)
+def test_a_kill_may_take_only_what_is_logged_as_not_yet_spooled(how, unspooled, lost, verdict):
+    story = Story(cost="burnt", slots=2)
     life = story.work(0, 60, 0)
-    for end in ends:
-        story.evaluate(end, 0, cost_s=0.001)
+    for is_unspooled in unspooled:
+        id = story.evaluate(60.4998, 0, cost_s=0.001)
+        if is_unspooled:
+            story.add(Unspooled(0, life, id))
     story.kill(60.5, 0, how=how)
     story.launch(70, 0)
-    story.report(72, 0, "resumed", {life: 60 + len(ends) - lost})
+    story.report(72, 0, "resumed", {life: 60 + len(unspooled) - lost})
     assert story.outcome("P2") == verdict
 
 

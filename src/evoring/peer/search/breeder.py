@@ -30,18 +30,20 @@ from evoring.peer.saved.manifest import Waiting
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.claims import Claim, Verdict, replicas
-from evoring.peer.search.failures import Failures
+from evoring.peer.search.failures import Failures, Taken, TakeOver
 from evoring.peer.search.idset import IdSet
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.repeats import Repeats
+from evoring.peer.search.retries import PACK_BYTES, UNCOUNTED
 from evoring.peer.search.state import Child, State
 from evoring.peer.search.submit_queue import Outcome, SubmitQueue
-from evoring.peer.waiting import AutoResetEvent, within
+from evoring.peer.waiting import AutoResetEvent, now, within
 
 AHEAD_BATCHES = 3.5  # a child is bred in one, claimed in the next, and queued in the third
 AHEAD_JOBS = 2  # for the whole peer
 MAX_AHEAD_JOBS = 256  # for each evaluator
 MAX_AHEAD_BYTES = 2_000_000  # of structures, which travel in every manifest
+BREEDING_AHEAD_S = 0.5  # for each evaluator. Breeding goes first, so more would keep the children from being evaluated
 LOW_S = 0.4
 SLOW_S = 0.25
 HAND_OVER_S = 0.1  # that the 5 s of P8 have to spare
@@ -49,6 +51,7 @@ SUSPECT_RESTARTS = 2
 FATAL_RESTARTS = 5
 COMMIT_WAIT_S = 1.0
 LOOK_EVERY_S = 1.0
+STARTING_S = 3.0  # within which peers that are started together come to answer
 
 
 class Breeder:
@@ -88,7 +91,9 @@ class Breeder:
         self._repeats = Repeats(ctx, state.islands, migration, wake)
         self._blamed: Child | None = None  # for this start of the peer, in case it ends in a crash
         self._structure_bytes = 1  # the largest so far
-        self._paused = False
+        self._paused = self._is_running = self._is_passing_on = self._others_may_work = False
+        self._all_started_by = now() + STARTING_S
+        ctx.rpc.serve(TakeOver, self._on_take_over)
 
     @property
     def in_flight(self) -> bool:
@@ -135,7 +140,7 @@ class Breeder:
     @property
     def rate(self) -> float:
         """Evaluations a second, if it lacks no work."""
-        return self.slots / self._cost_s
+        return 1 / 3600 if self.failures.room < math.inf else self.slots / self._cost_s
 
     def has_room(self) -> bool:
         return not (self._is_paused or self.submits.waiting) and self.begun < self._allowance()
@@ -154,6 +159,7 @@ class Breeder:
             await self._blame_the_restart_on(self._state.inherited[0])
         self._ctx.spawn(self._feed_when_woken())
         self._ctx.spawn(self._heed_saving())
+        self._is_running = True
         while True:
             self.feed()
             evaluations = self._state.evaluations
@@ -169,8 +175,13 @@ class Breeder:
                     self._on_evaluated(output)
             if self._state.evaluations != evaluations:
                 self._replicator.changed()
-            self.failures.stop_if_hopeless()
+            self._stop_if_hopeless()
             self._on_progress()
+
+    def _stop_if_hopeless(self) -> None:
+        """An evaluation that still runs may yet succeed, and so may another peer."""
+        if not (self._evaluating or self._is_passing_on or self._others_may_work):
+            self.failures.stop_if_hopeless()
 
     def submit(
         self, id: bytes, structure: bytes, parents: tuple[Record, ...] = (), is_clients: bool = False
@@ -227,7 +238,7 @@ class Breeder:
         for id in self._claimant.collect():
             self._take(id, Verdict.GRANTED, has_room=len(self._evaluating) < allowance)
         state.inherited.sort(key=lambda child: (child is not self._blamed, not child.waiting.has_advanced))
-        while state.inherited and self._claimed < allowance:
+        while state.inherited and self._claimed < min(allowance, self.failures.room):
             if state.inherited[0] is not self._blamed and self._is_held_back():
                 break
             self._claim(state.inherited.pop(0))
@@ -236,13 +247,18 @@ class Breeder:
         if room > 0 and self._repeats.stuck and not self._evaluating:
             self.failures.retry(self._evaluator.works)
         while self.failures.due and self._claimed < room:
-            if (waiting := self.failures.due.pop()).id not in state.children:
+            waiting = self.failures.due.pop()
+            if waiting.id not in state.children and state.to_retry.retries_of(waiting.id) is not None:
                 self._begin(state.add_child(msgspec.structs.replace(waiting, number=state.new_number()), ()))
         room, room_for_bred = 0 if self._repeats.resting else room, self._ahead(self._bred_cost_s)
         while (under_way := len(self._breeding) + len(state.children)) < room:
             island, job = state.islands.next_island(), state.new_number()
             source = self._repeats.parents_from(island)
             if source is not None and under_way >= room_for_bred:
+                break
+            if len(self._breeding) >= self.slots * max(
+                1.0, BREEDING_AHEAD_S / self._evaluator.breed_s(source is not None)
+            ):
                 break
             parents = () if source is None else state.islands.parents(source)
             self._breeding[job] = (island, parents[:2])
@@ -391,6 +407,9 @@ class Breeder:
         if order is None:
             return  # a job of an earlier incarnation
         state = self._state
+        if isinstance(output, Failed):
+            is_stuck = self._repeats.stuck and not self._others_may_work
+            output = self.failures.with_patience(order.id, output, child is not None, is_stuck)
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
@@ -407,8 +426,57 @@ class Breeder:
         elif was_made:
             self._on_result(child, output)
         elif isinstance(output, Failed):
-            state.inherited.append(child)
-            self.failures.note_vain_try(order.id, output)
+            self._put_off(child, output)
+
+    def _put_off(self, child: Child, failure: Failed) -> None:
+        if self.failures.note_vain_try(child.waiting, failure):
+            self._forget(child)
+            self._replicator.changed()
+        else:
+            self._state.inherited.append(child)
+        if self.failures.are_many and failure.error != WITHDRAWN:
+            self._evaluator.withdraw()  # or the queue would keep a part of the budget from peers that can use it
+        if self.failures.is_in_trouble and failure.error != WITHDRAWN and not self._is_passing_on:
+            self._is_passing_on = True
+            self._ctx.spawn(self._pass_on())
+
+    async def _pass_on(self) -> None:
+        """The claims of these structures are this peer's, so no other peer would ever breed them for itself."""
+        ctx, state = self._ctx, self._state
+        await asyncio.sleep(HAND_OVER_S)  # for the withdrawn children
+        others = [peer for peer in ctx.members.alive() if peer != ctx.me and ctx.members.stays(peer)]
+        aside = [waiting for waiting, retries in state.to_retry if retries == UNCOUNTED]
+        offered = [*(child.waiting for child in state.inherited if child.was_granted), *aside]
+        offered = [each for each in offered if not each.has_advanced][: 1 + PACK_BYTES // self._structure_bytes]
+        answer = None
+        if others:
+            answer = await ctx.rpc.call(ctx.rng.choice(others), TakeOver(offered), COMMIT_WAIT_S, tries=3)
+        if answer is None and ctx.members.size > 1 and now() < self._all_started_by:
+            answer = Taken.NOT_NOW
+        if answer == Taken.YES:
+            for waiting in offered:
+                state.to_retry.pop(waiting.id)
+                if (child := state.children.get(waiting.id)) and child in state.inherited:
+                    state.inherited.remove(child)
+                    self._forget(child)
+            self._replicator.changed()
+        self._is_passing_on, self._others_may_work = False, answer in (Taken.YES, Taken.NOT_NOW)
+        self._stop_if_hopeless()
+
+    async def _on_take_over(self, request: TakeOver, sender: int) -> Taken:
+        if self.failures.is_in_trouble:
+            return Taken.FAILS_TOO
+        if not self._is_running or self._is_paused or self._allowance() <= 0:
+            return Taken.NOT_NOW
+        self.failures.adopt([each for each in request.structures if each.id not in self._state.islands])
+        self._wake.set()
+        return Taken.YES if await self._replicator.commit() else Taken.NOT_NOW
+
+    def _forget(self, child: Child) -> None:
+        id = child.waiting.id
+        del self._state.children[id]
+        self._tried.add(id)
+        self._state.note_finished(id)
 
     def _waited_s(self, output: Evaluated) -> float:
         """Since it was made. On a full core an evaluator may wait long for its turn to hand a result over (P8)."""
@@ -417,10 +485,7 @@ class Breeder:
         return max(0.0, self._ctx.wall_clock() - origin.time - output.seconds - HAND_OVER_S)
 
     def _on_result(self, child: Child, output: Evaluated | Failed) -> None:
-        id = child.waiting.id
-        del self._state.children[id]
-        self._tried.add(id)
-        self._state.note_finished(id)
+        self._forget(child)
         if child.parents:
             self._bred_cost_s = _blend(self._bred_cost_s, output.seconds)
         else:
@@ -430,7 +495,7 @@ class Breeder:
         if isinstance(output, Failed) and not output.infeasible:
             self.failures.note(child.waiting, output)
             return
-        self.failures.note_success(id)
+        self.failures.note_success(child.waiting.id)
         if isinstance(output, Evaluated):
             self._repeats.note_new(at_random=False)  # it may have children that nobody has tried
             self._state.islands.add_result(child.waiting.island, output.record, child.parents, output.is_loser)

@@ -17,6 +17,8 @@ PACK_BYTES = 32_000
 KEPT_BYTES = 1_000_000
 OVERHEAD_BYTES = 100  # of one structure
 
+UNCOUNTED = -1  # in place of the number of retries, for a structure none of whose tries has had an outcome
+
 Retry = tuple[Waiting, int]  # with the number of retries so far
 
 
@@ -39,7 +41,7 @@ class Retries:
 
     def add(self, waiting: Waiting, retries: int) -> None:
         """Its parents are not kept. Of two accounts of one structure, that with more retries holds."""
-        retries = max(retries, self.pop(waiting.id) or 0)
+        retries = retries if (before := self.pop(waiting.id)) is None else max(retries, before)
         if not self._packs or self._packs[-1].size_bytes >= PACK_BYTES:
             self._packs.append(_Pack())
         pack = self._packs[-1]
@@ -47,6 +49,9 @@ class Retries:
         pack.size_bytes, pack.record = pack.size_bytes + len(waiting.structure) + OVERHEAD_BYTES, None
         while sum(each.size_bytes for each in self._packs[1:]) >= KEPT_BYTES:
             del self._packs[0]
+
+    def retries_of(self, id: bytes) -> int | None:
+        return next((pack.retries[id][1] for pack in self._packs if id in pack.retries), None)
 
     def pop(self, id: bytes) -> int | None:
         """Its retries so far, if it is here."""

@@ -191,12 +191,14 @@ class State:
         if any(output.job in unsaved and is_unsaved(before) and before not in unsaved for before, output in spool):
             return False
         before_them = self._tally
+        unsaved = {job: output for job, output in unsaved.items() if not isinstance(output, Failed) or output.began}
         for output in unsaved.values():
             if isinstance(output, Failed):  # its child, if that was saved, is evaluated again
                 self._count_failure(output)
                 continue
             record, child = output.record, self.children.pop(output.record.id, None)
             self.note_finished(record.id)
+            self.to_retry.pop(record.id)
             if not output.is_loser:
                 self.islands.add_result(child.waiting.island if child else OPEN, record, child.parents if child else ())
                 self.outbox.post(record, late=True)

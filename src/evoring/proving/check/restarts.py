@@ -17,7 +17,7 @@ from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import SAVE_S, held, surely_held
-from evoring.proving.history import Call, Evaluation, Event
+from evoring.proving.history import Call, Evaluation, Event, Unspooled
 
 FRESH_S = 15.0
 STATE_COPIES = 3
@@ -25,8 +25,6 @@ STATE_COPIES = 3
 COPY_S = 10.0
 # In this time a holder that has started reads its copies, and so finds what is damaged.
 SCRUB_S = 10.0
-# From the fitness function's log line until the spool has the result, if the evaluator has to wait for its core.
-RETURN_S = 0.25
 
 
 class Rollback(NamedTuple):
@@ -217,11 +215,11 @@ def _needlessly_lost(facts: Facts, process: Process, report: Event, rollback: Ro
 
 
 def _still_returning(facts: Facts, crashed: Process) -> int:
-    """A real function writes its line before it returns, so a SIGKILL may find one logged result in each evaluator."""
-    if facts.setup.cost == "simulated" or not crashed.exit or crashed.exit.how != "kill":
+    """A real function writes its line before it returns, so its log also says when the spool has the result."""
+    if not crashed.exit or crashed.exit.how != "kill":
         return 0
-    ends = (each.end for each in crashed.evaluations[-facts.setup.slots :])
-    return sum(crashed.end - end - facts.conditions.paused_s(crashed.peer, end, crashed.end) < RETURN_S for end in ends)
+    unspooled = {(each.peer, each.pid, each.id[: facts.id_digits]) for each in facts.history.all(Unspooled)}
+    return len(unspooled & {(each.peer, each.pid, each.id[: facts.id_digits]) for each in crashed.evaluations})
 
 
 def _fresh_holders(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> Iterator[int]:

@@ -203,6 +203,9 @@ class Evaluator:
             if worker.kept_back:
                 worker.log(end=self.loop.clock.now)
 
+    def breed_s(self, has_parents: bool) -> float:
+        return BREED_S
+
     def submit(self, jobs: Sequence[Job]) -> None:
         for job in jobs:
             self.queues[BREEDS if isinstance(job, Breed) else URGENT if job.urgent else EVALUATIONS].append(job)

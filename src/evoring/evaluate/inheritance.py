@@ -1,6 +1,6 @@
-"""What a fork of the calling program must not share with it, or with other forks.
+"""What a fork must not share with its parent, or with other forks.
 
-A fork has the program's memory, but none of its other threads, and its descriptors are the program's own. Left alone,
+A fork has its parent's memory, but none of its other threads, and its descriptors are the parent's own. Left alone,
 forks would move each other's place in a file and read each other's replies from a server, and so give wrong values.
 """
 
@@ -16,9 +16,15 @@ from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
-from threadpoolctl import ThreadpoolController
-
-_OMP_PAUSE_HARD = 2
+_ARCHIVES = (  # module, class, and the attribute that holds the file under it
+    ("gzip", "GzipFile", "fileobj"),
+    ("bz2", "BZ2File", "_fp"),
+    ("lzma", "LZMAFile", "_fp"),
+    ("compression.zstd", "ZstdFile", "_fp"),
+    ("lz4.frame", "LZ4FrameFile", "_fp"),
+    ("zipfile", "ZipFile", "fp"),
+    ("tarfile", "TarFile", "fileobj"),
+)
 _TRACKERS = ("multiprocessing.resource_tracker", "joblib.externals.loky.backend.resource_tracker")
 
 
@@ -29,20 +35,19 @@ def instances(*kinds: type) -> list[Any]:
     return [each for each in everything if type(each) in types]
 
 
-class Inheritance:
-    """Made in the caller, just before it forks. Its other threads may close and open descriptors until then."""
+class OpenFiles:
+    """Made just before a fork."""
 
     def __init__(self) -> None:
-        self._libraries = ThreadpoolController()
-        for library in self._libraries.select(prefix="libgomp").lib_controllers:
-            # GNU's OpenMP would wait in a fork for threads that it lacks. The caller starts new ones when it needs to.
-            with suppress(AttributeError):
-                library.dynlib.omp_pause_resource_all(_OMP_PAUSE_HARD)
-        self._files = _regular_files()
+        self.note_descriptors()
+        self.archives = _archives()
         buffered = instances(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
-        self._writers = [each for each in buffered if _written_descriptor(each) in {1, 2, *self._files}]
+        plain = {1, 2, *self._files} - self.archives.keys()
+        self._writers = [each for each in buffered if _written_descriptor(each) in plain]
         self.flush()  # or every fork would write it again
-        self.has_connections = bool(_connections())
+
+    def note_descriptors(self) -> None:
+        self._files = [descriptor for descriptor, status in descriptors().items() if stat.S_ISREG(status.st_mode)]
 
     def flush(self) -> None:
         """A fork is killed when it is no longer needed, so it flushes after each evaluation."""
@@ -50,24 +55,13 @@ class Inheritance:
             with suppress(OSError, ValueError):
                 writer.flush()
 
-    def part_from_caller(self, threads: int, own: Collection[int]) -> None:
-        """In the first fork, from which the others are made. It keeps its `own` connections."""
-        self._files, connections = _regular_files(), [each for each in _connections() if each not in own]
-        dead, other_end = socket.socketpair()
-        other_end.close()
-        with dead, open(os.devnull) as nothing:
-            for descriptor in connections:  # clients that can reconnect do so; others fail, and that is noticed
-                os.dup2(dead.fileno(), descriptor, inheritable=False)
-            os.dup2(nothing.fileno(), 0)
-        self.reopen_files()
-        self._libraries.limit(limits=threads)
-        if torch := sys.modules.get("torch"):
-            torch.set_num_threads(threads)
-        if loky := sys.modules.get("joblib.externals.loky.reusable_executor"):  # scikit-learn's `n_jobs`
-            self._callers_pool = vars(loky).get("_executor")  # held, as its finalizer would stop it
-            vars(loky)["_executor"] = None
+    def detach_archives(self) -> None:
+        """A compressed file or an archive is one stream, which a second writer would make unreadable."""
+        for descriptor in self.archives:
+            with open(os.devnull, "r+b") as nowhere:
+                os.dup2(nowhere.fileno(), descriptor, inheritable=False)
 
-    def reopen_files(self) -> None:
+    def reopen(self) -> None:
         """Gives this process its own place in each file that it can read. One that was being extended still is."""
         extended = {_written_descriptor(each) for each in self._writers}
         for descriptor in self._files:
@@ -82,13 +76,21 @@ class Inheritance:
                     os.close(own)
 
 
-def _written_descriptor(file: io.IOBase) -> int | None:
+def _written_descriptor(file: Any) -> int | None:
     with suppress(OSError, ValueError, AttributeError):
         return file.fileno() if file.writable() else None
     return None
 
 
-def _descriptors() -> dict[int, os.stat_result]:
+def _archives() -> dict[int, str]:
+    """The names of those that are open for writing, by descriptor."""
+    kinds = {getattr(sys.modules[module], name): inner for module, name, inner in _ARCHIVES if module in sys.modules}
+    files = [getattr(each, inner, None) for each in instances(*kinds) for inner in set(kinds.values())]
+    written = filter(None, map(_written_descriptor, files))
+    return {descriptor: os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in written if descriptor > 2}
+
+
+def descriptors() -> dict[int, os.stat_result]:
     """All but the standard ones."""
     found = {}
     for descriptor in map(int, os.listdir("/proc/self/fd")):
@@ -97,17 +99,23 @@ def _descriptors() -> dict[int, os.stat_result]:
     return {descriptor: status for descriptor, status in found.items() if descriptor > 2}
 
 
-def _regular_files() -> list[int]:
-    return [descriptor for descriptor, status in _descriptors().items() if stat.S_ISREG(status.st_mode)]
+def cut(connections: Collection[int]) -> None:
+    """And standard input. Clients that can reconnect do so; others fail, and that is noticed."""
+    dead, other_end = socket.socketpair()
+    other_end.close()
+    with dead, open(os.devnull) as nothing:
+        for descriptor in connections:
+            os.dup2(dead.fileno(), descriptor, inheritable=False)
+        os.dup2(nothing.fileno(), 0)
 
 
-def _connections() -> list[int]:
+def connections() -> list[int]:
     """Streams to other processes. A pipe with both ends here is a queue, which is made for sharing."""
-    descriptors = _descriptors()
-    ends = Counter(status.st_ino for status in descriptors.values() if stat.S_ISFIFO(status.st_mode))
+    statuses = descriptors()
+    ends = Counter(status.st_ino for status in statuses.values() if stat.S_ISFIFO(status.st_mode))
     trackers = {getattr(getattr(sys.modules.get(name), "_resource_tracker", None), "_fd", None) for name in _TRACKERS}
     found = []
-    for descriptor, status in descriptors.items():
+    for descriptor, status in statuses.items():
         with suppress(OSError):
             if stat.S_ISSOCK(status.st_mode):
                 is_private = not _is_datagram(descriptor)

@@ -1,0 +1,44 @@
+"""A fork begins with its parent's random generators, and must not repeat the draws of another fork."""
+
+import os
+import random
+import sys
+from typing import Any
+
+import msgspec
+
+from evoring.evaluate.inheritance import instances
+
+
+def find() -> list[Any]:
+    """Those of Python and numpy, global or not."""
+    numpy = sys.modules.get("numpy.random")
+    found = instances(random.Random, *([numpy.BitGenerator] if numpy else []))
+    return [each for each in found if not isinstance(each, random.SystemRandom)]
+
+
+def state_of(generator: Any) -> object:
+    return (
+        generator.getstate()
+        if isinstance(generator, random.Random)
+        else msgspec.json.encode(generator.state, enc_hook=bytes)
+    )
+
+
+def reseed(generator: Any) -> None:
+    if isinstance(generator, random.Random):
+        generator.seed()
+    else:
+        generator.state = type(generator)().state
+
+
+def reseed_globals() -> None:
+    """Python does so for its own."""
+    if numpy := sys.modules.get("numpy.random"):
+        numpy.seed()
+    reseed_torch()
+
+
+def reseed_torch() -> None:
+    if torch := sys.modules.get("torch"):
+        torch.manual_seed(int.from_bytes(os.urandom(7)))

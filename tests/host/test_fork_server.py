@@ -1,0 +1,191 @@
+"""Workers share one load of the problem where that is safe, and an evaluation leaves nothing for the next."""
+
+import contextlib
+import os
+import signal
+import textwrap
+
+import pytest
+
+from evoring.evaluate.child import start_workers
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.spool import Spool
+from evoring.model.search import ProblemSettings
+from tests.host.support import is_alive, on_uvloop, until
+from tests.host.test_evaluator import PID, collect, evaluate, job
+
+PROBLEM = """
+import concurrent.futures, fcntl, logging, mmap, os, random, socket, sqlite3, subprocess, tempfile, time, uuid
+import evoring
+from evoring import Infeasible, Result
+
+def daemon():
+    return int(subprocess.check_output("setsid env -i sleep 60 >/dev/null 2>&1 & echo $!", shell=True))
+
+class Made:
+    random = breed = print
+
+    def __init__(self):
+        with open(os.environ["LOADS"], "a") as loads:
+            loads.write("x")
+{}
+
+    def evaluate(self, structure, parents):
+        return eval(structure, globals(), {{"self": self}})
+"""
+FAIL = "1 / 0"
+
+
+@contextlib.contextmanager
+def a_pool(home, constructor="", environments=({},), **settings):
+    (home / "made.py").write_text(PROBLEM.format(textwrap.indent(constructor, " " * 8)))
+    own = [{"LOADS": str(home / "loads"), "EVORING_SLOT": str(slot), **each} for slot, each in enumerate(environments)]
+    with contextlib.ExitStack() as held:
+        workers = start_workers(ProblemSettings("made:Made", directory=str(home), **settings), own, held)
+        identities = [each.wait_until_loaded() for each in workers]
+        yield held.enter_context(contextlib.closing(WorkerPool(workers, identities[0], home / "spool")))
+
+
+def loads(home):
+    return len((home / "loads").read_text())
+
+
+async def scores(pool, *codes):
+    return [each.record.fitness for each in await evaluate(pool, *codes) if hasattr(each, "record")]
+
+
+@pytest.mark.parametrize(
+    ("constructor", "is_shared"),
+    [
+        ("import numpy; self.data = numpy.random.RandomState(0).rand(300, 300) @ numpy.ones(300)", True),
+        ("logging.basicConfig(filename='own.log'); logging.warning('loaded')", True),
+        ("self.file = open(__file__)", True),
+        ("self.pool = concurrent.futures.ThreadPoolExecutor(); self.pool.submit(int).result()", False),
+        ("self.solver = subprocess.Popen(['sleep', '60'])", False),
+        ("self.link = socket.socketpair()", False),
+        ("self.db = sqlite3.connect('own.db'); self.db.execute('select * from sqlite_master')", False),
+        ("self.buffer = mmap.mmap(-1, 8)", False),
+        ("self.folder = tempfile.mkdtemp(dir='.')", False),
+        ("self.name = f'scratch-{os.getpid()}'", False),
+        ("self.name = uuid.uuid4()", False),
+        ("self.port = random.randrange(9000, 9999)", False),
+        ("self.port = 9000 + evoring.trial().slot", False),
+        ("self.device = os.environ['EVORING_SLOT']", False),
+    ],
+)
+@on_uvloop
+async def test_the_problem_is_loaded_once_unless_a_fork_would_differ(tmp_path, constructor, is_shared):
+    with a_pool(tmp_path, constructor, [{}] * 3) as pool:
+        assert await scores(pool, "Result(1)") == [1]
+    assert loads(tmp_path) == (1 if is_shared else 3)
+
+
+@on_uvloop
+async def test_workers_with_other_gpus_share_nothing(tmp_path):
+    gpus = [{"CUDA_VISIBLE_DEVICES": str(slot % 2)} for slot in range(4)]
+    meet = f"[open('{tmp_path}/met', 'a').write('x')] and [0 for _ in iter(lambda: os.stat('{tmp_path}/met')[6], 4)]"
+    with a_pool(tmp_path, "self.gpu = os.environ['CUDA_VISIBLE_DEVICES']", gpus) as pool:
+        seen = await scores(pool, *[f"[{meet}] and Result(int(os.environ['EVORING_SLOT'] + self.gpu))"] * 4)
+    assert sorted(seen) == [0, 11, 20, 31] and loads(tmp_path) == 2
+
+
+@pytest.mark.parametrize("constructor", ["", "os.getpid()"])
+@pytest.mark.parametrize("ending", [FAIL, "Result(float('nan'))", "setattr(self, 'is_spent', True) or Result(0)"])
+@on_uvloop
+async def test_a_worker_is_replaced_after_a_failure_or_once_its_problem_is_spent(tmp_path, constructor, ending):
+    with a_pool(tmp_path, constructor) as pool:
+        *_, after = await scores(pool, f"setattr(self, 'bad', 1) or {ending}", "Result(getattr(self, 'bad', 0))")
+    assert after == 0 and loads(tmp_path) == 1 + bool(constructor)
+
+
+@on_uvloop
+async def test_the_next_worker_goes_on_in_the_same_spool(tmp_path):
+    with a_pool(tmp_path) as pool:
+        await evaluate(pool, *["Result(1)", FAIL] * 10)
+    assert [(each.previous, each.job) for each in Spool(tmp_path / "spool").salvage()][1:] == [
+        (number, number + 1) for number in range(19)
+    ]
+    assert len(list((tmp_path / "spool").iterdir())) <= 2
+
+
+@pytest.mark.parametrize(
+    ("change", "probe"),
+    [
+        ("os.chdir('/')", "len(os.getcwd())"),
+        ("os.chdir(gone := tempfile.mkdtemp()) or os.rmdir(gone)", "len(os.getcwd())"),
+        ("os.environ.update(FAST='1')", "os.system('exit ${FAST:-0}')"),
+        ("os.environ.pop('LOADS')", "len(os.environ)"),
+        ("os.umask(0o777)", "int(subprocess.check_output('umask', shell=True))"),
+    ],
+)
+@on_uvloop
+async def test_the_settings_of_the_process_are_put_back(tmp_path, change, probe):
+    with a_pool(tmp_path) as pool:
+        before, pid, after, same = await scores(
+            pool, f"Result({probe})", f"[{change}] and {PID}", f"Result({probe})", PID
+        )
+    assert (after, same) == (before, pid)
+
+
+@on_uvloop
+async def test_a_variable_that_an_import_has_set_stays(tmp_path):
+    (tmp_path / "late.py").write_text("import os; os.environ['LICENCE'] = '7'")
+    with a_pool(tmp_path) as pool:
+        assert await scores(pool, *["__import__('late') and Result(int(os.environ['LICENCE']))"] * 2) == [7, 7]
+
+
+@pytest.mark.parametrize(
+    ("constructor", "noisy", "is_same"),
+    [
+        ("self.rng = random.Random()", False, False),
+        ("import numpy; self.rng = numpy.random.default_rng()", False, False),
+        ("import numpy.random; self.rng = numpy.random", False, False),
+        ("import numpy; self.rng = numpy.random.default_rng(2**127)", False, True),
+        ("self.rng = random; random.seed(1)", False, True),
+        ("self.rng = random.Random(1)", True, False),
+    ],
+)
+@on_uvloop
+async def test_forks_repeat_only_the_draws_that_a_seed_has_fixed(tmp_path, constructor, noisy, is_same):
+    with a_pool(tmp_path, constructor, noisy=noisy) as pool:
+        one, other = await scores(pool, draw := "Result(self.rng.random())", FAIL, draw)
+    assert (one == other) == is_same and loads(tmp_path) == 1
+
+
+@on_uvloop
+async def test_each_fork_has_its_own_place_in_an_open_file(tmp_path):
+    (tmp_path / "digits").write_text("123")
+    with a_pool(tmp_path, "self.file = open('digits', 'rb', 0)") as pool:
+        assert await scores(pool, read := "Result(int(self.file.read(1)))", FAIL, read) == [1, 1]
+
+
+@on_uvloop
+async def test_a_timeout_ends_the_daemons_of_that_worker_and_of_no_other(tmp_path):
+    with a_pool(tmp_path, environments=[{}] * 2) as pool:
+        start = f"os.mkdir(f'{tmp_path}/%s-{{daemon()}}')"
+        wait = "[evoring.trial().report(0, 0) or time.sleep(0.01) for _ in range(6000)]"
+        pool.submit([job(0, f"{start % 'lively'} or {wait}"), job(1, f"{start % 'hung'} or time.sleep(60)")])
+        await until(lambda: len(list(tmp_path.glob("*-*"))) == 2)
+        daemons, pool.timeout_s = dict(each.name.split("-") for each in tmp_path.glob("*-*")), 1.0
+        assert [each.job for each in await collect(pool, 1)] == [1]
+        assert is_alive(daemons["lively"]) and not is_alive(daemons["hung"])
+    assert not is_alive(daemons["lively"])
+
+
+@on_uvloop
+async def test_a_server_that_is_killed_is_replaced(tmp_path):
+    with a_pool(tmp_path) as pool:
+        (server,) = map(int, await scores(pool, "Result(os.getppid())"))
+        os.kill(server, signal.SIGKILL)
+        await until(lambda: not is_alive(server))
+        assert await scores(pool, FAIL, "Result(2)") == [2]
+
+
+@on_uvloop
+async def test_a_reload_lets_the_running_evaluation_end(tmp_path):
+    with a_pool(tmp_path, "self.edition = int(os.environ['EDITION'])", [{"EDITION": "1"}]) as pool:
+        pool.submit([job(0, f"os.mkdir('{tmp_path}/begun') or time.sleep(0.3) or Result(self.edition)")])
+        await until((tmp_path / "begun").exists)
+        pool.reload({"EDITION": "2"})
+        pool.submit([job(1, "Result(self.edition)")])
+        assert [each.record.fitness for each in await collect(pool, 2)] == [1, 2]
