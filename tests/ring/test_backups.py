@@ -59,3 +59,13 @@ def test_it_has_the_history_and_says_when_too_many_peers_are_down(ring, tmp_path
     said = evoring("backup", *ring.at, "--out", backup, "--wait", 0, code=1).stderr
     assert "the disks of peers 0, 1, 2 were not read whole" in said and "The last whole backup is kept" in said
     assert ring.submitted.items() <= weights_in(ring, backup).items()
+
+
+def test_it_says_so_if_the_ring_has_lost_an_entry_that_it_does_not_have(ring, tmp_path, monkeypatch):
+    status = Client.status
+    monkeypatch.setattr(Client, "status", lambda client, member: replace(status(client, member=member), lost_entries=2))
+    with writing(tmp_path / "backup", ring.run) as writer:
+        assert (
+            "the ring has lost every copy of 2 acknowledged entries"
+            in taking.from_ring(ring.anyone, writer, 0, print)[1]
+        )

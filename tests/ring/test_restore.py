@@ -17,26 +17,33 @@ from tests.ring.harness import ask, evoring, refusal, until
 from tests.ring.test_forks import PROBLEM, entries, write_search
 
 SOME_FAIL = """
+import itertools
 from evoring import Pruned
 
+calls = itertools.count()
+
 def evaluate(self, structure, parents, plain=Hill.evaluate):
-    if parents and (digit := int(structure["x"] * 1e6) % 6) < 2:
-        raise Pruned("it lags") if digit else ValueError("it breaks")
+    if (digit := next(calls) % 10) in (5, 8):
+        raise Pruned("it lags") if digit == 5 else ValueError("it breaks")
     return plain(self, structure, parents)
 
-Hill.evaluate = evaluate
+def rescore(self, candidate):
+    return Result(-self.slope * abs(candidate.structure["x"] - self.peak), weights=candidate.weights)
+
+Hill.evaluate, Hill.rescore = evaluate, rescore
 """
 
 
 @pytest.fixture(scope="module")
 def old(tmp_path_factory):
-    """The backup of a ring that is gone, with that ring's entries."""
+    """The backup of a ring that is gone with its project, with that ring's entries."""
     folder = tmp_path_factory.mktemp("old")
     search = write_search(folder / "project", evaluations=120, code=PROBLEM + SOME_FAIL)
     evoring("run", search, "--peers", 4, "--dir", folder / "ring")
     evoring("backup", "--dir", folder / "ring", "--out", folder / "backup")
     before = entries(RingFolder(folder / "ring"))
     shutil.rmtree(folder / "ring")
+    shutil.rmtree(folder / "project")
     return folder / "backup", before
 
 
@@ -63,6 +70,11 @@ def test_it_goes_on_with_its_entries_counts_and_history(old, tmp_path):
     assert ask("backup", "--dir", new.path, "--out", backup)["evaluations"] == 150
 
 
+def test_its_export_is_scored_again_by_the_code_in_it(old, tmp_path):
+    best = ask("export", "--dir", old[0], "--out", tmp_path / "export")["candidates"][0]
+    assert best["rescored"] == best["fitness"] == max(each.fitness for each in old[1].values())
+
+
 def test_it_denies_no_entry_while_it_is_being_restored_even_after_a_stop(old, tmp_path, launch):
     evoring("restore", old[0], "--dir", new := tmp_path / "ring", "--peers", 1)
     (pack := next((new / "restored" / "packs").iterdir())).rename(away := tmp_path / "away")
@@ -77,7 +89,7 @@ def test_it_denies_no_entry_while_it_is_being_restored_even_after_a_stop(old, tm
     assert until(lambda: ring.ask(0, Client.best), "the best").id == best.id
 
 
-@pytest.mark.parametrize("name", ["seal", "packs/*", "files/*"])
+@pytest.mark.parametrize("name", ["seal", "packs/*", "files/*", "evoring-snapshots/*/files/hill.py"])
 def test_a_damaged_backup_is_refused_by_file_unless_what_is_left_will_do(old, tmp_path, name):
     backup, new = shutil.copytree(old[0], tmp_path / "backup"), RingFolder(tmp_path / "ring")
     flip_a_bit(damaged := min(backup.glob(name)))

@@ -6,6 +6,7 @@ from pathlib import Path
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.evaluate import updates
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
 from evoring.results.backup import restoring, taking
@@ -25,7 +26,7 @@ def backup(
     out
         A new folder, or that of an earlier backup of this run, to which only what is new is added.
     """
-    run = target.load_run(run_file)
+    run = updates.latest(as_written := target.load_run(run_file))
     with stopped_source(run, target, data) as source, writing(out, run) as writer:
         for damage in writer.damaged.values():
             warn(f"{damage}, so what it held is copied again")
@@ -34,6 +35,7 @@ def backup(
         else:
             with target.connect(run_file, usual_wait_s=10.0) as client:
                 seal, lacks = taking.from_ring(client, writer, PATIENCE_S if target.wait is None else target.wait, warn)
+        lacks += writer.add_snapshot()
         seal = writer.commit(seal, lacks).seal
     entries, evaluations = len(seal.scores(seal.entries())), seal.progress.totals.evaluations
     if json:
@@ -49,6 +51,9 @@ def backup(
     if lacks:
         kept = ". The last whole backup is kept beside it" * (out / WHOLE).exists()
         raise Unsure(f"the backup is incomplete: {'; '.join(lacks)}{kept}")
+    has_one_snapshot = run is as_written and not (run.fork.restores or target.backup)
+    if has_one_snapshot and any(each.snapshot != run.snapshot for each in seal.results.values()):
+        warn("the backup has the code from before an `evoring update`; copy evoring-snapshots beside this run file")
     if seal.unread:
         warn(
             f"{words.named(seal.unread)} could not be read. Every acknowledged entry is in the backup, but their "

@@ -61,7 +61,8 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
     @property
     def snapshot(self) -> str:
         """The snapshot of the project that scored it. Empty if its run has none."""
-        return getattr(_decode_descent(self.body).origin, "snapshot", "")
+        origin = _decode_descent(self.body).origin
+        return origin.snapshot if origin else ""
 
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self.id, self.fitness, self.body, self.digest)

@@ -5,6 +5,7 @@
     incomplete, ...copy    likewise, a later one that lacks something
     packs/SHA256           records, one after another
     files/SHA256           a file of the history
+    evoring-snapshots/     the project's snapshots, as beside a run file
 
 A pack or a file is synced before any seal names it, never changes, and is deleted only when no seal names it any more.
 A seal is replaced by a rename. So a backup that is killed, or finds the disk full, leaves the last one as it was.
@@ -21,6 +22,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, InvalidInput, NotFound
 from evoring.model.files import load_run_as_written
@@ -61,6 +63,7 @@ class Contents(_Files, frozen=True):
     seal: Seal
     places: dict[bytes, Place]  # by ref
     lacks: list[str]  # in words; empty if it is whole
+    snapshot: dict[str, str] = {}  # the SHA-256 of each of its files, by the path in this folder
 
 
 class _Format(msgspec.Struct):
@@ -101,7 +104,7 @@ class Backup:
         """Its keys are placeholders."""
         with tempfile.TemporaryDirectory() as scratch:
             (file := Path(scratch, "run.toml")).write_bytes(self.contents.run_file)
-            return load_run_as_written(file)
+            return replace(load_run_as_written(file), folder=os.path.abspath(self.path), copied_from=())
 
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
         places = self.contents.places
@@ -129,10 +132,12 @@ class Backup:
 
         def is_intact(name: str) -> bool:
             with suppress(OSError), (self.path / name).open("rb") as file:
-                return hashlib.file_digest(file, "sha256").hexdigest() == Path(name).name
+                return hashlib.file_digest(file, "sha256").hexdigest() == self.contents.snapshot.get(
+                    name, Path(name).name
+                )
             return False
 
-        names = sorted(self.contents.paths())
+        names = sorted({*self.contents.paths(), *self.contents.snapshot})
         with ThreadPoolExecutor(THREADS) as threads:
             verdicts = zip(names, threads.map(is_intact, names), strict=True)
             return {name: _damage(self.path / name) for name, verdict in verdicts if not verdict}

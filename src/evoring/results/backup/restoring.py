@@ -6,16 +6,19 @@ with every score kept. So it needs no particular number of machines.
 """
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import astuple, replace
 
+from evoring.evaluate.snapshot import STORE, store
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private, write_run
 from evoring.model.history import catalogue, order_of
 from evoring.model.search import Fork, Restored, Run, configured
+from evoring.model.syncing import sync_content
 from evoring.results.backup.folder import TAKE_WHAT_IS_LEFT, Backup, locked
 from evoring.results.backup.mark import is_backup
 from evoring.results.backup.writer import writing
@@ -31,7 +34,7 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
     if not is_backup(path):
         raise InvalidInput(f"{path} is not a folder that `evoring backup` has written")
     try:
-        if folder.path.exists() and set(os.listdir(folder.path)) - {RESTORED, REMEMBERED, "lost+found"}:
+        if folder.path.exists() and set(os.listdir(folder.path)) - {RESTORED, REMEMBERED, STORE, "lost+found"}:
             raise InvalidInput(f"{folder.path} is not empty, and a restore never replaces anything; give a new --dir")
         with locked(path, to_write=False):
             backup = Backup.open(path, latest=partial)
@@ -44,6 +47,9 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
                 writer.add_history(catalogue(backup.history()))
                 seal = _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer], faults)
                 backup.seal = writer.commit(seal, []).seal
+            with suppress(*(InvalidInput,) * partial):  # the peers then name the files that they lack
+                store(run, folder.path)
+        sync_content(folder.path)
         write_private(folder.path / REMEMBERED, RESTORED.encode(), overwrite=True)
     except OSError as error:
         raise InvalidInput(f"cannot restore {path} to {folder.path}: {error}") from None

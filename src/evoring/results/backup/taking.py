@@ -75,6 +75,9 @@ def from_ring(
             if turn:
                 seal = replace(seal, progress=ring.progress)
                 lacks = list(_lacks(seal, writer, listed, [*files, *found.silent]))
+                kept = (each for ref, each in seal.results.items() if ref not in merge.held and ref in writer)
+                if (lost := ring.lost_entries - sum(each.retention != Retention.LEADER for each in kept)) > 0:
+                    lacks.append(f"the ring has lost every copy of {lost:,} acknowledged entries")
                 deadline = deadline or time.monotonic() + patience_s
                 if not lacks or time.monotonic() >= deadline:
                     unread = set(seal.members).difference(peer.id for peer in offers).union(seal.unread)
@@ -128,6 +131,7 @@ class _Ring:
     def _ask(self, client: Client) -> None:
         status, ring = client.status(member=True), client.ring(member=True)
         self._address, self._members, self.progress = client.address, ring.members, _progress(status, ring)
+        self.lost_entries = status.lost_entries
 
 
 class _Fetch:

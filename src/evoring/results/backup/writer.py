@@ -15,12 +15,13 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from evoring.evaluate import snapshot
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private, write_run
 from evoring.model.history import Catalogue, size_of
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.model.syncing import sync
+from evoring.model.syncing import sync, sync_content
 from evoring.results.backup.folder import (
     COPY,
     FILES,
@@ -81,6 +82,7 @@ class Writer:
         self._path, self._run, self._began = path, run, time.time()
         self._places: dict[bytes, tuple[str, int, int]] = {}
         self._snapshots: dict[bytes, str | None] = {}  # of every record that is in a pack or about to be
+        self._project: dict[str, str] = {}
         self._unwritten: dict[bytes, bytes] = {}
         self._unwritten_bytes = 0
         self._lock = threading.Lock()
@@ -107,6 +109,18 @@ class Writer:
             list(threads.map(copy, due))
         return [name for name in due if found.sizes[name] > self._size_of(name)]
 
+    def add_snapshot(self) -> list[str]:
+        """From beside the run file, or from the project. Gives what it lacks, in words."""
+        try:
+            folder = snapshot.store(self._run, self._path).relative_to(self._path.absolute())
+        except InvalidInput as error:
+            return [f"the run's snapshot is not in reach, since {error}"]
+        files = {name: entry for name, entry in self._run.project.files.items() if entry}
+        self._project = {str(folder / name): entry.removesuffix(snapshot.EXECUTABLE) for name, entry in files.items()}
+        if files:
+            sync_content(self._path / snapshot.STORE)
+        return []
+
     def commit(self, seal: Seal, lacks: list[str]) -> Contents:
         """The stored seal lists only what is here, and its board names the entries that are not."""
         held = [ref for ref in seal.results if ref in self]
@@ -123,7 +137,7 @@ class Writer:
         places = {ref: Place(packs[self._places[ref][0]], *self._places[ref][1:]) for ref in held}
         history = {name: digest for name, (_, digest) in self.history.items()}
         about = FORMAT, self._run.run_id, _without_keys(self._run), self._began
-        contents = Contents(list(packs), history, *about, seal, places, lacks)
+        contents = Contents(list(packs), history, *about, seal, places, lacks, self._project)
         for folder in (PACKS, FILES):
             sync(self._path / folder)
         _write_seal(self._path, contents)
