@@ -24,6 +24,7 @@ Only the last row was built. The others were judged by reasoning.
 - **Private folders are temporary, and not in the peer's folder.** They hold links to the project's neighbours and to large inputs, which `scp -r` of a peer's folder would follow. A peer must also evaluate while its own disk is full or stalled.
 - **Three levels of neighbours are linked.** Otherwise `glob("../data/*")` would find nothing, and give a wrong score in silence.
 - **Small files are copied.** Root writes through a link to a read-only file. The linked ones are watched like declared inputs, and the stored copy is repaired at the next start.
+- **A fork that is about to work in its server's folder loads the problem for itself.** `HERE = Path(__file__).parent` is taken before the fork, so it would be shared. The hook sees the write or the program's start before it happens.
 - **Logs are not ignored by their endings.** `result.out` may be a simulator's scratch file, which a link would share, and `flight.log` may be data. The price is that a fork scores everything again after a log in the project has grown.
 - **The list of files is in the run file.** A machine without the stored copy can then say which file of its own differs.
 - **Versions of packages are beside the snapshot, and not in its name.** They are known only after a load, which needs the snapshot, and a lazy import would make the name depend on which structures `init` drew.

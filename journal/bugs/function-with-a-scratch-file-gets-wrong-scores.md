@@ -61,7 +61,7 @@ Python has no audit event for a write, a close or the end of a program. So what 
 
 ## What is left
 
-`tests/known_issues/test_shared_scratch_file.py` shows the first case, and the last two, which a model that tested the fix found. No fix for those two was tried.
+A run from a search file has since got [private folders](../snapshot.md), which prevent a clash. The first four cases remain for `minimize` and for paths outside the project. The last two, which a model that tested the fix found, are closed: any refusal marks a search until it has been resumed, and Ctrl-C hands over a result that waits only for its repeat.
 
 - **A noisy run.** No score can show a clash, and by the table above the files cannot tell a wrong function from one that holds a lock.
 - **Rare clashes,** if fewer than two fall among the repeats. Results that were taken before a refusal also stay in a ring's archive.

@@ -8,6 +8,7 @@ import msgspec
 from cyclopts import Parameter, validators
 
 from evoring.cli import words
+from evoring.cli.init import warn_of_edits
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.launch.folder import RingFolder
 from evoring.model import limits
@@ -54,6 +55,7 @@ def export(
         For a noisy fitness: also rank the leaders by this many more evaluations, made here, and write the winner.
     """
     run, out = target.load_run(run_file), destination(out)
+    warn_of_edits(run)
     collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)), partial)
     run, disks = configured(run, collected.settings), known_disks(target, data)
     ranking = reevaluate(run, collected.candidates, reevaluations, None, warn, disks) if reevaluations else []

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from evoring.cli.reading import with_record_of_split
 from evoring.evaluate import snapshot
-from evoring.evaluate.updates import operator_key
+from evoring.evaluate.updates import latest, operator_key
 from evoring.host.footprint import describe
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
@@ -71,3 +71,8 @@ def write_new_run(run: Run, path: Path) -> None:
     except (OSError, InvalidInput) as error:
         path.unlink()
         raise InvalidInput(f"cannot store the run's snapshot beside {path}: {error}") from None
+
+
+def warn_of_edits(run: Run) -> None:
+    if edits := snapshot.edits_in_words(latest(run)):
+        warn(edits)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting, Seconds
 from evoring.cli.fork import Old
+from evoring.cli.init import warn_of_edits
 from evoring.cli.words import named
 from evoring.evaluate.hashing import require_hashes
 from evoring.host.resources import allowed_cores
@@ -137,6 +138,7 @@ def _retrying(prepare: Callable[[ExitStack], T], held: ExitStack, patience_s: fl
 
 
 def _announce(run: Run, plan: Plan, cores: int) -> None:
+    warn_of_edits(run)
     share, address = plan.peers, plan.host
     ids = [peer for peer in share if isinstance(peer, int)]
     who = f"Peers {spell_ids(ids)} at {address}, each" if len(share) > 1 else f"Peer {share[0]} at {address},"

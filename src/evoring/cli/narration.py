@@ -16,6 +16,11 @@ _LINES = {
     "short_of_room": "Warning: {message}.",
     "fitness_checking": "Checking that this machine reproduces the run's results.",
     "fitness_waits": "That check waits for results from a peer at one of the --join addresses.",
+    "updated": "Taking up the project's snapshot {snapshot}.",
+    "private_writes": "Evaluations write {files} in their private folders. To share such files, list them in "
+    "`problem.outputs`.",
+    "variables_differ": "Warning: the problem reads {names}, which had another value when the run began. If the "
+    "fitness depends on that, this machine's scores are wrong; `problem.environment` would have refused it.",
     "applying": "Looking for a ring to join. If none has been started, `evoring start` does that.",
     "joined": "Joined the ring.",
     "removed": "This id is a member no longer. Joining as a new peer.",
@@ -46,6 +51,7 @@ _RECURRING = {
     "disk_error": "Warning: the disk fails: {error}",
     "evaluation_paused": "Warning: evaluation waits, since no disk in reach can save the results.",
     "import_waits": "Warning: the old run's results cannot be imported just now: {error}",
+    "not_updated": "Warning: cannot take up the latest snapshot: {message}",
     "refused": "Warning: {message}",
 }
 

@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from evoring.cli import fork, words
 from evoring.cli.board import Board
-from evoring.cli.init import new_run, write_new_run
+from evoring.cli.init import new_run, warn_of_edits, write_new_run
 from evoring.cli.reading import repeat_assumptions
 from evoring.client import Client, dashboard_link
-from evoring.evaluate import snapshot, updates, workspace
+from evoring.evaluate import workspace
+from evoring.evaluate.check import DIFFERS, Passes, Standing
 from evoring.evaluate.hashing import lacks_hashes
+from evoring.evaluate.memory import recall
 from evoring.host.footprint import describe
 from evoring.launch import resume
 from evoring.launch.creation import create_run
@@ -98,7 +100,7 @@ def run(
             _record_hashes(folder)
         if resuming:
             repeat_assumptions(folder.load_run().problem)
-            _warn_of_edits(folder)
+            warn_of_edits(the_run)
         has_same_rules = not search or not (told := resume.told(folder)) or told.stop == search.stop
         ended = resuming and has_same_rules and not folder.any_running() and FinishedRing.open(the_run, folder)
         say(f"{'Resuming the' if resuming else 'Starting a'} ring of {len(plan.peers)} in {dir}. Ctrl-C pauses it.")
@@ -117,14 +119,9 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
         _record_hashes(folder)
-        _warn_of_edits(folder)
+        warn_of_edits(the_run)
         say(f"Continuing the ring of {len(plan.peers)} in {folder.path}. Ctrl-C pauses it.")
         return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
-
-
-def _warn_of_edits(folder: RingFolder) -> None:
-    if edits := snapshot.edits_in_words(updates.latest(folder.load_run())):
-        warn(edits)
 
 
 def _record_hashes(folder: RingFolder) -> None:
@@ -163,7 +160,7 @@ def _see_through(
     changes: Mapping[str, float | None] | None = None,
 ) -> Status:
     supervisor = Supervisor(plan, warn, say)
-    ring = LocalRing(plan.folder, the_run, supervisor, warn)
+    ring, was_refused = LocalRing(plan.folder, the_run, supervisor, warn), _is_any_refused(plan.folder)
     try:
         with supervisor.running():
             with Board() as board:
@@ -177,9 +174,15 @@ def _see_through(
     except KeyboardInterrupt:
         say(f"The peers have stopped. `evoring run --dir {plan.folder.path}` starts them again where they were.")
         raise
+    if _is_any_refused(plan.folder) and not was_refused:  # a short run can finish before such a peer exits
+        raise InvalidInput(f"{DIFFERS}, so scores may be wrong. `evoring failures --dir {plan.folder.path}` says how")
     if kept := next(filter(Path.exists, (data / workspace.WRITTEN for data in plan.folder.all_data())), None):
         say(f"Each peer keeps the files that evaluations wrote outside `problem.outputs`, as in {kept}.")
     return status
+
+
+def _is_any_refused(folder: RingFolder) -> bool:
+    return any(recall(data, Passes).standing == Standing.REFUSED for data in folder.all_data())
 
 
 class _Progress:

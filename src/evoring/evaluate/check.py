@@ -152,6 +152,10 @@ class Check:
         """A worker asks before it hands over a result with a higher score."""
         return self._margins.limit
 
+    @property
+    def suspects_a_clash(self) -> bool:
+        return self._clashes.has_missed
+
     def timeout_s(self, of_jobs_s: float) -> float:
         """For a repeat. The run's own may have been lowered since, or raised where an applicant cannot know of it."""
         return max(of_jobs_s, SLOWER * max(self._run.seconds, self._samples.seconds)) * 2.0**self.overruns

@@ -26,7 +26,7 @@ class Clashes:
     def __init__(self, was_refused: bool) -> None:
         self._results = 0
         self._due = AFTER_A_MISS * was_refused
-        self._has_missed = False
+        self.has_missed = False
 
     def is_due(self, seconds: float, is_affordable: bool) -> bool:
         """For every such result."""
@@ -34,14 +34,14 @@ class Clashes:
         if self._due:
             self._due -= 1
             return True
-        self._has_missed = False
+        self.has_missed = False
         first = FIRST if seconds < SLOW_REFERENCE_S else FIRST_IF_SLOW * is_affordable
         is_quick = self._results <= FIRST_IF_QUICK and self._results * seconds <= QUICK_S
         return is_quick or self._results <= first or self._results % round(1 / LATER_SHARE) == 0
 
     def note_miss(self) -> bool:
         """Whether it is the second."""
-        is_second, self._has_missed, self._due = self._has_missed, True, AFTER_A_MISS
+        is_second, self.has_missed, self._due = self.has_missed, True, AFTER_A_MISS
         return is_second
 
 

@@ -87,6 +87,7 @@ class Slot:
         self._admitting: asyncio.Task[None] | None = None
         self._settling: asyncio.Task[None] | None = None
         self._doubted_order = 0
+        self._unrepeated: Evaluated | None = None  # a result that waits only for the test for a clash
         self._amendments: list[protocol.Amend] = []  # until a worker has started
         self._verdicts = Verdicts(self._deliver)
         self._judging: asyncio.Task[None] | None = None
@@ -148,6 +149,8 @@ class Slot:
     def give_notice(self, deadline: float, is_hurried: bool) -> None:
         self._has_notice = True
         self._verdicts.convict()  # there is no time for a control
+        if self._unrepeated and self._check and not self._check.suspects_a_clash:
+            self._finish(self._unrepeated)  # the next process would take it from the spool, also without a repeat
         self._process.trial.is_hurried, self._process.trial.deadline = is_hurried, deadline
 
     @property
@@ -381,9 +384,15 @@ class Slot:
         if not (self._check and (job := self._queue.job(result.job))):
             return result.record
         record = await self._check.confirm(self, (result.record, *job.parents), result.inputs)
-        if record and shared and await self._check.has_clashed(self, (record, *job.parents), shared, result.seconds):
-            return None
-        return record
+        if not (record and shared and isinstance(job, Evaluate)):
+            return record
+        is_loser = record is result.record and record.fitness * self._settings.sign < job.bar
+        self._unrepeated = Evaluated(job.job, record, result.seconds, is_loser)
+        try:
+            has_clashed = await self._check.has_clashed(self, (record, *job.parents), shared, result.seconds)
+        finally:
+            self._unrepeated = None
+        return None if has_clashed else record
 
     def _on_result(self, result: Evaluated) -> None:
         job = self._finish(result)

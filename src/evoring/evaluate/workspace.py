@@ -48,6 +48,7 @@ class Workspace:
         variables = {name: variable_digest(name, os.environ.get(name)) for name in run.project.environment}
         if names := differing(variables, run.project.environment):
             raise InvalidInput(f"{some_of(names)} had another value when the run began. Set that, or fork the run")
+        self.snapshot = run.snapshot
         self.environment: dict[str, str] = {}  # for its workers
         if not run.snapshot:
             return

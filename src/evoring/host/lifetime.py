@@ -29,6 +29,7 @@ from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
 from evoring.host.owner import owned, source_of
+from evoring.host.project import follow_project
 from evoring.host.setup import LINGER_S, PeerOptions, Setup
 from evoring.host.sweeper import Sweeper
 from evoring.host.upkeep import collect_garbage, compact_heap, watch_for_spinning
@@ -199,6 +200,7 @@ class Lifetime:
                 self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
+                follow_project(self._run, self._setup, pool, self._log),
                 sweeper.run(),
             )
             if self._told_to_exit.is_set():

@@ -52,6 +52,8 @@ class Setup:
     workers: list[WorkerProcess]
     trials: Path
     relay: Relay
+    workspace: Workspace
+    later_workspaces: ExitStack  # it closes once the workers have ended
 
 
 def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
@@ -67,6 +69,7 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
     trials = _trials_folder(run, folder.path)
     workspace = Workspace(updates.latest(run), folder.path)
     held.callback(workspace.close)
+    later_workspaces = held.enter_context(ExitStack())
     environment = workspace.environment | {
         "EVORING_PEER": str(-1 if folder.peer is None else folder.peer),
         "EVORING_PEER_PID": str(os.getpid()),
@@ -80,7 +83,7 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
         workers = start_workers(run.problem, environments, held, relay.inlet)
     except OSError as error:
         raise Unsure(f"cannot start an evaluator process: {error.strerror}") from None
-    return Setup(folder, endpoint, http, workers, trials, relay)
+    return Setup(folder, endpoint, http, workers, trials, relay, workspace, later_workspaces)
 
 
 def _trials_folder(run: Run, data: Path) -> Path:

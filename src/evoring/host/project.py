@@ -1,0 +1,54 @@
+"""Keeps a peer's workers on the run's latest snapshot, and warns of what they use without a declaration."""
+
+import asyncio
+import itertools
+import os
+import threading
+from contextlib import suppress
+from functools import partial
+
+from evoring.evaluate import updates
+from evoring.evaluate.contents import some_of, variable_digest
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.workspace import Workspace
+from evoring.host.setup import Setup
+from evoring.model.errors import EvoringError
+from evoring.model.search import Run
+from evoring.peer.ports import EventLog
+
+LOOK_S = 3.0
+LOOKS_PER_WARNING = 20
+
+
+async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog) -> None:
+    """Never returns. It looks on a thread that nobody waits for, as the run file may lie on a disk that hangs."""
+    loop, ended = asyncio.get_running_loop(), threading.Event()
+
+    def tell(event: str, **fields: object) -> None:
+        loop.call_soon_threadsafe(partial(log, event, **fields))
+
+    def follow() -> None:
+        workspace, has_told = setup.workspace, False
+        for look in itertools.takewhile(lambda _: not ended.wait(LOOK_S), itertools.count(1)):
+            is_rare_look = look.bit_count() == 1  # a walk through every worker's folder is costly
+            with suppress(OSError, RuntimeError):  # the peer is exiting, and its folders or its loop are gone
+                if is_rare_look and not has_told and (has_told := bool(written := workspace.written())):
+                    tell("private_writes", files=ascii(some_of(written)))
+                try:
+                    if (latest := updates.latest(run)).snapshot != workspace.snapshot:
+                        setup.later_workspaces.callback((workspace := Workspace(latest, setup.folder.path)).close)
+                        loop.call_soon_threadsafe(pool.reload, workspace.environment)
+                        tell("updated", snapshot=latest.snapshot)
+                except EvoringError as error:
+                    if look % LOOKS_PER_WARNING == 1:
+                        tell("not_updated", message=str(error))
+
+    read = {name[1:]: each for name, each in run.reference.files.items() if name.startswith("$") and run.problem.noisy}
+    if names := [name for name in read if variable_digest(name, os.environ.get(name)) != read[name]]:
+        log("variables_differ", names=some_of(names))
+    if run.snapshot:
+        threading.Thread(target=follow, name="project", daemon=True).start()
+    try:
+        await asyncio.Event().wait()
+    finally:
+        ended.set()

@@ -1,0 +1,77 @@
+"""Real rings work on their snapshot, in private folders, and take up only an update that changes no score."""
+
+import os
+
+import pytest
+
+from tests.ring.harness import ask, events, evoring, refusal, until, write_search
+from tests.ring.test_fitness import EDITS, PROBLEM, edit, search_of
+
+SCRATCH = """
+import subprocess
+HERE = Path(__file__).resolve().parent
+
+def evaluate(self, structure, parents):
+    command = f"echo {structure['x']!r} > input.txt; sleep 0.1; cat input.txt"
+    return Result(float(subprocess.check_output(command, shell=True, cwd=FOLDER)))
+
+Hill.evaluate = evaluate
+"""
+
+
+@pytest.mark.parametrize("folder", ["None", "HERE"])
+def test_noisy_evaluations_that_use_one_scratch_file_get_their_own_scores(tmp_path, folder):
+    search, ring = write_search(tmp_path, "evaluations = 20", "noisy = true"), ("--dir", tmp_path / "ring")
+    edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + SCRATCH.replace("FOLDER", folder))
+    said = evoring("run", search, "--peers", 1, "--evaluators", 4, *ring).stdout
+    entries = ask("export", *ring, "--out", tmp_path / "out", "--top", 20)["candidates"]
+    assert len(entries) == 20 and all(each["fitness"] == each["rescored"] for each in entries)
+    assert 'outputs = ["input.txt"]' in said and not (tmp_path / "input.txt").exists()
+    assert list(tmp_path.glob("ring/peer-0/written/*/input.txt"))
+
+
+def test_an_edit_reaches_a_live_run_only_by_an_update_that_changes_no_score(tmp_path, new_ring):
+    ring = new_ring(search_of(project := tmp_path / "project"), 1)
+    edit(project, *EDITS["module"])
+    ring.start()
+    ring.await_evaluations(0, 5)
+    assert "but the edited project gives" in refusal("update", *ring.at)
+    edit(project, "shape.py", "def height(x):\n    return -x\n")
+    edit(project, "hill.py", PROBLEM.replace("rng.uniform(1, 9)", "rng.uniform(0.5, 1)"))
+    assert "changes hill.py. It repeated 4" in evoring("update", *ring.at).stdout
+    until(lambda: ring.anyone.best().fitness > -1, "a child of the new code")
+    (updated,) = until(lambda: ring.events(0, "updated"), "its event")
+    for entry in map(ring.anyone.get, [each.id for each in ring.anyone.top(3).candidates]):
+        assert entry.fitness == -entry.structure["x"] and entry.origin.snapshot in (
+            ring.run.snapshot,
+            updated["snapshot"],
+        )
+    assert ring.anyone.get(ring.anyone.best().id).origin.snapshot == updated["snapshot"] != ring.run.snapshot
+
+
+def test_a_noisy_run_warns_of_an_edit_and_of_a_variable_and_needs_a_word_for_an_update(tmp_path):
+    search, ring = search_of(tmp_path, noisy=True), ("--dir", tmp_path / "ring")
+    search.write_text(search.read_text() + "evaluations = 4\n")
+    evoring("run", search, "--peers", 1, *ring)
+    edit(tmp_path, "hill.py", PROBLEM + "# A comment\n")
+    done = evoring("continue", *ring, "--evaluations", 8, env=os.environ | {"STALE": "0"})
+    assert "keeps its snapshot of hill.py" in done.stderr
+    assert events(tmp_path / "ring" / "peer-0" / "events.jsonl", "variables_differ")[0]["names"] == "STALE"
+    assert "--same-fitness" in refusal("update", *ring)
+    evoring("update", *ring, "--same-fitness")
+    assert "is as in the run's snapshot" in evoring("update", *ring).stdout
+
+
+def test_a_noisy_run_that_the_last_release_began_goes_on_in_its_project(tmp_path, release):
+    search, ring = (
+        search_of(tmp_path, PROBLEM.replace("time.sleep(0.05)", 'os.system("sh run.sh")'), True),
+        tmp_path / "ring",
+    )
+    search.write_text(search.read_text() + "evaluations = 4\n")
+    edit(tmp_path, "run.sh", "echo >> calls")
+    evoring("run", search, "--peers", 1, "--dir", ring, env=release("c58b34c"))
+    before = len((tmp_path / "calls").read_text())
+    evoring("continue", "--dir", ring, "--evaluations", 8)
+    assert len((tmp_path / "calls").read_text()) == before + 4
+    edit(tmp_path, *EDITS["data"])
+    assert "It differs in offset" in evoring("continue", "--dir", ring, "--evaluations", 12, code=2).stderr
