@@ -87,12 +87,13 @@ class Thread:
         self._owed_s += seconds
 
     def offer(self, event: list[Any]) -> None:
-        if type(event) is Event:
-            self._timers.append(event)
-        elif len(arguments := event[4]) == 1 and type(arguments[0]) is bytes:
-            self.datagrams.append(event)
-        else:
-            self._connections.append(event)
+        match event:
+            case Event():
+                self._timers.append(event)
+            case [_, _, _, _, [bytes()], _]:
+                self.datagrams.append(event)
+            case _:
+                self._connections.append(event)
         self._cores.wake(self)
 
     def burn(self, seconds: float, then: Callable[..., object], *args: object) -> None:
@@ -117,8 +118,7 @@ class Thread:
             loop.ready += self._timers
             self._timers.clear()
             for queue in (self.datagrams, self._connections):
-                if queue:
-                    loop.ready += [queue.popleft() for _ in range(min(len(queue), INPUTS_PER_TURN))]
+                loop.ready += [queue.popleft() for _ in range(min(len(queue), INPUTS_PER_TURN))]
             callbacks = loop.drain()
             self._owed_s += WAKE_S + CALLBACK_S * callbacks
         spent_s = min(self._owed_s, SLICE_S)

@@ -5,17 +5,13 @@ loop and no other. Pausing or killing a process is therefore a flag on its loop.
 reaches another only with `Clock.post`.
 
 Nothing here depends on a hash seed or a memory address. Events run in the order of (time, serial number).
-
-Most timers are timeouts, which are cancelled long before they are due. So only the events of the present *slot* of time
-are in a heap. Later ones wait unsorted in their slots, and those that are cancelled by then are never sorted.
 """
 
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine
 from contextvars import Context
-from heapq import heapify, heappop, heappush
-from math import inf
+from heapq import heappop, heappush
 from typing import Any, Protocol, TypeVar, TypeVarTuple
 
 T = TypeVar("T")
@@ -24,7 +20,6 @@ Ts = TypeVarTuple("Ts")
 TICK_S = 1e-6  # a timer is this late, as on a real clock; else waiting out a rounding error would never end
 SPIN_CALLBACKS = 2_000_000  # a process that runs this many with no time passing is stuck
 TEARDOWN_ROUNDS = 10
-SLOTS_PER_S = 32
 
 
 class Stuck(Exception):
@@ -73,10 +68,7 @@ class Clock:
     def __init__(self) -> None:
         self.now = 0.0
         self.serial = 0
-        self._slot = 0.0
-        self._heap: list[list[Any]] = []
-        self._later: dict[float, list[list[Any]]] = {}  # by slot
-        self._later_slots: list[float] = []  # a heap
+        self.heap: list[list[Any]] = []
         self.current: Loop | None = None
         self.halted = False
 
@@ -87,36 +79,15 @@ class Clock:
     def post(self, at: float, loop: "Loop", callback: Callable[..., object], *args: object) -> None:
         """Have `loop` run a callback at a true time."""
         self.serial += 1
-        self.schedule([at, self.serial, loop, callback, args, None])
-
-    def schedule(self, event: list[Any]) -> None:
-        slot = event[0] * SLOTS_PER_S // 1
-        if slot <= self._slot:
-            heappush(self._heap, event)
-        elif slot in self._later:
-            self._later[slot].append(event)
-        elif event[0] < inf:
-            self._later[slot] = [event]
-            heappush(self._later_slots, slot)
-
-    def clear(self) -> None:
-        for events in (self._heap, self._later, self._later_slots):
-            events.clear()
-
-    def _open_the_next_slot(self) -> None:
-        if not self._later_slots:
-            raise Stuck("nothing is left to happen")
-        self._slot = heappop(self._later_slots)
-        self._heap += [event for event in self._later.pop(self._slot) if event[3] is not None]
-        heapify(self._heap)
+        heappush(self.heap, [at, self.serial, loop, callback, args, None])
 
     def run(self) -> None:
         """Until `halted` is set."""
-        heap, outer = self._heap, asyncio._get_running_loop()
+        heap, outer = self.heap, asyncio._get_running_loop()
         try:
             while not self.halted:
-                while not heap:
-                    self._open_the_next_slot()
+                if not heap:
+                    raise Stuck("nothing is left to happen")
                 event = heappop(heap)
                 loop = event[2]
                 if event[3] is None or loop.dead:
@@ -240,7 +211,7 @@ class Loop(asyncio.AbstractEventLoop):
         clock = self.clock
         clock.serial += 1
         event = Event((clock.now + TICK_S + (delay if delay > 0 else 0), clock.serial, self, callback, args, context))
-        clock.schedule(event)
+        heappush(clock.heap, event)
         return event
 
     def call_at(

@@ -294,4 +294,4 @@ class _World:
             for process in machine.processes:
                 process.end()
                 process.medium.connection.close()
-        self._stage.clock.clear()
+        self._stage.clock.heap.clear()
