@@ -44,6 +44,7 @@ ROWS_PASSED_ON = 4
 SEATS = limits.PEERS + 1  # of one machine and folder: each member that moves away takes one with it
 GRANT_S = 3.0
 FIRST_ROUND_S = 0.05
+ROUND_PER_APPLICANT_S = 0.0005  # since they all ask the same few addresses
 WELCOME_ROWS_PER_S = 10_000
 
 
@@ -147,6 +148,7 @@ class Joining:
                     self._asking.add(address)
                     ctx.spawn(self._ask(address))
             round_s = ASK_S if ctx.config.is_started else FIRST_ROUND_S + (now() - began) / 4
+            round_s = max(round_s, ROUND_PER_APPLICANT_S * max(ctx.run.peers, self.founding.view.waiting))
             await self._wake.wait(min(self.founding.round_s, round_s + ctx.health.slack_s))
         self._is_applying, granted = False, ctx.config.by_id[id].nonce
         is_new, stands_in = granted == me.nonce, id == self._stands_in_for
