@@ -1,12 +1,14 @@
 """Prints what a ring did, ten seconds to a line, to show whether it recovers from overload.
 
     python -m studies.overload studies/overload/launch.toml     simulates the scenario
+    python -m studies.overload half-drains --measured           and charges each peer the time that its code takes
     python -m studies.overload LOGS                             reads the logs of `evoring drill SCENARIO --logs LOGS`
     python -m studies.overload LOGS OUTSIDE                     with the faults of `evoring drill check --outside`
 
 For a drill, give it as many cores as the scenario's `machines.cores`, with `taskset`.
 """
 
+import contextlib
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -21,6 +23,7 @@ from evoring.proving.drill.outside import OutsideFaults
 from evoring.proving.history import OK, Call, Evaluation, Event, History, Launch, Mark
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
+from studies.overload.measured import measured_costs
 
 STEP_S = 10
 COLUMNS = ("boot", "voting", "lost", "peer_down", "tokens", "supplied", "evaluations", "reads", "answered")
@@ -66,4 +69,6 @@ def main(path: Path, outside: Path | None = None) -> None:
 
 
 if __name__ == "__main__":
-    main(*map(Path, sys.argv[1:]))
+    paths = [Path(word) for word in sys.argv[1:] if word != "--measured"]
+    with measured_costs() if "--measured" in sys.argv else contextlib.nullcontext():
+        main(*paths)
