@@ -19,7 +19,7 @@ from evoring.proving.scenario import load, shipped_names
 from evoring.proving.sim import simulate
 from evoring.proving.sim.timeline import timeline
 
-NAMED = [name for name in shipped_names() if not name.startswith("kestrel")]
+NAMED = [name for name in shipped_names() if not name.startswith(("kestrel", "half-drains"))]
 REGRESSIONS = sorted((Path(__file__).parent / "regressions").glob("*.toml"))
 
 
@@ -213,6 +213,15 @@ def test_named_scenario(name):
     run = passing(load(name))
     for expectation in EXPECTED.get(name, ()):
         assert expectation(run), "\n".join(timeline(run))
+
+
+def test_half_of_a_ring_that_shares_one_core_drains_within_the_targets_of_the_large_one():
+    large = load("half-drains")
+    ring, machines = replace(large.ring, peers=90), replace(large.machines, cores=1)
+    run = passing(replace(large, ring=ring, machines=machines, warm_up=10, duration_s=20))
+    assert len(events(run, "left")) == 45
+    assert len(events(run, "decided")) <= 6, "the start, the drain, a few removals and the finish"
+    assert not accused(run) and not events(run, "token_replaced")
 
 
 def test_every_expectation_has_its_scenario():
