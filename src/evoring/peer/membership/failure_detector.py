@@ -179,8 +179,9 @@ class FailureDetector:
     def _greet_seeds(self, everyone: bool) -> None:
         """An address that the table does not have may lead to an absent peer, or to the other side of a fork."""
         members = self._members
-        in_touch = set() if everyone else {row.address for row in members.table() if members.is_alive(row.peer)}
-        seeds = [seed for seed in (*self._seeds, *members.given_up) if self._aliases.get(seed, seed) not in in_touch]
+        seeds = [*self._seeds, *members.given_up]
+        if not everyone:
+            seeds = [seed for seed in seeds if not members.is_alive_at(self._aliases.get(seed, seed))]
         for seed in self._ctx.rng.sample(seeds, min(len(seeds), SEEDS_AT_ONCE)):
             self._ctx.spawn(self._greet(ANYONE, seed))
 

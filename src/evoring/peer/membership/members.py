@@ -97,6 +97,7 @@ class Members:
         self._up = NOBODY
         self._flipped: set[int] = set()  # the peers that have come or gone since `_up` was right
         self._alive: list[int] | None = None
+        self._live_addresses: set[str] | None = None
         self._distant_holders: dict[int, int] | None = None
         self._new_incarnations: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
         self._by_peer: list[dict[int, Any]] = []
@@ -155,6 +156,11 @@ class Members:
 
     def is_alive(self, peer: int) -> bool:
         return peer in self._is_alive
+
+    def is_alive_at(self, address: str) -> bool:
+        if self._live_addresses is None:
+            self._live_addresses = {self.rows[peer].address for peer in self._is_alive}
+        return address in self._live_addresses
 
     def stays(self, peer: int) -> bool:
         return peer in self.config.staying
@@ -358,7 +364,7 @@ class Members:
         return True
 
     def _forget_what_is_derived(self) -> None:
-        self._alive = self._distant_holders = None
+        self._alive = self._live_addresses = self._distant_holders = None
 
     def _tell_listeners(self, peer: int) -> None:
         for listener in self.listeners:
