@@ -34,6 +34,8 @@ SPACING_PER_PEER_S = 0.001
 LULL_PER_PEER_S = 0.0005
 LONGEST_WAIT_SPACINGS = 3
 ANSWER_S = 1.5
+ASKERS_AT_ONCE = 100  # a whole wave learns of an epoch together, and its requests would overflow the hub's socket
+STAGGER_S = 0.04
 
 
 class Settled(Message, frozen=True):
@@ -107,6 +109,8 @@ class Coordinator:
             await self.ask_once()
 
     async def _call_a_hub(self, application: Application | None) -> Settled | None:
+        if turn := self._ctx.me % self._ctx.members.size // ASKERS_AT_ONCE:
+            await asyncio.sleep(STAGGER_S * turn)
         request = Settle(self._ctx.members.mine, self._ctx.config.version, application)
         if settled := await ask_hub(self._ctx, Hub.MEMBERS, request, hedge_s=4.0, timeout_s=8.0):
             self._register.merge(settled.run_state, self._register.config_after(settled.update))
