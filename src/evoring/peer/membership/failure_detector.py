@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.gossip import Gossip, News
-from evoring.peer.membership.members import MemberState
+from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.ports import Replaced
 from evoring.peer.rpc.calls import ANYONE, Message, Request
 from evoring.peer.waiting import first_successes, now
@@ -246,7 +246,7 @@ class FailureDetector:
         members, health, began = self._members, self._ctx.health, now()
         tries = max(health.tries(pings), 2 * pings if health.is_crowded and pings > 1 else 0)
         if not await self._greet(row.peer, tries=tries) and members.is_alive(row.peer):
-            testimony = await self._probe_indirectly(row)
+            testimony = [] if any(map(self._has_left, (row, members.mine))) else await self._probe_indirectly(row)
             in_haste = pings < PINGS_BEFORE_SILENT
             is_up = health.has_answered(row.peer, began) or (in_haste and True in testimony)
             # A refutation that comes by way of others does not put the peer in this one's reach.
@@ -257,6 +257,10 @@ class FailureDetector:
                     self._gossip.announce(row.declared_down())
                     self._ctx.log("peer_down", peer=row.peer)
         members.suspects.discard(row.peer)
+
+    def _has_left(self, row: MemberState) -> bool:
+        """Such a peer is about to exit. No verdict on it or by it matters, and a wave would cause thousands."""
+        return row.wish == Wish.GO and self._ctx.config.is_former(row.peer)
 
     async def _probe_indirectly(self, row: MemberState, must_store: bool = False) -> list[bool | None]:
         # Those who answered lately are on this side of any split; random ones guard against a shared bad link.
