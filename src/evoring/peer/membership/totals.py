@@ -5,6 +5,7 @@ peer returns. So the latest former members are listed one by one. Two states of 
 other lacks, so each session counts once, with the most that any state has of it. A row has only totals: a lower bound.
 """
 
+import functools
 from collections.abc import Iterable, Mapping
 
 import msgspec
@@ -53,15 +54,21 @@ class Account(msgspec.Struct, array_like=True, frozen=True):
     rest: Part = Part()
 
     def merge(self, other: "Account") -> "Account":
-        totals = self.totals.merge(other.totals)
-        if self.sessions is None or other.sessions is None:
-            return Account(totals, None)
-        rest, parts = max(self.rest, other.rest), {part.session: part for part in self.sessions}
-        for part in other.sessions:
-            parts[part.session] = part.merge(parts.get(part.session, part))
-        sessions = tuple(sorted(part for part in parts.values() if not rest.hides(part)))
-        added = Totals(*map(sum, zip(rest.counts, *(part.counts for part in sessions), strict=True)))
-        return Account(totals.merge(added), sessions, rest)
+        return _merged(self, other)
+
+
+@functools.lru_cache(maxsize=4 * LISTED)
+def _merged(one: Account, other: Account) -> Account:
+    """After a wave, every heartbeat compares the same accounts with the same credits."""
+    totals = one.totals.merge(other.totals)
+    if one.sessions is None or other.sessions is None:
+        return Account(totals, None)
+    rest, parts = max(one.rest, other.rest), {part.session: part for part in one.sessions}
+    for part in other.sessions:
+        parts[part.session] = part.merge(parts.get(part.session, part))
+    sessions = tuple(sorted(part for part in parts.values() if not rest.hides(part)))
+    added = Totals(*map(sum, zip(rest.counts, *(part.counts for part in sessions), strict=True)))
+    return Account(totals.merge(added), sessions, rest)
 
 
 class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
