@@ -35,7 +35,7 @@ labels = st.builds(
 
 def index_of(found):
     ctx = SimpleNamespace(rpc=SimpleNamespace(serve=lambda *_: None))
-    index = Index(ctx, SimpleNamespace(run_state=RunState(), listeners=[]))
+    index = Index(ctx, SimpleNamespace(run_state=RunState(), listeners=[]), SimpleNamespace(subscribe=lambda *_: None))
     for label in found:
         index.add([label])
     return index

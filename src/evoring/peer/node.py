@@ -129,7 +129,7 @@ class Node:
     def _wire_the_archive(self, scatter: ScatterGather) -> None:
         ctx = self.ctx
         self.archive = ArchiveStore(ctx, self.register)
-        self.index = Index(ctx, self.register)
+        self.index = Index(ctx, self.register, scatter)
         self.index_heirs = IndexHeirs(ctx, self.index, self.offers)
         self.outbox = Outbox(ctx, self.register, self.index)
         self.writer = Writer(ctx, self.archive, self.index, self.register, self.transfer)

@@ -13,6 +13,7 @@ from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
+from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.storage import leaders
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST, Coverage
@@ -46,7 +47,7 @@ class PullLeaders(Request[tuple[Leaders, float]], frozen=True):
 
 
 class Index:
-    def __init__(self, ctx: Context, register: Register) -> None:
+    def __init__(self, ctx: Context, register: Register, scatter: ScatterGather) -> None:
         self.ranking: list[Label] = []  # worst first; replaced, never changed
         self.is_held = bytearray()  # a digit for each of those, which `holdings` sets
         self.coverage = Coverage()
@@ -54,6 +55,7 @@ class Index:
         self.listeners: list[Callable[[bytes], None]] = []  # told the id of each label that is added or changed
         self._ctx = ctx
         self._register = register
+        self._scatter = scatter
         self._all = Segment()
         self._unsaved: list[Label] = []
         self._told: list[Label] = []
@@ -63,7 +65,7 @@ class Index:
         self._is_saving = False
         self._floor = LOWEST
         register.listeners.append(self._follow_the_floor)
-        ctx.rpc.serve(Leaders, self._on_leaders)
+        scatter.subscribe(Leaders, self._on_leaders)
         ctx.rpc.serve(Delivered, lambda delivered, _: self._told.append(delivered.label))
         ctx.rpc.serve(PullLeaders, self._on_pull)
 
@@ -135,7 +137,7 @@ class Index:
             others = [peer for peer in members.others(count + len(holders)) if peer not in knowing]
             self._ctx.rpc.tell(others[:count], Delivered(label))
         elif self.add([label]):
-            self._ctx.rpc.tell(members.alive(), self.part([label]))
+            self._scatter.broadcast(self.part([label]))
 
     def announced(self) -> list[Label]:
         """Those that this index still lacks."""

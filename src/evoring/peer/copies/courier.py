@@ -60,7 +60,7 @@ class Courier:
         self._transfer.listeners.append(
             lambda pull, by: self._pulls.add((by, pull.set, pull.names[0], pull.offset > 0))
         )
-        writer = Writer(ctx, self._archive, Index(ctx, self._register), self._register, self._transfer)
+        writer = Writer(ctx, self._archive, Index(ctx, self._register, scatter), self._register, self._transfer)
         self._snapshots = SavedStateStore(ctx)
         self._states: dict[Copy, Manifest] | None = None  # that their owners have not merged
         self._repair = Repair(ctx, self._archive, self._register, writer, offers, self._transfer)
