@@ -31,8 +31,24 @@ Only the last row was built. The others were judged by reasoning.
 - **An update is a signed file, and no part of the ring's config.** The files must be copied to each machine anyway. Peers need not agree on when they switch, as both snapshots give the same scores.
 - **`minimize` uses the peers' notes of files,** in place of a recorder of its own. A noisy call now stops before a score of changed data counts, so it can be resumed once the data is restored. Before, its folder was given up.
 
+## What it costs
+
+One run of each, on a busy machine, for a project of 1,000 files of 5 KB, by timing the calls in one process:
+
+| Step | Time |
+|---|---|
+| Taking the snapshot | 0.4 to 0.5 s |
+| Laying it out, at each start of a peer | 0.2 s |
+| A worker's folder, once for each slot | 0.1 s; 2 ms if the files are declared as an input instead |
+| Each evaluation | 0.9 µs; 12 µs with one declared file |
+
+The change was expected to save 1,000 lines, and saved none. About 1,700 went. The snapshot, the folders, updates and their messages took about 750, and the net for what is undeclared took most of the rest.
+A noisy run would accept other outside data without that net, which 0.3.0 refused, and `minimize` has nothing else. So it stayed.
+
 ## Wrong guesses
 
+- Declared inputs were first verified after the load. A constructor that had read half a copy, or an empty mount, then passed once the data was right. They are now verified before it, and must not change during it.
+- Files were hashed first and copied after the trial evaluation, so `evoring run > run.log` refused its own log. The copy is now what is hashed.
 - A file that is newer than the evaluation that reads it was taken to show that the evaluation adds to that folder. Three tests then missed a file that was added a moment before. The folder must have changed since the evaluation listed it.
 - A file that was first named to a program stayed uncompared even after Python had read it, and half a copy passed.
 - Every variable that the function reads was compared on resuming, so `threads=2` began a new search. The variables that evoring sets are left out.

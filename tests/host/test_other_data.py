@@ -48,7 +48,7 @@ SUM = 'sum(float(each.read_text()) for each in Path("{}").glob("*.csv"))'
 
 
 def put(path, text):
-    path.parent.mkdir(exist_ok=True)
+    path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("r+" if path.exists() else "w") as file:
         file.write(text)
     os.utime(path, (1e9, 1e9 + next(SECONDS)))

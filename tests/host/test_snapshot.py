@@ -44,20 +44,46 @@ async def a_noisy_run(home, value, loading="pass", problem="", outputs=()):
 def test_a_snapshot_holds_no_secret_and_nothing_of_a_run(home, monkeypatch):
     monkeypatch.setenv("KEY", "hunter2")
     before = taken(home, 'environment = ["KEY"]')
-    others = {".env": "A=1", "ring/launcher.lock": "", "disk/peer.db": "", "old.toml.bak": 'api_token = "t"'}
+    others = {".env": "A=1", "runs/a/launcher.lock": "", "disk/peer.db": "", "old.toml.bak": 'api_token = "t"'}
     others |= {"cases/id": "-----BEGIN OPENSSH PRIVATE KEY-----", "env/pyvenv.cfg": ""}
     for name, text in others.items():
         put(home / name, text)
     (home / "cases" / "loop").symlink_to(home.parent)
     after = taken(home.rename(home.with_name("moved")), 'timeout_s = 5\nenvironment = ["KEY"]')
     assert after.snapshot == before.snapshot and "hunter2" not in repr(after)
-    assert set(after.project.files) == {"a", "run.sh", "hill.py", "cases", "cases/case_1.txt", "cases/notes.txt"}
+    assert after.project.files.keys() - {"runs"} == {
+        "a",
+        "run.sh",
+        "hill.py",
+        "cases",
+        "cases/case_1.txt",
+        "cases/notes.txt",
+    }
 
 
 def test_a_log_that_grows_before_the_snapshot_is_stored_is_stored_as_it_was(home):
     run = taken(home)
     put(home / "a", "12")
     assert (snapshot.store(run, home.parent) / "a").read_text() == "1"
+
+
+def test_no_file_is_left_out_for_its_name(home):
+    put(home / "no\u202fbreak\n.csv", "1")
+    assert "no\u202fbreak\n.csv" in taken(home).project.files
+    put(home / os.fsdecode(b"\xe9.csv"), "1")
+    with pytest.raises(InvalidInput, match="not UTF-8"):
+        taken(home)
+
+
+@on_uvloop
+async def test_declared_data_that_was_wrong_only_while_the_problem_loaded_is_in_no_score(home):
+    run = await a_noisy_run(home, "self.total", f"self.total = {CASES}", 'inputs = ["cases"]')
+    put(case := home / "cases" / "case_1.txt", "2")
+    with a_machine(run, home, lambda: put(case, "1")) as evaluate:
+        assert "It differs in cases/case_1.txt." in str(await evaluate())
+    away = (home / "cases").rename(home / "away")
+    with pytest.raises(InvalidInput, match="cases"), a_machine(run, home, lambda: away.rename(home / "cases")):
+        pass
 
 
 def test_a_large_project_is_refused_with_the_line_that_mends_it(home):

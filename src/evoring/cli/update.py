@@ -27,7 +27,8 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     old, new = present.project, edited.project
     if names := differing(old.inputs, new.inputs) + differing(old.environment, new.environment):
         raise InvalidInput(f"the run's declared inputs have changed: {some_of(names)}. `evoring fork` the run")
-    if not (names := differing(old.files, new.files)):
+    names = [name for name in differing(old.files, new.files) if old.files.get(name) or new.files.get(name)]
+    if not names:
         say(f"The project is as in the run's snapshot, {present.snapshot}.")
         return
     repeated = 0

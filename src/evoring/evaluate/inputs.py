@@ -22,6 +22,7 @@ from evoring.evaluate import audit, contents, snapshot, workspace
 from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import FOLDER, State, digest, file_clock_ns, listing_of, state_of
 from evoring.evaluate.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
+from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
 
@@ -107,6 +108,10 @@ class Inputs:
         self._is_watching, self._next_look = bool(plan.linked or (self._root and settings.inputs)), 0.0
         self._began_ns, self._loader = file_clock_ns(), os.getpid()
         self._folder = self._load_folder = self._enter(plan.template)
+        self.look_at_declared()
+        self._declared_at_load, self._broken_at_load = self.states.get(DECLARED), self._broken()
+        if self._broken_at_load is None:  # the constructor might load an empty folder without an error
+            raise InvalidInput(f"cannot read all of its inputs, {', '.join(settings.inputs)}")
         audit.listen(self._note)
 
     def _enter(self, original: str) -> str:
@@ -128,7 +133,10 @@ class Inputs:
             os.chdir(inner)
 
     def loaded(self) -> Fingerprints:
-        files, self._loading = self._loading or {}, None
+        files, self._loading, self._next_look = self._loading or {}, None, 0.0
+        self.look_at_declared()
+        if self.states.get(DECLARED) != self._declared_at_load:
+            raise InvalidInput("its inputs changed while it was loaded")
         package = sys.modules[self._settings.factory.partition(":")[0].partition(".")[0]]
         home = tuple(getattr(package, "__path__", [package.__file__ or ""]))
         own = [path for path in files if files[path] and (path.startswith(home) or not audit.is_installed(path))]
@@ -185,7 +193,7 @@ class Inputs:
     def digest_of(self, name: str) -> str:
         """A listing, or a file that was loaded, counts as it was then. Empty if it cannot be read."""
         if name == DECLARED:
-            return digest(self._broken()).hex()
+            return digest(self._broken_at_load or self._broken()).hex()
         if name.startswith("$"):
             return contents.variable_digest(name[1:], self._environment.get(name[1:]))
         return UNSURE if name in self._unsure else self._digest(name, self._state_in_use(name))
@@ -218,7 +226,7 @@ class Inputs:
             last_states((*self._latest, *now)),
             self.sources,
             tuple(digest(name) for name in request.others or () if files.get(name, UNSURE) != UNSURE),
-            self._broken(),
+            self._broken_at_load or self._broken(),
             _versions() if request.others is None else {},
         )
 

@@ -31,7 +31,7 @@ EXECUTABLE = "+x"  # follows the digest of a program
 _IGNORED = (
     ".git", ".hg", ".svn", ".idea", ".vscode", ".ipynb_checkpoints", ".*cache", ".DS_Store", ".*.sw?", "*~", ".nfs*",
     ".env", ".env.*", "*.env", ".envrc", ".netrc", ".ssh", ".aws", ".config", "nohup.out", "slurm-*.out",
-    STORE, ".evoring-*", "*.ticket", "peer-[0-9m]*",
+    STORE, ".evoring-*", "evoring-work-*", "*.ticket", "peer-[0-9m]*",
 )  # fmt: skip
 # Files that mark a virtual environment, or the folder of a ring, a peer, an export or a backup.
 _MARKS = "pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db", "check.passes", "export.json", "backup.json"
@@ -71,7 +71,9 @@ def edits_in_words(run: Run) -> str:
 
 
 def name_of(snapshot: Snapshot) -> str:
-    return hashlib.sha256(msgspec.json.encode(replace(snapshot, left_out=()), order="sorted")).hexdigest()[:16]
+    """Folders count only by their files, since a run adds one such as `runs` to its own project."""
+    parts = {name: each for name, each in snapshot.files.items() if each}, snapshot.inputs, snapshot.environment
+    return hashlib.sha256(msgspec.json.encode(parts, order="sorted")).hexdigest()[:16]
 
 
 def input_files(settings: ProblemSettings, name: str) -> list[str]:
@@ -94,13 +96,18 @@ def _project_files(settings: ProblemSettings, left_out: list[str]) -> dict[str, 
     home, patterns = settings.path_of("."), (*_IGNORED, *map(os.path.normpath, settings.ignore))
     declared = set(map(settings.path_of, (*settings.inputs, *settings.outputs, settings.trials_dir)))
 
+    walked = Counter[str]()  # a part that is too large by itself is refused, so it need not be walked to its end
+
     def skips(path: str) -> bool:
         name = os.path.relpath(path, home)
-        if path in declared or path.endswith("/__pycache__") or not name.isprintable():
+        if path in declared or path.endswith("/__pycache__") or walked[top := name.partition("/")[0]] > MOST_FILES:
             return True
         is_ignored = any(fnmatchcase(each, pattern) for each in (name, os.path.basename(name)) for pattern in patterns)
         if is_left_out := is_ignored or not _belongs(path):
-            left_out.append(name)
+            left_out.append(name.encode(errors="replace").decode())
+        elif name != name.encode(errors="replace").decode():
+            raise InvalidInput(f"the name {name!a} is not UTF-8 here. Rename the file, or list it in `problem.ignore`")
+        walked[top] += not is_left_out
         return is_left_out
 
     paths = {os.path.relpath(path, home): Path(path) for path in walk(home, skips) if path != home}
@@ -135,7 +142,9 @@ def _refuse_if_too_large(sizes: dict[str, int], home: str) -> None:
         count[name.partition("/")[0]] += 1
     while size.total() > MOST_BYTES or count.total() > MOST_FILES:
         ((name, _),) = (size if size.total() > MOST_BYTES else count).most_common(1)
-        largest[name] = f"{name} ({size.pop(name) / 1e6:,.0f} MB, {count.pop(name):,} files)"
+        over = "over " * (count[name] > MOST_FILES)
+        largest[name] = f"{name} ({over}{size[name] / 1e6:,.0f} MB in {count[name]:,} files)"
+        del size[name], count[name]
     if largest:
         raise InvalidInput(
             f"the project in {home} is too large for a snapshot, which holds {MOST_BYTES / 1e6:.0f} MB and "
