@@ -38,8 +38,7 @@ def test_the_disks_of_a_finished_ring_answer_as_its_peers_did(tmp_path, launch):
         entry = ask("get", best["id"], "--weights", tmp_path / "weights", *at)
         return best, entry, (tmp_path / "weights").read_bytes(), ask("top", "-k", 20, *at)
 
-    # `get` leaves out a holder that is slower than the others.
-    served = until(lambda: len((given := answers())[1]["holders"]) == 3 and given, "an answer from every holder")
+    served = answers()
     addresses = [word for where in launcher.folder.all_whereabouts().values() for word in ("--at", where.http)]
     evoring("export", launcher.folder.run_file, *addresses, "--out", tmp_path / "asked")
     launcher.process.terminate()

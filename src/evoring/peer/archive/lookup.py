@@ -31,8 +31,8 @@ from evoring.peer.waiting import AutoResetEvent, first_successes, now
 
 T = TypeVar("T")
 
-STRAGGLERS_S = 0.08
 ASK_S = 0.12
+HOLDER_TRIES = 2
 FETCH_HEDGE_S = 0.3
 REFETCH_S = 2.0
 FOUND = "found"  # the kind of set: whatever a client may fetch from this peer
@@ -212,7 +212,7 @@ class Lookup:
 
         attempts = (self._ctx.spawn(fetch_from(peer)) for peer in holders)
         records += await first_successes(
-            attempts, 1, FETCH_HEDGE_S, lambda: moved_at - began + self._ctx.health.slack_s
+            attempts, 1, FETCH_HEDGE_S, lambda: moved_at - began + self._ctx.health.slack_for(*holders)
         )
         return records[0] if records else None
 
@@ -228,7 +228,9 @@ class Lookup:
         first = ranks[0][1]
         # The last holder of a segment also holds the next ones.
         attempts = (self._ctx.spawn(ask(peer)) for peer in reversed(self._nearest(first)))
-        if batches := await first_successes(attempts, 1, FETCH_HEDGE_S + self._ctx.health.slack_s):
+        if batches := await first_successes(
+            attempts, 1, FETCH_HEDGE_S + self._ctx.health.slack_for(*self._nearest(first))
+        ):
             return batches[0]
         try:
             return [(await self.find(first)).summary]
@@ -245,11 +247,13 @@ class Lookup:
         return {peer: self._ctx.members.incarnation_of(peer) for peer in self._nearest(id)}
 
     async def _describe(self, id: bytes, peers: list[int], tries: int) -> Found | None:
-        calls = {peer: self._ctx.rpc.call(peer, Describe(id), ASK_S, tries) for peer in peers}
+        """A miss is given up after `tries`. A find waits longer, to name every holder that is not suspected."""
+        health, members, began = self._ctx.health, self._ctx.members, now()
+        calls = {peer: self._ctx.rpc.call(peer, Describe(id), ASK_S, max(tries, HOLDER_TRIES)) for peer in peers}
         replied = AutoResetEvent()
         for call in calls.values():
             call.add_done_callback(lambda _: replied.set())
-        ends = now() + (ASK_S + self._ctx.health.slack_s) * tries
+        ends = began + (ASK_S + health.slack_for(*peers)) * tries
         found: dict[int, Summary] = {}
         archived = False
         while calls and await replied.wait(ends - now()):
@@ -259,7 +263,11 @@ class Lookup:
             if all(call.done() for call in calls.values()):
                 break
             if found:
-                ends = min(ends, now() + STRAGGLERS_S)
+                silent = (peer for peer, call in calls.items() if not call.done())
+                awaited = [peer for peer in silent if members.is_alive(peer) and peer not in members.suspects]
+                if not awaited:
+                    break
+                ends = began + ASK_S * HOLDER_TRIES + health.readers_slack_for(*awaited)
         holders = sorted(found, key=lambda peer: -found[peer].fitness * self._ctx.sign)
         return Found(found[holders[0]], archived, holders) if holders else None
 

@@ -14,6 +14,10 @@ from evoring.peer.waiting import Batcher, now
 
 FORWARD_SPACING_S = 0.004
 CONFIRM_SPACING_S = 0.008
+CONFIRM_SHARE, POLL_SHARE = (
+    1 / 16,
+    1 / 4,
+)  # of the slack, between two rounds: a quarter of a round trip, and a whole one
 RETRY_S = 0.1
 READ_HEDGE_S = 0.1
 REFUTE_S = 2.0
@@ -35,8 +39,8 @@ class BestReader:
         self._ctx = ctx
         self._register = register
         self._confirmed: Best | None = None  # the last that this peer has read
-        self._confirmations = Batcher(ctx.spawn, self._confirm, self._spacing_s)
-        self._reads = Batcher(ctx.spawn, self._read, lambda: self._spacing_s() + ctx.members.size / 6000)
+        self._confirmations = Batcher(ctx.spawn, self._confirm, lambda: self._spacing_s(CONFIRM_SHARE))
+        self._reads = Batcher(ctx.spawn, self._read, lambda: self._spacing_s(POLL_SHARE) + ctx.members.size / 6000)
         self._forwarded = Batcher(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
         self._members_changed_at = float("-inf")
         ctx.members.listeners.append(self._on_change)
@@ -51,10 +55,10 @@ class BestReader:
             await asyncio.sleep(RETRY_S)
         return reading.best
 
-    def _spacing_s(self) -> float:
+    def _spacing_s(self, share: float) -> float:
         """The slower the ring, the more readers share each round."""
         health = self._ctx.health
-        return max(CONFIRM_SPACING_S, health.readers_slack_s / (1 if health.is_crowded else 2), health.loss_s)
+        return max(CONFIRM_SPACING_S, health.readers_slack_s * (1 if health.is_crowded else share), health.loss_s)
 
     @property
     def _may_poll(self) -> bool:

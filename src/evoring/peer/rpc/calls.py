@@ -269,7 +269,7 @@ class Rpc:
     def _allow_slack(self, number: int) -> None:
         """The slack is that of now, since a load may have begun after the call."""
         call = self._calls[number]
-        call.timer = call.future.get_loop().call_later(self._health.slack_s, self._time_out, number)
+        call.timer = call.future.get_loop().call_later(self._health.slack_for(call.peer), self._time_out, number)
 
     def _time_out(self, number: int) -> None:
         call = self._calls[number]

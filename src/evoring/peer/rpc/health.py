@@ -4,6 +4,9 @@ A timeout cannot tell slow from dead, and each wrong guess makes more work. So e
 follows the round trips to other peers and the lag of this peer's own loop. It takes the median over several peers, so
 that one slow peer is still found out. Where packets are lost, a verdict on a peer takes more tries.
 
+The median says nothing of a peer in another site. So each peer also has a *distance*: the shorter of its last two round
+trips, which one late answer does not move. A wait for particular peers allows for their distance.
+
 Poor links to half of the others raise the slack too. The rest may be a majority, so a read of the best does not pause
 for longer than the quickest answers call for, unless this peer is crowded.
 
@@ -20,6 +23,8 @@ SAMPLED_PEERS = 16
 SAMPLE_LASTS_S = 3.0
 SLACK_PER_DELAY = 4
 MAX_SLACK_S = 4.0
+SLACK_PER_DISTANCE = 2
+MAX_DISTANCE_S = 0.5  # no route on Earth takes longer, so the rest is load
 OVERLOAD_LAG_S = 0.05
 CROWDED_LAG_S = 0.02
 LAGS_KEPT = 8
@@ -43,6 +48,7 @@ class Health:
         self._mean_lag_s = 0.0
         self._timeouts: dict[int, int] = {}  # by peer, since its last answer
         self._answered_at: dict[int, float] = {}
+        self._last_two_s: dict[int, tuple[float, float]] = {}  # round trips, by peer
         self._loss = 0.0
         self._earlier_losses = (0.0,) * LOSS_LASTS_S  # a second apart, since answers come long before timeouts
         self._loss_kept_at = -math.inf
@@ -61,6 +67,24 @@ class Health:
     @property
     def readers_slack_s(self) -> float:
         return min(self.slack_s, self.prompt_s)
+
+    @property
+    def farthest_s(self) -> float:
+        """The longest distance among the peers that answered last, leaving out poor links."""
+        return max((each_s for each_s in map(self.distance_s, self._round_trips) if each_s < POOR_LINK_S), default=0.0)
+
+    def distance_s(self, peer: int) -> float:
+        """A peer that has not answered yet may be as far away as any."""
+        last_two_s = self._last_two_s.get(peer)
+        return max(0.0, min(*last_two_s, MAX_DISTANCE_S)) if last_two_s else self.farthest_s
+
+    def slack_for(self, *peers: int) -> float:
+        """The slack of a wait for answers from these peers."""
+        return max(self.slack_s, SLACK_PER_DISTANCE * max(map(self.distance_s, peers), default=0.0))
+
+    def readers_slack_for(self, *peers: int) -> float:
+        """A client's read does not wait out a poor link."""
+        return min(self.slack_for(*peers), self.prompt_s)
 
     def has_poor_link(self, peer: int) -> bool:
         return self.prompt_s < self.round_trip_s(peer) < math.inf
@@ -110,7 +134,7 @@ class Health:
 
     def forget(self, peer: int) -> None:
         """It is down or no member, so its timeouts were no losses."""
-        for table in (self._timeouts, self._answered_at, self._round_trips):
+        for table in (self._timeouts, self._answered_at, self._round_trips, self._last_two_s):
             table.pop(peer, None)
 
     def note_timeout(self, peer: int) -> bool:
@@ -122,6 +146,7 @@ class Health:
         """Timeouts count as losses only now that the peer has shown itself to be alive."""
         self._round_trips.pop(peer, None)
         self._round_trips[peer], self._answered_at[peer] = (now(), took_s), now()
+        self._last_two_s[peer] = self._last_two_s.get(peer, (took_s, took_s))[1], took_s
         if now() > self._period_ends:
             self._quickest_s, self._period_ends = (self._quickest_s[1], took_s), now() + QUICKEST_LASTS_S
         self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], took_s)

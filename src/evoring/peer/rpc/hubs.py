@@ -40,7 +40,8 @@ async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: floa
     def slack_s() -> float:
         if _minds_links(ctx, hub) and health.has_poor_link(usual):
             return 0.0
-        return 4 * min(health.slack_s + health.loss_s, health.prompt_s if hub == Hub.BEST else math.inf)
+        delay_s = max(health.slack_s, health.farthest_s) + health.loss_s  # the hub's own round crosses the ring too
+        return 4 * min(delay_s, health.prompt_s if hub == Hub.BEST else math.inf)
 
     replies = await first_successes(calls, 1, hedge_s, slack_s)
     return replies[0] if replies else None

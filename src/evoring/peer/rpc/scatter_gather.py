@@ -184,10 +184,11 @@ class ScatterGather:
 
         for peer in peers:
             self._ctx.rpc.ask(peer, query, 2 * WAVES_S[-1], count)
-        return bool(await within(wait_s + self._ctx.health.readers_slack_s, verdict))
+        return bool(await within(wait_s + self._ctx.health.readers_slack_for(*peers), verdict))
 
     def _wait_s(self, usual_s: float, is_urgent: bool) -> float:
-        return usual_s + 2 * (self._ctx.health.readers_slack_s if is_urgent else self._ctx.health.slack_s)
+        health = self._ctx.health
+        return usual_s + 2 * max(health.readers_slack_s if is_urgent else health.slack_s, health.farthest_s)
 
     async def _is_woken(self, wake: AutoResetEvent, began: float, wait_s: Callable[[], float]) -> bool:
         """Before the wave ends. The slack is that of now, since what a pause has caused is soon gone."""
