@@ -6,6 +6,7 @@ the model allows more than the peers do, and leaves out what cannot help an adve
 - Askers are not voters, as a hub may not be. One that crashes takes no more steps, so its round reaches any subset.
 - Gossip can bring an asker any state that was ever written. So a peer holds only what it has synced for a vote, and an
   old disk is an empty one that gossip fills again. A round without a quorum is gossip too.
+- A read quorum of the committee may answer a read of any state that is not joint, whether or not that was committed.
 - A restart that loses nothing only keeps a peer from voting, as does a message that is lost.
 - Crash vectors only make peers abstain. A peer abstains from a round if it has restarted since the round began, or has
   registered the restart of one who had voted in it. Nobody inherits a vector.
@@ -162,8 +163,11 @@ class Model:
     def _count(self, world: World, asker: Asker, peer: int) -> Iterator[World]:
         asker = asker._replace(answered=asker.answered | 1 << peer, voted=asker.voted | world.caught_up & 1 << peer)
         view = self.states.views[asker.read]
-        has_quorum = self.has_majority(asker.voted & view.required, view.electorates)
+        votes = asker.voted & view.required
+        has_quorum = self.has_majority(votes, view.electorates) and self.meets(votes, view.committees)
         if asker.role == Role.READER:
+            (committee, needed), *previous = view.committees
+            has_quorum |= not previous and (votes & committee).bit_count() >= needed
             if breach := REVIVED if view.epoch < asker.expects[0] else BEST_FELL * (view.has_best < asker.expects[1]):
                 yield world._replace(breach=breach) if has_quorum else world._replace(askers=(*world.askers, asker))
             return
@@ -179,6 +183,9 @@ class Model:
             yield world._replace(askers=(*world.askers, asker))
         elif asker.role != Role.RECOVERY:
             yield self._go_on(world, asker)
+
+    def meets(self, votes: int, committees: tuple[tuple[int, int], ...]) -> bool:
+        return all((committee & ~votes).bit_count() < needed for committee, needed in committees)
 
     def _go_on(self, world: World, asker: Asker) -> World:
         """After a round with a quorum, as `Register.read_with_writeback` and `Reconfigurer.change` do."""

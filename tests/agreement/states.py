@@ -11,6 +11,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.agreement import Agreement
+from evoring.peer.quorum.committee import committee, read_quorum
 from evoring.peer.quorum.run_state import Best, RunState
 
 
@@ -23,14 +24,17 @@ def peers_in(mask: int) -> PeerSet:
 
 
 class Change(NamedTuple):
-    """What one proposer wants. With neither field, it changes only a setting."""
+    """What one proposer wants. With no field, it changes only a setting."""
 
     promote: tuple[int, ...] = ()
     remove: tuple[int, ...] = ()
+    pass_over: tuple[int, ...] = ()  # for the committee; a change without any restores the usual one
 
     def of(self, config: Config, name: str) -> Config:
         changed = config.changed(self.promote, voter=True).without(self.remove)
-        return replace(changed, settings=config.settings | {name: True})
+        return replace(
+            changed, settings=config.settings | {name: True}, passed_over=peerset.pack(peerset.of(self.pass_over))
+        )
 
 
 class View(NamedTuple):
@@ -41,6 +45,7 @@ class View(NamedTuple):
     electorates: tuple[int, ...]  # the model's sets of peers are bit masks
     required: int
     must_answer: int
+    committees: tuple[tuple[int, int], ...]  # each with its read quorum
     has_best: bool
 
 
@@ -66,7 +71,12 @@ class States:
             self.real.append(state)
             required, must_answer = mask_of(state.required_voters(config)), mask_of(state.must_answer(config))
             electorates = tuple(map(mask_of, electorates))
-            self.views.append(View(config.epoch, config.version, electorates, required, must_answer, bool(state.best)))
+            committees = tuple(
+                (mask_of(committee(*of)), read_quorum(of[0])) for of in state.agreement.committees(config)
+            )
+            self.views.append(
+                View(config.epoch, config.version, electorates, required, must_answer, committees, bool(state.best))
+            )
         return number
 
     def _merge(self, one: int, other: int) -> int:

@@ -36,6 +36,7 @@ LONGEST_WAIT_SPACINGS = 3
 ANSWER_S = 1.5
 ASKERS_AT_ONCE = 100  # a whole wave learns of an epoch together, and its requests would overflow the hub's socket
 STAGGER_S = 0.04
+LONG_DOWN_S = 2.0  # a peer that was wrongly declared down has refuted that by then
 
 
 class Settled(Message, frozen=True):
@@ -166,7 +167,8 @@ class Coordinator:
         """By gossip alone, which costs no round."""
         config, run_state, up, wishes = self._ctx.config, self._register.run_state, self._ctx.members.up, self._wishes()
         exiting = up & peerset.of(peer for peer, wish in wishes.items() if wish >= Wish.LEAVE)
-        is_due = next_config(config, run_state, Seen(wishes, up, up, up, exiting, self._applications)) is not config
+        seen = Seen(wishes, up, up, up, exiting, self._applications, long_down=self._long_down())
+        is_due = next_config(config, run_state, seen) is not config
         return is_due or not run_state.agreement.is_at_rest
 
     def _propose(self, committed: Committed) -> Config:
@@ -178,12 +180,18 @@ class Coordinator:
         if any(peer not in totals for peer in committed.config.everyone & peerset.unpack(committed.run_state.retired)):
             return committed.config
         wishes = {peer: wish for peer, wish in self._wishes().items() if wish != Wish.GO or peer in totals}
-        seen = Seen(wishes, self._ctx.members.up, agreed, caught_up, exiting, self._applications, totals)
+        seen = Seen(wishes, self._ctx.members.up, agreed, caught_up, exiting, self._applications, totals, self._long_down())
         return next_config(committed.config, committed.run_state, seen)
 
     def _removable(self) -> PeerSet:
         going = peerset.of(peer for peer, wish in self._wishes().items() if wish == Wish.GO)
         return self._ctx.config.everyone - (self._register.unretired - going)
+
+    def _long_down(self) -> PeerSet:
+        """On a full core, peers that seem to be down may only be late, and an epoch would add to the load."""
+        members = self._ctx.members
+        rows = () if self._ctx.health.is_crowded else map(members.rows.get, members.counted - members.up)
+        return peerset.of(row.peer for row in rows if row and row.down_s >= LONG_DOWN_S)
 
     def _wishes(self) -> dict[int, Wish]:
         return {row.peer: row.wish for row in self._ctx.members.table() if row.wish}

@@ -15,6 +15,7 @@ from evoring.peer.membership.config import Config, Leaving, Member
 from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.membership.totals import Account
+from evoring.peer.quorum.committee import next_passed_over
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message
 
@@ -37,6 +38,7 @@ class Seen:
     exiting: PeerSet
     applications: Sequence[Application] = ()
     totals: Mapping[int, Account] = field(default_factory=dict)
+    long_down: PeerSet = NOBODY
 
     def wishing(self, *wishes: Wish) -> PeerSet:
         return peerset.of(peer for peer, wish in self.wishes.items() if wish in wishes)
@@ -81,6 +83,9 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
         following = config.with_members([changed(member) for member in config.members])
     if removed:
         following = removing(following, list(removed), list(removed & retired), seen.totals)
+    passed_over = peerset.unpack(config.passed_over)
+    if (wanted := next_passed_over(voters, passed_over, voters - seen.up, seen.long_down)) != passed_over:
+        following = replace(following, passed_over=peerset.pack(wanted))
     return _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
 
 

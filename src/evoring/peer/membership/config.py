@@ -86,6 +86,8 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     skips: int = 0  # no longer used
     generation: int = 0  # each `recover` draws another at random
     origins: tuple[tuple[int, int], ...] = ()  # the latest generations that led here, each with its last epoch that did
+    passed_over: bytes = b""  # voters that are kept out of the committee; see `quorum.committee`
+    previously_passed_over: bytes = b""
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
@@ -188,7 +190,13 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         """This config, made from `before`, as its successor. It has the next epoch, unless it names a later one."""
         ancestors = (*before.ancestors, before.version[1])[-ANCESTORS_KEPT:]
         epoch = max(before.epoch + 1, self.epoch)
-        return replace(self, epoch=epoch, ancestors=ancestors, previous_voters=peerset.pack(before.voters))
+        return replace(
+            self,
+            epoch=epoch,
+            ancestors=ancestors,
+            previous_voters=peerset.pack(before.voters),
+            previously_passed_over=before.passed_over,
+        )
 
     def joined(self, newcomers: Iterable[tuple[int | None, int, int]]) -> "Config":
         """Each is a wanted id, a seat and a nonce. It takes half of the widest segment, so little else moves."""

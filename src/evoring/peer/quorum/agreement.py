@@ -40,7 +40,8 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
 
     @classmethod
     def on(cls, config: Config) -> "Agreement":
-        return cls(config.version, transferred=peerset.unpack(config.previous_voters) in (NOBODY, config.voters))
+        has_same_voters = peerset.unpack(config.previous_voters) in (NOBODY, config.voters)
+        return cls(config.version, transferred=has_same_voters and config.passed_over == config.previously_passed_over)
 
     @property
     def is_at_rest(self) -> bool:
@@ -68,3 +69,8 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
     def electorates(self, config: Config) -> tuple[PeerSet, ...]:
         """A quorum is a majority of each of these sets."""
         return (config.voters,) if self.transferred else (config.voters, peerset.unpack(config.previous_voters))
+
+    def committees(self, config: Config) -> list[tuple[PeerSet, PeerSet]]:
+        """A quorum meets the committee of each electorate, which is given with the voters that it passes over."""
+        passed_over = map(peerset.unpack, (config.passed_over, config.previously_passed_over))
+        return list(zip(self.electorates(config), passed_over, strict=False))

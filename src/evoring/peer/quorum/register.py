@@ -350,7 +350,8 @@ class Register:
         """The last committed run state, if a read quorum has it and nothing newer. It asks only the committee."""
         members, run_state = self._ctx.members, self.last_committed
         voters, electorates = members.config.voters, members.electorates
-        asked, needed = committee(voters) & members.up & self.required_voters, read_quorum(voters)
+        asked = committee(voters, peerset.unpack(members.config.passed_over)) & members.up & self.required_voters
+        needed = read_quorum(voters)
         if run_state != self.run_state or not run_state.agreement.transferred or len(asked) < needed:
             return None
         news = members.new_incarnations(NEW_INCARNATION_S)
@@ -418,8 +419,10 @@ class Register:
         return self._is_quorum(voters & self.required_voters if caught_up else voters)
 
     def _is_quorum(self, voters: PeerSet) -> bool:
-        members = self._ctx.members
-        return members.is_majority(voters) and all(meets_every_read_quorum(voters, of) for of in members.electorates)
+        return self._ctx.members.is_majority(voters) and self._meets_the_committees(voters)
+
+    def _meets_the_committees(self, peers: PeerSet) -> bool:
+        return all(meets_every_read_quorum(peers, *of) for of in self.run_state.agreement.committees(self._ctx.config))
 
     def absent(self) -> list[int]:
         """Those who are down and whom a recovery would wait for."""
@@ -441,7 +444,7 @@ class Register:
             return Unsure(f"the ring has yet to hear from peers {ids}, which may know more than the rest. {BRING_BACK}")
         if self.has_lost_a_majority:
             return Unsure(f"most peers' disks are empty, damaged or copies, and may lack the best. {ACCEPT_THE_LOSS}")
-        if not all(meets_every_read_quorum(members.up, voters) for voters in members.electorates):
+        if not self._meets_the_committees(members.up):
             return Unsure(f"nearly all of the peers that confirm reads are down. {BRING_BACK}")
         return Unsure("too few peers voted; some are still catching up after their start")
 

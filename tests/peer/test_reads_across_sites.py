@@ -1,0 +1,77 @@
+"""Reads wait for the peers that they ask, however far away, and poll the ring only when the best has changed."""
+
+from collections import Counter
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.membership import peerset
+from evoring.peer.membership.peerset import NOBODY
+from evoring.peer.quorum.best import BestReader
+from evoring.peer.quorum.committee import committee, next_passed_over
+from evoring.proving.faults import Fault
+from evoring.proving.history import Call
+from evoring.proving.workload import Shape
+from tests.peer.watched import calm, evolving, watch
+
+PEERS = 48
+
+
+def read(monkeypatch, sites, round_trip_s, duration_s, faults=(), look=None):
+    """Gives the run, and the number of polls for the best in each second."""
+    polls, poll = [], BestReader._read
+    monkeypatch.setattr(BestReader, "_read", lambda *args: polls.append(clock[0]()) or poll(*args))
+    clock = [float]
+
+    def note(stage, machines):
+        clock[0] = stage.now
+        return look and look(evolving(machines))
+
+    search = IslandSettings(count=1, population=2, founders=2), ArchiveSettings(size=10)
+    faults = msgspec.convert(faults, tuple[Fault, ...])
+    workload = Shape(cost_s=20, fill_cost_s=0.2, weights_bytes=100, members=2)
+    scenario = calm(PEERS, *search, workload=workload, duration_s=duration_s, faults=faults, settle_s=1)
+    scenario = replace(
+        scenario,
+        ring=replace(scenario.ring, hosts=PEERS, sites=sites),
+        machines=replace(scenario.machines, site_round_trip_s=round_trip_s),
+        clients=replace(scenario.clients, per_second=20, best=0.5, get=0.5, top=0, submit=0, zipf=0),
+    )
+    run = watch(scenario, note)
+    return run, Counter(int(time - run.zero_s) for time in polls)
+
+
+def test_with_a_few_peers_far_away_get_names_every_holder_and_the_committee_confirms_the_best(monkeypatch):
+    run, polls = read(monkeypatch, (36, 6, 6), 0.15, duration_s=8)
+    found = [call for call in run.history.all(Call) if call.operation == "get" and call.status == 200]
+    assert len(found) > 40 and {len(call.holders) for call in found} == {3}
+    assert sum(polls[second] for second in range(2, 8)) <= 3
+
+
+def test_the_committee_passes_over_a_site_for_as_long_as_it_is_down(monkeypatch):
+    passed_over = []
+    cut = [{"kind": "partition", "at_s": 1, "for_s": 28, "victims": list(range(16))}]
+    _, polls = read(
+        monkeypatch,
+        3,
+        0.06,
+        40,
+        cut,
+        lambda nodes: 47 in nodes and passed_over.append(nodes[47].ctx.config.passed_over),
+    )
+    assert sum(polls[second] for second in range(20, 28)) <= 3
+    assert peerset.pack(peerset.of(range(16))) in passed_over and not passed_over[-1]
+
+
+@pytest.mark.parametrize(
+    ("voters", "down", "long_down", "is_passed_over"),
+    [(600, 200, 200, True), (600, 200, 0, False), (600, 100, 100, False), (600, 250, 250, False), (39, 13, 13, False)],
+)
+def test_only_a_large_and_lasting_loss_in_a_large_ring_changes_the_committee(voters, down, long_down, is_passed_over):
+    voters, down, long_down = (peerset.of(range(count)) for count in (voters, down, long_down))
+    passed_over = next_passed_over(voters, NOBODY, down, long_down)
+    assert passed_over == (down if is_passed_over else NOBODY)
+    assert len(committee(voters, passed_over) - passed_over) == 24
+    assert next_passed_over(voters, passed_over, down, long_down) == passed_over
