@@ -49,7 +49,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The delta interval](delta-interval.md) | 2 s |
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |
 | | [A quiet peer](quiet-peer.md) | Deltas are the pings, a poll is the heartbeat, and silence grants a claim |
-| | [Reads of the best](read-committee.md) | A committee of 24, which cannot be replaced and need not be |
+| | [Reads of the best](read-committee.md) | A committee of 24, of which 20 confirm a read |
+| | [Reads across sites](waits-by-round-trip.md) | Waits follow each peer's distance; the config passes over a committee that is down |
 | | [The evaluator's channel](evaluator-channel.md) | Batches, and a spool for crashes |
 | | [The hot path](hot-path.md) | One queue, parents by name, losers dropped; cold code is the cost |
 | | [Where the waste goes](where-the-waste-goes.md) | Parts taken out one by one; bytes hardly matter; two designs for claims that lost |

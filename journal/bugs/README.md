@@ -16,6 +16,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Checkpoints that were trained on wrong data were resumed](checkpoints-of-wrong-data-are-resumed.md)
 - [Copies of islands that had fallen behind never caught up](copies-of-islands-never-catch-up.md)
 - [A full queue dropped replies in silence, and copies of islands stopped](full-queue-drops-replies.md)
+- [`get` left out healthy holders in other sites](get-omits-distant-holders.md)
 - [A peer on a full core offered no segment again](crowded-peer-never-hands-over.md)
 - [After Ctrl-C, load lacked a wildly good result](ctrl-c-leaves-out-the-best.md)
 - [A copy of islands that was damaged on its holder's disk was never mended](damaged-copy-of-islands-is-never-mended.md)

@@ -180,7 +180,9 @@ class Coordinator:
         if any(peer not in totals for peer in committed.config.everyone & peerset.unpack(committed.run_state.retired)):
             return committed.config
         wishes = {peer: wish for peer, wish in self._wishes().items() if wish != Wish.GO or peer in totals}
-        seen = Seen(wishes, self._ctx.members.up, agreed, caught_up, exiting, self._applications, totals, self._long_down())
+        seen = Seen(
+            wishes, self._ctx.members.up, agreed, caught_up, exiting, self._applications, totals, self._long_down()
+        )
         return next_config(committed.config, committed.run_state, seen)
 
     def _removable(self) -> PeerSet:

@@ -49,6 +49,7 @@ class Health:
         self._timeouts: dict[int, int] = {}  # by peer, since its last answer
         self._answered_at: dict[int, float] = {}
         self._last_two_s: dict[int, tuple[float, float]] = {}  # round trips, by peer
+        self._least_s: dict[int, float] = {}  # the shortest round trip to each peer, which no load lengthens
         self._loss = 0.0
         self._earlier_losses = (0.0,) * LOSS_LASTS_S  # a second apart, since answers come long before timeouts
         self._loss_kept_at = -math.inf
@@ -81,6 +82,10 @@ class Health:
     def slack_for(self, *peers: int) -> float:
         """The slack of a wait for answers from these peers."""
         return max(self.slack_s, SLACK_PER_DISTANCE * max(map(self.distance_s, peers), default=0.0))
+
+    def load_slack_for(self, peer: int) -> float:
+        """The slack, with the way to this peer counted only once. Load varies and needs a margin; the way does not."""
+        return max(self.slack_s - (SLACK_PER_DELAY - 1) * self._least_s.get(peer, 0.0), self.farthest_s)
 
     def readers_slack_for(self, *peers: int) -> float:
         """A client's read does not wait out a poor link."""
@@ -134,7 +139,7 @@ class Health:
 
     def forget(self, peer: int) -> None:
         """It is down or no member, so its timeouts were no losses."""
-        for table in (self._timeouts, self._answered_at, self._round_trips, self._last_two_s):
+        for table in (self._timeouts, self._answered_at, self._round_trips, self._last_two_s, self._least_s):
             table.pop(peer, None)
 
     def note_timeout(self, peer: int) -> bool:
@@ -147,6 +152,7 @@ class Health:
         self._round_trips.pop(peer, None)
         self._round_trips[peer], self._answered_at[peer] = (now(), took_s), now()
         self._last_two_s[peer] = self._last_two_s.get(peer, (took_s, took_s))[1], took_s
+        self._least_s[peer] = min(self._least_s.get(peer, POOR_LINK_S), max(0.0, took_s))
         if now() > self._period_ends:
             self._quickest_s, self._period_ends = (self._quickest_s[1], took_s), now() + QUICKEST_LASTS_S
         self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], took_s)

@@ -40,7 +40,8 @@ async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: floa
     def slack_s() -> float:
         if _minds_links(ctx, hub) and health.has_poor_link(usual):
             return 0.0
-        delay_s = max(health.slack_s, health.farthest_s) + health.loss_s  # the hub's own round crosses the ring too
+        is_hurried = hub in (Hub.BEST, Hub.TOP) and not health.is_crowded  # a client is waiting
+        delay_s = (health.load_slack_for(usual) if is_hurried else health.slack_for(usual)) + health.loss_s
         return 4 * min(delay_s, health.prompt_s if hub == Hub.BEST else math.inf)
 
     replies = await first_successes(calls, 1, hedge_s, slack_s)
