@@ -202,5 +202,6 @@ def test_a_start_waits_while_slow_peers_keep_catching_up_so_that_none_says_lost(
 
 def test_the_checker_catches_timeouts_that_ignore_the_load(monkeypatch):
     monkeypatch.setattr(Health, "slack_s", 0.0)
+    monkeypatch.setattr(Health, "distance_s", lambda health, peer: 0.0)
     history = simulate(replace(load("crowded-reads"), finish_within_s=1)).history
     assert any("over 30 s after" in breach.message for breach in lasting_overload(Facts(history)))
