@@ -8,7 +8,9 @@
 
 **Test.** `tests/peer/test_true_status.py`.
 
-**Cost.** About 90 bytes in a row, and one poll every 5 s while any tally is in doubt.
+**Cost.** About 90 bytes in a row, and one poll every 5 s while any tally is in doubt, or two if entries are lost.
+
+**Tried and failed.** The first version counted a whole tally once its four ids were gone. On 18 real peers it gave 156 for 100, since lost leaders come back from the islands. Leaders are now counted by the index, which names them.
 
 **Rejected on paper.**
 
@@ -19,4 +21,4 @@
 | Keep every id on a few more peers | Under churn those lists need a repair of their own |
 | One sample of 256 ids for the whole ring | It misses the loss of one segment in 2,000 |
 
-**What is left.** The count is exact if a segment is lost as a whole, or if nothing was archived in it afterwards. Otherwise it is an estimate, and a loss of part of a segment that spares all four ids can be hidden by later entries. Entries that were acknowledged after their owner's last row, about 2 s before it went, are in no tally. Neither are those that were written while the owner was down, until the segment has an owner again.
+**What is left.** The count is exact if a segment is lost as a whole, for as long as its lost leaders stay on the leaderboard. In a young ring they soon drop off: 18 real peers gave 33 for 110. The count is too high only if a loss of part of a segment takes all four ids. A loss that spares all four can be hidden by other entries of the segment. Entries that were acknowledged after their owner's last row, up to 4 s before it went, are in no tally. Neither are those that were written while the owner was down, until the segment has an owner again.

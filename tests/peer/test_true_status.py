@@ -24,9 +24,8 @@ HOLDERS = tuple(ring_order(PEERS)[2:6])
 SURVIVORS = sorted(set(range(PEERS)) - set(HOLDERS))
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def only_submits_are_archived(monkeypatch):
-    """A leader that is lost may come back from an island, and the count is then no longer exact."""
     monkeypatch.setattr(Promoter, "run", lambda _: asyncio.sleep(0))
 
 
@@ -69,6 +68,7 @@ def lose(*faults, at=(45,)):
     return follow(scenario, script, Inheriting())[1]
 
 
+@pytest.mark.usefixtures("only_submits_are_archived")
 @pytest.mark.parametrize("group_peers", [32, 5])
 @pytest.mark.parametrize(
     "faults",
@@ -84,6 +84,35 @@ def test_entries_that_have_lost_every_copy_are_counted(monkeypatch, faults, grou
     assert f"every copy of {lost} is lost" in (text := report(said[0], [], "")) and "none is missing" not in text
 
 
+def test_leaders_that_come_back_from_the_islands_are_not_counted():
+    async def script(stage, machines):
+        await submit_all(machines, poor(60))
+        while len(evolving(machines)) == PEERS:
+            before = archived(machines)
+            await asyncio.sleep(0.1)
+        gone = before - held(machines)
+        await asyncio.sleep(25)
+        return len(gone), len(before - held(machines)), await ask(stage, machines[SURVIVORS[0]], as_known)
+
+    def held(machines):
+        return {label.id for node in evolving(machines).values() for label in node.archive.ranking}
+
+    faults = (Kill(at_s=25, for_s=1, victims=HOLDERS, disk="empty"),)
+    scenario = calm(
+        PEERS,
+        ISLANDS,
+        ArchiveSettings(size=1000),
+        workload=Shape(cost_s=1),
+        warm_up=0,
+        duration_s=55,
+        settle_s=1,
+        faults=faults,
+    )
+    _, (gone, lost, told) = follow(scenario, script, Inheriting())
+    assert gone > lost == told.lost_entries > 0
+
+
+@pytest.mark.usefixtures("only_submits_are_archived")
 def test_a_disk_that_comes_back_takes_back_the_loss():
     (lost, before), (left, after) = lose(
         Kill(at_s=15, for_s=30, victims=HOLDERS), Retire(at_s=30, victims=HOLDERS), at=(44, 65)

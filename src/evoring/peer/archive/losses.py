@@ -42,6 +42,7 @@ class Tally(Message, frozen=True, order=True):
     span: Span
     count: int = 0
     ids: tuple[bytes, ...] = ()
+    others: int = 0  # how many of the entries were no leaders
 
 
 class Doubts:
@@ -69,12 +70,16 @@ class Held(Message, frozen=True):
     counts: dict[tuple[int, int], dict[int, int]]
     holders: dict[bytes, bytes]  # of each id that some peer has
 
-    def lacking(self, at: int, tally: Tally, copies: int) -> int:
-        """How many of a tally's entries are on fewer peers than `copies`. All are, if all of its ids are."""
+    def lacking(self, at: int, tally: Tally, copies: int, lost_leaders: int = 0) -> int:
+        """At least so many of a tally's entries are on fewer peers than `copies`.
+
+        If all of its ids are, the whole segment is taken to have gone. Its leaders may have come back from the islands
+        since, so of those only the `lost_leaders` count.
+        """
         ids = sum(len(peerset.unpack(self.holders.get(id, b""))) < copies for id in tally.ids)
         parts = (sorted(counts.values()) for (place, _), counts in self.counts.items() if place == at)
         held = sum(part[-copies] for part in parts if len(part) >= copies)
-        return tally.count if ids == len(tally.ids) else max(ids, tally.count - held)
+        return max(ids, tally.count - held, lost_leaders + tally.others * (ids == len(tally.ids)))
 
 
 class AskHeld(Query[Held], frozen=True):
@@ -128,13 +133,16 @@ class LossCounter:
             return None
         if self._own is None or self._own.span != span:
             self._own = Tally(span)
-        segment = self._archive.segments.get(span)
-        if segment and (count := segment.archived) > self._own.count:
+        if not (segment := self._archive.segments.get(span)) or (count := segment.archived) < max(1, self._own.count):
+            return self._own
+        ranked = self._archive.settled_from(self._register.run_state.floor.rank)
+        leaders = {label.id for label in ranked if label.is_archived and label.id in segment.entries}
+        if (count, count - len(leaders)) != (self._own.count, self._own.others):
             archived = list(itertools.filterfalse(segment.unarchived.__contains__, segment.entries))
-            leaders = {label.id for label in self._archive.settled_from(self._register.run_state.floor.rank)}
-            ids = list(itertools.filterfalse(leaders.__contains__, archived)) or archived
+            others = list(itertools.filterfalse(leaders.__contains__, archived))
+            ids = others or archived
             spread = (ids[(len(ids) - 1) * at // (IDS - 1)] for at in range(IDS))
-            self._own = Tally(span, count, tuple(dict.fromkeys(spread)))
+            self._own = Tally(span, count, tuple(dict.fromkeys(spread)), len(others))
         return self._own
 
     async def check(self, of_other_groups: Iterable[Tally]) -> None:
@@ -146,12 +154,14 @@ class LossCounter:
             return
         self._checked_at, tallies = now(), ctx.rng.sample(tallies, min(len(tallies), CHECKED_AT_ONCE))
         replies = await self._scatter.poll(AskHeld(config.version, tallies))
+        if any(replies.answer.lacking(at, tally, 1) for at, tally in enumerate(tallies)):
+            await self._polls.poll()  # for the leaders that nobody holds
         found = LossesFound([])
         for at, tally in enumerate(tallies if config is ctx.config else ()):
             if not replies.answer.lacking(at, tally, self._register.copies):
                 found.lost.append((tally, None))
                 continue
-            lost, known = replies.answer.lacking(at, tally, 1), self._doubts.lost.get(tally, 0)
+            lost, known = self._lost(replies.answer, at, tally), self._doubts.lost.get(tally, 0)
             if replies.silent & (ctx.members.up | self._possible_holders(tally.span)):
                 lost = min(lost, known)
             if lost or known:
@@ -176,13 +186,17 @@ class LossCounter:
         replies = await self._scatter.poll(AskHeld(config.version, list(tallies.values())))
         if present & replies.silent or config is not self._ctx.config:
             raise Unsure("the members have just changed, or one has fallen silent; try again")
-        acknowledged = sum(replies.answer.lacking(at, tally, 1) for at, tally in enumerate(tallies.values()))
+        acknowledged = sum(self._lost(replies.answer, at, tally) for at, tally in enumerate(tallies.values()))
         acknowledged = max(acknowledged, sum(label.is_archived for label in self._polls.missing))
         just_gone = peerset.of(row.peer for row in self._ctx.members.table() if row.down_s < WENT_ON_S)
         counted = peerset.of(peer for peer in tallies if not reported[peer][1]) & config.voters & just_gone
         return views.Lost(
             len(leaders), min(leaders, default=None), acknowledged, list(config.everyone - present - counted)
         )
+
+    def _lost(self, held: Held, at: int, tally: Tally) -> int:
+        keys = (int.from_bytes(label.id[:8]) for label in self._polls.missing if label.is_archived)
+        return held.lacking(at, tally, 1) and held.lacking(at, tally, 1, sum(_is_in(key, tally.span) for key in keys))
 
     def _possible_holders(self, span: Span) -> PeerSet:
         """The members near a span, and those that are leaving, whose entries may not have moved yet."""
@@ -199,11 +213,16 @@ class LossCounter:
             held.holders.update({id: peerset.pack(peerset.of([me])) for id in tally.ids if archive.label(id)})
             for span, segment in archive.segments.items():
                 if span == tally.span:
-                    held.counts[at, span[0]] = {me: len(segment.entries) - len(_unpinned(segment))}
+                    held.counts[at, span[0]] = {me: len(segment.entries) - len(self._never_archived(segment))}
                 elif _overlap(span, tally.span):
-                    keys = (int.from_bytes(id[:8]) for id in segment.entries.keys() - _unpinned(segment))
+                    keys = (int.from_bytes(id[:8]) for id in segment.entries.keys() - self._never_archived(segment))
                     held.counts[at, span[0]] = {me: sum(_is_in(key, tally.span) for key in keys)}
         return held
+
+    def _never_archived(self, segment: Segment) -> set[bytes]:
+        """The index knows if a leader was archived before it was lost and came back."""
+        unpinned = (id for id, label in segment.unarchived.items() if label.retention == Retention.LEADER)
+        return {id for id in unpinned if not ((known := self._index.get(id)) and known.is_archived)}
 
     def _on_found(self, found: LossesFound, sender: int) -> None:
         self._checked_at = now()
@@ -212,11 +231,6 @@ class LossCounter:
                 self._doubts.lost.pop(tally, None)
             else:
                 self._doubts.lost[tally] = lost
-
-
-def _unpinned(segment: Segment) -> set[bytes]:
-    """A pinned entry counts as held, since a crash may have made its holder forget that it is archived."""
-    return {id for id, label in segment.unarchived.items() if label.retention == Retention.LEADER}
 
 
 def _is_in(key: int, span: Span) -> bool:
