@@ -107,6 +107,6 @@ tried again, so one fluke stops nobody. An evaluation that fails, say for a miss
 If an evaluation takes over 10 s, `init` records only the hash, and the run's first two results take the reference's place. They also do in
 a run file from before 0.3.0, and in `minimize`. Until those results exist, a machine with another hash waits for them.
 
-Files count if Python opens them, up to 1,000, or if the source or an option names them, and so on through the scripts and modules among those.
+[The snapshot](snapshot.md) has since replaced this rule of 0.3.0. Files count if Python opens them, up to 1,000, or if the source or an option names them, and so on through the scripts and modules among those.
 In a noisy or slow run, peers note the files and the outputs that `init` did not see, and tell newcomers. The hash leaves out comments, installed packages, and
 files that the problem writes. A machine that goes wrong with no such file changed is found by the last four rows, and its scores count until then.

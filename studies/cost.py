@@ -37,7 +37,7 @@ def timed(factory, **options):
         problem = workload.Workload(**options)
     if "EVORING_PEER_PID" not in os.environ:
         return problem
-    with open(f"used-{os.getpid()}", "wb+") as file:
+    with open(f"{os.environ['COST_FOLDER']}/used-{os.getpid()}", "wb+") as file:
         file.write(bytes(24)), file.flush()
         used = memoryview(mmap.mmap(file.fileno(), 24)).cast("d")
 
@@ -99,7 +99,7 @@ def measure(options: argparse.Namespace, source: Path) -> str:
         folder = Path(held.enter_context(tempfile.TemporaryDirectory()))
         (folder / "timing.py").write_text(PROBLEM)
         (folder / "search.toml").write_text(search_file(options))
-        env = os.environ | {"PYTHONPATH": str(source.absolute())}
+        env = os.environ | {"PYTHONPATH": str(source.absolute()), "COST_FOLDER": str(folder)}
 
         def evoring(*words: object) -> subprocess.Popen[bytes]:
             command = [sys.executable, "-m", "evoring", *map(str, words)]

@@ -15,4 +15,4 @@ Replacing the evaluator after such a loss might mend that, and was not tried.
 Rejected: excusing every file that goes while a program runs. A search that runs a simulator would keep scores of data that its user had removed.
 Also rejected: undoing the fix for removed data. That bug put 409 wrong scores in a `top` of 800, in silence.
 
-**Test.** `tests/known_issues/test_calls.py`.
+**Test.** `tests/optimize/test_hidden_changes.py`. It has [since been closed](../what-minimize-cannot-see.md).

@@ -21,3 +21,5 @@ The first fix did the job again after a change. A file that was quiet then had b
 In a noisy run, an edit to a writable named file passes on running peers, as it did before the fix. A newcomer is refused if the problem's own source names the file. A worker sees the same whether a person has committed to a database or an evaluation on another machine has. Its own count of bytes written says nothing of other workers, SQLite opens a file to write even if it only reads, and `inotify` names no process. `tests/known_issues/test_fitness.py` shows it.
 
 For the same reason, a seldom written database that the source names can refuse a right machine in a noisy run, even if `init` did not see it. A model that tested the fix restarted peers in turn: the first noted the file as data, and the second was refused. Naming the file in `outputs` prevents it. The same test file shows it.
+
+[The snapshot](../snapshot.md) has since closed these cases for the project's files and for declared inputs. Their tests are now in `tests/host/test_snapshot.py`.

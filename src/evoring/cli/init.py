@@ -71,6 +71,7 @@ def write_new_run(run: Run, path: Path) -> None:
     except (OSError, InvalidInput) as error:
         path.unlink()
         raise InvalidInput(f"cannot store the run's snapshot beside {path}: {error}") from None
+    snapshot.remove_draft(run)
 
 
 def warn_of_edits(run: Run) -> None:

@@ -73,10 +73,14 @@ def variable_digest(name: str, value: str | None) -> str:
     return hashlib.scrypt(ascii(value).encode(), salt=os.fsencode(name), n=4096, r=8, p=1, dklen=8).hex()
 
 
+def own_cache() -> str:
+    return os.path.join(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "evoring")
+
+
 def file_digest(path: str) -> str:
     """SHA-256. The user's cache keeps that of a large file, so that a machine reads it once for all its processes."""
     if (before := state_of(path)) and before[0] >= CACHED_FROM_BYTES and before[2] < file_clock_ns():
-        folder = os.path.join(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "evoring", "digests")
+        folder = os.path.join(own_cache(), "digests")
         with suppress(OSError):
             os.makedirs(folder, exist_ok=True)
             name = digest((os.path.realpath(path), os.stat(path).st_ino, before), 16).hex()

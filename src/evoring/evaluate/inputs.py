@@ -91,7 +91,7 @@ class Inputs:
         self.on_shared_folder: Callable[[], None] = lambda: None  # a fork is about to work in its server's folder
         self.states: dict[str, object] = {}  # as last read
         self._environment = {name: value for name, value in os.environ.items() if name not in VOLATILE}
-        declared = map(settings.path_of, (*settings.inputs, *settings.outputs))
+        declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
         self._exempt = tuple(f"{each}/" for path in declared for each in (path, os.path.realpath(path)))
         self._loading: dict[str, State | None] | None = {}  # every file that the load has read, by path
         self._loaded: set[str] = set()

@@ -28,6 +28,7 @@ STORE = "evoring-snapshots"
 MOST_FILES, MOST_BYTES = 5000, 256_000_000
 NAMED_INPUTS = 1000  # a declared folder of more files has one digest for them all
 EXECUTABLE = "+x"  # follows the digest of a program
+_DRAFT = ".evoring-snapshot-"
 _IGNORED = (
     ".git", ".hg", ".svn", ".idea", ".vscode", ".ipynb_checkpoints", ".*cache", ".DS_Store", ".*.sw?", "*~", ".nfs*",
     ".env", ".env.*", "*.env", ".envrc", ".netrc", ".ssh", ".aws", ".config", "nohup.out", "slurm-*.out",
@@ -50,7 +51,7 @@ def with_snapshot(run: Run) -> Run:
     try:
         paths = _project_files(settings, left_out) if settings.has_project else {}
         variables = {name: variable_digest(name, os.environ.get(name)) for name in settings.environment}
-        atexit.register(shutil.rmtree, folder := tempfile.mkdtemp(prefix=".evoring-"), ignore_errors=True)
+        atexit.register(shutil.rmtree, folder := tempfile.mkdtemp(prefix=_DRAFT), ignore_errors=True)
         (draft := Path(folder, STORE, "draft")).mkdir(parents=True)
         files = {name: _copy(path, draft / "files" / name) if path.is_file() else "" for name, path in paths.items()}
         snapshot = Snapshot(files, input_digests(settings), variables, tuple(left_out))
@@ -171,6 +172,12 @@ def store(run: Run, folder: Path) -> Path:
                     f"{some_of(wrong)}. Copy the folder {STORE} from beside the original run file to this machine's"
                 )
     return target
+
+
+def remove_draft(run: Run) -> None:
+    """The copies that `with_snapshot` has made. A launcher lives for weeks, and may be killed in the end."""
+    if os.path.basename(run.folder).startswith(_DRAFT):
+        shutil.rmtree(run.folder, ignore_errors=True)
 
 
 def _fill(run: Run, target: Path) -> Iterator[str]:
