@@ -62,7 +62,7 @@ def edit(folder, name, text):
 
 @pytest.mark.parametrize(("what", "when"), [("module", "restart"), ("module", "recycle"), ("data", "running")])
 def test_an_edited_fitness_stops_the_peer_and_adds_nothing(tmp_path, new_ring, what, when):
-    ring = ring_of(tmp_path, new_ring)
+    ring = ring_of(tmp_path, new_ring, problem=PROBLEM + "os.getpid()\n")  # so that a new worker loads the edit
     edit(tmp_path, *EDITS[what])
     if when == "restart":
         ring.kill(0)
