@@ -54,7 +54,7 @@ def test_a_run_keeps_the_rules_that_it_began_with(save):
     write_run(create_run(search, 3, {}), run_file := path.with_name("run.toml"))
     assert PitchProblem(**load_run(run_file).problem.options).data.task.period == 360
     run_file.write_text(run_file.read_text().replace(f"format = {RUN_FORMAT}", "format = 3"))
-    assert PitchProblem(**load_run(run_file).problem.options).data.task.period == 0
+    assert PitchProblem(**load_run(run_file).problem.options).data.task.period is None
     refuse_changes(RingFolder(path.parent), load_run(run_file), search, 3)
 
 

@@ -12,7 +12,7 @@ from evoring.peer.change import next_config, wishes
 from evoring.peer.change.founding import AskFounder, Founding
 from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.lifecycle import Lifecycle
-from evoring.peer.quorum import register
+from evoring.peer.quorum import generations, register
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.register import Register
 from evoring.peer.search.breeder import Breeder
@@ -143,13 +143,7 @@ def keeping_quiet_about_a_fork(patch):
 
 @bug("remedies", "recover-by-mistake", "in different rings")
 def never_healing_a_fork(patch):
-    merge = Register.merge
-
-    def merge_descendants(own, run_state, config=None):
-        if config is None or config.descends_from(own._ctx.config) is not False or not own._ctx.config.epoch:
-            merge(own, run_state, config)
-
-    patch(Register, "merge", merge_descendants)
+    patch(generations, "move_for", lambda *configs: generations.Move.STAY)
 
 
 @pytest.mark.parametrize("name", bug.planted)
