@@ -13,3 +13,5 @@
 **Cost.** One datagram for each pass that fails, and at times one more table. The peer after one that cannot send streams gets only bare copies, and fetches its table every two laps.
 
 **Tried and failed.** With the bare copy alone, counts did not get round the smaller side: a holder gave way to the other side's heartbeats before it had reached its own. A new token for a side that is passed by was rejected on paper. The higher token ends the lower, so the sides would take turns.
+
+**Since then** the token [fits in a datagram](../census.md), and this fix is gone. The test stays.

@@ -25,3 +25,5 @@
 **Test.** `tests/peer/test_counts_after_a_restart.py`.
 
 **Cost.** While a row is with nobody in reach, each status of a finished run polls. The count can also rise after the finish, if a peer that lost its disk finds more of its work late; one run of `crowded-reads` showed that.
+
+**Since then** a [census](../census.md) has replaced this poll. The tests stay.

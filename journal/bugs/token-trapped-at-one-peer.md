@@ -13,3 +13,5 @@
 **Cost.** The ring is without a moving token once, for about 13 s (simulated).
 
 **Tried and failed.** The first version took any exchange of progress tables as proof that the peer could send again. A small table fits in a datagram where the token does not, so the peer trapped each new token, and those after it still saw none for 50 s.
+
+**Since then** the token [fits in a datagram](../census.md), and this fix is gone. The test stays.

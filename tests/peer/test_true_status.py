@@ -150,7 +150,7 @@ def test_a_peer_that_wakes_owns_up_to_its_old_counts_gets_new_ones_and_does_not_
     run, (first, told) = follow(
         calm(5, ISLANDS, workload=Shape(cost_s=0.2), warm_up=0, duration_s=45, faults=faults), script
     )
-    assert first.counts_age_s > 25 and health(first).level != "healthy"
+    assert first.counts_age_s > 25 and health(first).pressing == ["old_counts"] and not health(told).pressing
     assert "no_token" not in {each.kind for each in (*first.obstacles, *told.obstacles)}
     assert told.counts_age_s < 1 and told.evaluations >= made(run, 38)
 

@@ -1,6 +1,6 @@
 """The ids that this peer has evaluated lately, which the ring may not know to be done (E1).
 
-A grant becomes known a lap after its result is saved, and reaches a disk up to half a minute later. An exit in between
+A grant becomes known soon after its result is saved, and reaches a disk up to half a minute later. An exit in between
 would let the structure be evaluated again. So a peer notes the ids of its saved results on its own disk, and tells
 their replicas as it exits and when it has started again.
 """
