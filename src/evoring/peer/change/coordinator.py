@@ -155,9 +155,11 @@ class Coordinator:
         return True
 
     async def _await_a_lull(self) -> None:
-        began = now()
+        began, next_step_s = now(), 0.0
         while True:
-            spacing_s = SPACING_S + self._ctx.members.size * SPACING_PER_PEER_S + self._reconfigurer.next_step_s
+            # One quick write on this disk does not show that another hub's round has stalled.
+            next_step_s = max(next_step_s, latest_s) if (latest_s := self._reconfigurer.next_step_s) else 0.0
+            spacing_s = SPACING_S + self._ctx.members.size * SPACING_PER_PEER_S + next_step_s
             lull_at = max(self._register.agreement_changed_at + spacing_s, self._new_asker_at + self._lull_s)
             if (left_s := min(lull_at, began + LONGEST_WAIT_SPACINGS * spacing_s) - now()) <= 0:
                 return
