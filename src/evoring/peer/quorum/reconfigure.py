@@ -85,7 +85,7 @@ class Reconfigurer:
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
                 thorough = bool(present) or (register.run_state.agreement.is_at_rest and not is_decided)
                 began = now()
-                committed = await register.read_with_writeback(thorough, caught_up=True, present=present)
+                committed = await register.read_with_writeback(thorough, True, present, self._needs_scores(present))
                 self._had_a_quorum = committed is not None
                 if committed is None:
                     raise register.no_majority()
@@ -107,6 +107,10 @@ class Reconfigurer:
                     await self._give_way((back_off_s + rest_s) * (1 + self._ctx.rng.random()))
                     number, back_off_s = self._promise(), min(1.5 * back_off_s, ABANDONED_S)
         raise Unsure("other changes kept coming first; try again")
+
+    def _needs_scores(self, present: PeerSet) -> bool:
+        """A recovery and the finish must have the latest best. No other change reads it."""
+        return bool(present) or not self._register.awaited
 
     async def _give_way(self, longest_s: float) -> None:
         """To the proposer that has outbid this one, whose remaining steps take as long as this one's did."""

@@ -311,12 +311,14 @@ class Register:
         raise self.no_majority()
 
     async def read_with_writeback(
-        self, thorough: bool = False, caught_up: bool = False, present: PeerSet = NOBODY
+        self, thorough: bool = False, caught_up: bool = False, present: PeerSet = NOBODY, with_scores: bool = True
     ) -> Committed | None:
         """Run state that a majority has synced, and that cover all that were settled before. None without a majority.
 
         `thorough` also waits for the rest of the live peers. `caught_up` counts only caught-up voters. With `present`,
         all of those peers must agree, the votes of the others are taken as given, and lost disks count again.
+        Without `with_scores`, a newer best or floor is not written back, which would take a second round of syncs.
+        The round that brings the state across to new voters always writes them back.
         """
         deadline = now() + READ_S
         read: RunState | None = None
@@ -338,7 +340,12 @@ class Register:
             elif self.has_quorum(replies, caught_up):
                 if read is None or read.agreement.version != config.version:
                     read = written.merge_across_epochs(replies.answer.run_state or written)
-                if written.dominates(self._trimmed(read)):
+                due = (
+                    read
+                    if with_scores or not written.agreement.transferred
+                    else replace(read, best=written.best, floor=written.floor)
+                )
+                if written.dominates(self._trimmed(due)):
                     if self.has_quorum(replies, caught_up=True):
                         self.last_committed = self._trimmed(self.last_committed.merge_across_epochs(written))
                     return Committed(written, config, replace(replies.answer, busy=busy))
