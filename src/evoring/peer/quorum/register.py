@@ -244,8 +244,6 @@ class Register:
             ctx.log("epoch", epoch=config.epoch, digest=config.version[1], members=count, joint=joint, **whole)
         if merged.agreement != before:
             self.agreement_changed_at = now()
-            if merged.agreement.promised > (0, 0) or not merged.agreement.transferred:
-                ctx.store.expect_another_vote()
         self.run_state = self._trimmed(merged)
         self._derive()
         self._tell_listeners()
@@ -286,9 +284,7 @@ class Register:
                 stored.write_mark(connection, NO_MARK if is_lost else self._ctx.mark())
             return stored.write(connection, saved, changed)
 
-        if not await self._ctx.store.write(
-            write, is_vote=not saved.agreement.transferred or saved.agreement != self._saved.agreement
-        ):
+        if not await self._ctx.store.write(write):
             return False
         self._saved, self._saved_digest, self._saved_config = saved, saved.digest(), config
         self._saved_as_lost = is_lost if marks else self._saved_as_lost

@@ -20,8 +20,6 @@ RETRY_S = 2.0
 READ_RETRY_S = 0.5
 LONGEST_PATIENCE_S = 20.0
 SLOW_S = 4.0
-YIELDS_FROM_S = 0.5
-LONGEST_YIELD_S = 7.0
 
 
 class Unreadable(Unsure):
@@ -37,7 +35,7 @@ class Store:
         self._disk = disk
         self._log = log
         self._has_tables = False
-        self._failed_at = self._slow_until = self._next_vote_by = float("-inf")
+        self._failed_at = self._slow_until = float("-inf")
         self._writes_due: list[float] = []  # of those under way
 
     @property
@@ -71,12 +69,8 @@ class Store:
         """Raises Unreadable. `work` is skipped, for None, only if nothing has ever been written to this disk."""
         return await self._read(work) if self._has_tables else None
 
-    async def write(
-        self, work: Callable[[sqlite3.Connection], T], commit_delay_s: float = 0.0, is_vote: bool = False
-    ) -> T | None:
+    async def write(self, work: Callable[[sqlite3.Connection], T], commit_delay_s: float = 0.0) -> T | None:
         """What `work` gave, which must not be None, once that is synced. None if nothing was written."""
-        if is_held := not is_vote and now() + commit_delay_s < self._next_vote_by:
-            commit_delay_s = self._next_vote_by - now()
         try:
             if not self._has_tables:
                 await self._disk.write(schema.create)
@@ -91,18 +85,9 @@ class Store:
         except (DiskError, DiskDamaged) as error:
             self._note(error)
             return None
-        self.trouble, self.write_s = None, self.write_s if is_held else max(0.0, now() - due)
+        self.trouble, self.write_s = None, max(0.0, now() - due)
         self.patience_s = min(max(2 * self.write_s, 0.9 * self.patience_s), LONGEST_PATIENCE_S)
         return result
-
-    def expect_another_vote(self) -> None:
-        """A change of config takes several votes in a row, each of which would wait for the sync that is under way.
-
-        On a slow disk, other writes therefore wait a while for the next vote, and share its sync. On a very slow one,
-        repair has no time for that.
-        """
-        if YIELDS_FROM_S < self.write_s < LONGEST_YIELD_S:
-            self._next_vote_by = now() + min(3 * self.write_s, LONGEST_YIELD_S)
 
     async def get(self, key: str, kind: type[T]) -> T | None:
         """None if there is no such key. Raises Unreadable."""
