@@ -117,7 +117,8 @@ class Migration:
             while self._unsent and self._writer.has_enough_peers():
                 record = self._unsent[0]
                 if outbox.records.get(record.id) is record:
-                    if record.id not in self._receipts and not self._window.has_room(len(record.body)):
+                    has_room = self._window.has_room(len(record.body), self._ctx.store.write_s)
+                    if record.id not in self._receipts and not has_room:
                         break
                     self._window.enter(record.id, len(record.body))
                     self._ctx.spawn(self._deliver(record))

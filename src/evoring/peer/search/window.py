@@ -28,8 +28,10 @@ class Window:
     def __contains__(self, id: bytes) -> bool:
         return id in self._sizes
 
-    def has_room(self, size_bytes: int) -> bool:
-        fits = len(self._sizes) < self._limit_entries and self._used_bytes + size_bytes <= self._limit_bytes
+    def has_room(self, size_bytes: int, own_disk_s: float) -> bool:
+        """After a cut no holder has answered yet, so this peer's own disk stands for theirs."""
+        entries = WIDENED_ENTRIES if own_disk_s > USUAL_DISK_S else self._limit_entries
+        fits = len(self._sizes) < entries and self._used_bytes + size_bytes <= self._limit_bytes
         return fits or not self._sizes
 
     def enter(self, id: bytes, size_bytes: int) -> None:
