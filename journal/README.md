@@ -14,6 +14,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 |---|---|---|
 | Protocols | [Successor lists](successor-lists.md) | A fixed roster, sloppy quorums of full replicas, repair by pulling |
 | | [Sets of blobs](sets-of-blobs.md) | One service copies everything, with credit at both ends |
+| | [Slow disks](slow-disks.md) | Fewer rounds of syncs in a finish and a drain |
 | | [Ballots](ballots.md) | One register of facts; crash vectors compared by digest |
 | | [Sure peers](sure-peers.md) | The best waits for every peer after a power cut |
 | | [Premature ends](premature-ends.md) | Conclusions count only beside their rules; only the ring knows that it has run out |

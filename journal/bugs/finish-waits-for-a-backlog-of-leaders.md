@@ -44,4 +44,4 @@ It is now also at most 5 MB. In the simulated test the finish then takes 21 s; w
 ## What is left
 
 A peer that is cut off must go on evaluating (P7), and may drop no result that could rank (P8). One whose holders' disks fail goes on too. Such a backlog is bounded only by `archive.size`, and the finish waits until it is delivered:
-43 s in the simulator, after a cut of 45 s and with syncs of 3 s. `tests/known_issues/test_backlog.py` shows it.
+43 s in the simulator, after a cut of 45 s and with syncs of 3 s. [A wider window](../slow-disks.md) now delivers that backlog in two rounds.

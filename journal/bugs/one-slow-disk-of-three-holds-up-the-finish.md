@@ -27,5 +27,4 @@ Seconds from `stop` to the finish, on real peers of a loaded machine, one run ea
 
 ## What is left
 
-With syncs of 2 s or more the finish still takes over 30 s: the backlog drains at one window for every sync or two, and the finish's own steps each wait for that disk. With 3 s the simulator takes 42 s, and 96 s without the third change.
-`tests/known_issues/test_backlog.py` shows it.
+With syncs of 3 s the simulated finish still took 42 s, and 96 s without the third change. [A wider window](../slow-disks.md) has since halved that.

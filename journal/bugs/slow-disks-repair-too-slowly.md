@@ -30,4 +30,4 @@ On seven real peers, with a sleep in each sync, the first holders were killed an
 
 That fix still lost entries with syncs of 6 s, since a copy took a read and a write, and each waited for up to three syncs. [Sets of blobs](../sets-of-blobs.md#syncs-in-a-row) have replaced it, and keep the promise with syncs of 12 s.
 
-A drain is still slow. With syncs of 2.5 s it took 107 s. Before the fix the command gave up after 174 s, with "other changes kept coming first". Each was one run, and other fixes lie between them.
+A drain [is still slow](../slow-disks.md). With syncs of 2.5 s it then took 107 s. Before the fix the command gave up after 174 s, with "other changes kept coming first". Each was one run, and other fixes lie between them.

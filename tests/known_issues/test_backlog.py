@@ -1,14 +1,15 @@
-"""The finish waits for a backlog of leaders, which a cut (P7) or a very slow disk leaves."""
+"""A finish and a drain each take about eight steps in a row, and each step waits for up to two syncs."""
 
 from evoring.proving.faults import Partition, SlowDisk, Stop
 from evoring.proving.workload import Shape
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_stalled_deliveries import ARCHIVE, finish_with_one_slow_disk_s
+from tests.peer.test_slow_drain import drain_on_slow_disks_s
+from tests.peer.test_stalled_deliveries import ARCHIVE
 from tests.peer.test_true_reasons import SMALL, Steps
 from tests.peer.watched import calm, events, watch
 
 
-@known("the finish waits for all the leaders that were found during a cut")
+@known("each step of the finish waits for the disks")
 def test_a_run_on_slow_disks_finishes_within_30_seconds_of_a_stop_after_a_cut():
     slow = SlowDisk(at_s=0, for_s=90, sync_s=3, victims="everyone")
     faults = slow, Partition(at_s=0, for_s=45, victims=(0,)), Stop(at_s=50)
@@ -18,7 +19,7 @@ def test_a_run_on_slow_disks_finishes_within_30_seconds_of_a_stop_after_a_cut():
     demand(took_s < 30, took_s)
 
 
-@known("every leader waits for the slow disk, and so does each step of the finish")
-def test_a_ring_of_three_finishes_within_30_seconds_of_a_stop_though_one_disk_takes_3_seconds_to_sync():
-    took_s = finish_with_one_slow_disk_s(3)
+@known("each vote waits for the sync that is under way, and then for its own")
+def test_a_drain_takes_under_30_seconds_though_all_disks_take_2_5_seconds_to_sync():
+    took_s = drain_on_slow_disks_s()
     demand(took_s < 30, took_s)

@@ -71,4 +71,13 @@ def test_a_ring_of_three_with_one_slow_disk_finishes_within_30_seconds_of_a_stop
 
 
 def test_writes_do_not_keep_timing_out_on_a_holder_whose_disk_is_slower_than_the_writers():
-    assert finish_with_one_slow_disk_s(3) < 75
+    assert finish_with_one_slow_disk_s(3) < 30
+
+
+def test_the_backlog_of_a_cut_is_delivered_within_15_seconds_of_a_stop_though_all_disks_are_slow():
+    slow = SlowDisk(at_s=0, for_s=70, sync_s=3, victims="everyone")
+    faults = slow, Partition(at_s=0, for_s=45, victims=(0,)), Stop(at_s=50)
+    scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=0.1), faults=faults, warm_up=1, duration_s=70)
+    run = watch(scenario, problem=Steps(1), must_pass=False)
+    after_s = [each.time - events(run, "stopping")[0].time for each in events(run, "replicated")]
+    assert sum(each > 0 for each in after_s) > 500 and max(after_s) < 15

@@ -1,0 +1,27 @@
+"""A drain is two changes of config and a hand-over, and each of their steps waits for the disks."""
+
+import asyncio
+
+from evoring.peer.change.command import Command
+from evoring.proving.faults import SlowDisk
+from evoring.proving.workload import Shape
+from tests.peer.test_configure import follow
+from tests.peer.test_history_copies import SMALL
+from tests.peer.watched import calm, events, evolving
+
+
+def drain_on_slow_disks_s():
+    async def script(stage, machines):
+        await asyncio.sleep(19.8)
+        node = evolving(machines)[2]
+        node.ctx.spawn(node.operator.drain(Command(None), [1]))
+        return stage.now()
+
+    slow = SlowDisk(at_s=8, sync_s=2.5, victims="everyone")
+    scenario = calm(7, SMALL, workload=Shape(cost_s=0.3), warm_up=0, duration_s=80, settle_s=0, faults=(slow,))
+    run, began = follow(scenario, script)
+    return events(run, "left")[0].time - began
+
+
+def test_a_best_that_keeps_moving_does_not_double_the_rounds_of_a_drain():
+    assert drain_on_slow_disks_s() < 52
