@@ -29,7 +29,7 @@ Details that matter:
 - **The sender ranks a transfer,** since only it knows whether it has the last copy. That replaced the offers that were marked as put off.
 - **New results and changes of up to 500 KB are still pushed.** They are nearly all the traffic of a calm ring, and a pull would add four messages to each.
 - **Evaluation slows for any healthy holder.** Before, only the newest copy counted. On a link of 12 Mbit/s the third copy lacked up to 146 results, and now 29. A holder that took two rows of history a second was 470 rows behind after 150 s, and now 62 (simulated).
-- **Members that have died are not sent** once the offered version is 5 s old. That happens only once between two confirmations, since [a copy that chases newer versions never ends](bugs/copies-of-islands-never-catch-up.md).
+- **Members that have died are not sent** once the offered version is 5 s old. In one simulated run on a narrow link, their share of the credit fell from 6% to 3%. That happens only once between two confirmations, since [a copy that chases newer versions never ends](bugs/copies-of-islands-never-catch-up.md).
 
 ## The hash
 

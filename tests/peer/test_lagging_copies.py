@@ -7,11 +7,13 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.ports import History
+from evoring.peer.saved.replicator import Replicator
+from evoring.proving.faults import Partition
 from evoring.proving.workload import Shape
 from tests.peer.test_founding import play
 from tests.peer.test_history_copies import SMALL, disks  # noqa: F401
 from tests.peer.test_narrow_uplinks import busy_ring
-from tests.peer.watched import calm, evolving
+from tests.peer.watched import calm, evolving, watch
 
 
 def test_the_third_copy_of_the_islands_keeps_up_too(monkeypatch):
@@ -51,3 +53,22 @@ def test_a_peer_does_not_outrun_the_copies_of_its_history(disks, monkeypatch):  
     scenario = calm(2, SMALL, workload=Shape(cost_s=0.2, weights_bytes=100), warm_up=0, duration_s=152, settle_s=1)
     made, copied = play(scenario, script, must_pass=False)[1]
     assert made - copied < 100 and copied > 150
+
+
+def test_members_that_died_while_a_holder_pulled_slowly_are_not_sent(monkeypatch):
+    monkeypatch.setattr(Outbox, "post", lambda *_, **__: None)
+    read_blobs, withheld = Replicator.read_blobs, []
+
+    def note(replicator, wanted, room_bytes):
+        blobs = read_blobs(replicator, wanted, room_bytes)
+        offered = replicator._sending.get(wanted.receiver)
+        if offered and (ref := wanted.names[0]) in offered[0].snapshot.records and not (blobs and blobs[0].name == ref):
+            withheld.append(ref in replicator.committed.records)
+        return blobs
+
+    monkeypatch.setattr(Replicator, "read_blobs", note)
+    islands, cut = IslandSettings(count=1, population=20, founders=20), Partition(at_s=10, for_s=12, victims=(3,))
+    watch(
+        replace(busy_ring(islands, ArchiveSettings(size=1), cut, duration_s=60, mb_s=1.5), settle_s=0), must_pass=False
+    )
+    assert withheld and not any(withheld)  # none of them was alive
