@@ -19,6 +19,8 @@ An *inventory* is what one database holds, without the weights (`peer/inventory.
 
 A live ring does not stand still, so it is read in at least two rounds; `results/backup/taking.py` has the argument. Two first rules were too strict, and a test that killed two of five peers under a backup showed both. It demanded the history from every peer that had ever answered, and every result in the outbox of a peer that had since died. Neither had been acknowledged, and it waited for both until its time was up.
 
+A third rule was [too lax](bugs/backup-passes-for-whole.md).
+
 An incomplete backup gets its own seal beside the last whole one. Otherwise an hourly job would replace a good backup with a bad one in the very outage that it is for.
 
 Measured with `tests/ring/backup_at_scale.py` and variants of it, once each. Evaluations slept, and the peers and the client shared 3 cores. Times include about 1 s to start the command.
@@ -57,6 +59,7 @@ Three guesses were wrong. One of 160 random simulated forks called too few ranks
 
 ## What is left
 
+- After a run has lost or retired a few disks, one member that stays down makes every backup incomplete. Evidence that repair has run since would end that, but the members' tallies lack what a cut-off side has acknowledged.
 - Each peer scores an equal share of the ids, so the narrowest machine sets the pace of a fork.
 - A peer that is paused as a backup begins holds it up for 30 s.
 - A restored run's plot of progress begins at the restore.

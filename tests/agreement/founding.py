@@ -129,7 +129,8 @@ class Model:
 
     def _real(self, process: Process, founded: list) -> Founding:
         config = SimpleNamespace(is_started=process.is_started)
-        rpc, run, health = mock.Mock(["serve"]), SimpleNamespace(peers=self.scene.roster), SimpleNamespace(slack_s=0.0)
+        rpc, health = mock.Mock(["serve"]), SimpleNamespace(slack_s=0.0)
+        run = SimpleNamespace(peers=self.scene.roster, fork=SimpleNamespace(restores=None))
         ctx = SimpleNamespace(config=config, rpc=rpc, run=run, health=health, rng=Random(0))
         seeds = [str(place) for place in range(self.scene.processes)]
         real = Founding(ctx, process.me, seeds, asyncio.Event(), lambda *both: founded.extend(both))

@@ -6,15 +6,15 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.search import Restored
+from evoring.model.search import ArchiveSettings, Restored
 from evoring.peer import inventory
 from evoring.proving.faults import Kill
 from evoring.proving.history import Evaluation
 from evoring.proving.sim import stage
 from evoring.proving.sim.disk import Medium
-from evoring.proving.sim.old_run import OldFolders, fork_of
+from evoring.proving.sim.old_run import LEADERS, OldFolders, fork_of
 from evoring.results.fork.folders import run_before
-from evoring.results.fork.part import Part
+from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.merge import Merge
 from tests.peer.test_imports import draw_out, fork, read_before_the_finish
 from tests.peer.watched import watch
@@ -25,7 +25,7 @@ FAULTS = Kill(at_s=2, for_s=2, victims=(0,)), Kill(at_s=8, for_s=2, victims=(2,)
 @pytest.fixture(autouse=True)
 def only_place_0_has_a_backup(monkeypatch):
     def look(source):
-        return {id: str(id) for id in range(len(source._old.images)) if source._place == 0}, []
+        return {id: str(id) for id in range(PARTS_OF_A_BACKUP) if source._place == 0}, []
 
     @contextmanager
     def open(source, id):
@@ -47,12 +47,12 @@ def only_place_0_has_a_backup(monkeypatch):
 
 def test_every_peer_of_a_fork_helps_to_score_it_again():
     run = watch(fork(4, 6, *FAULTS, fitness="declared"))
-    assert read_before_the_finish(run) == set(range(6))  # and the checker demands each entry
+    assert read_before_the_finish(run) == set(range(PARTS_OF_A_BACKUP))  # and the checker demands each entry
     assert {each.peer for each in run.history.all(Evaluation)} == set(range(4))
 
 
 def test_a_restore_scores_nothing_again(monkeypatch):
     monkeypatch.setattr(stage, "fork_of", lambda new: replace(fork_of(new), restores=Restored((), 0.0, 0)))
-    run = watch(fork(4, 6, *FAULTS))
-    assert read_before_the_finish(run) == set(range(6))
+    run = watch(fork(4, 6, *FAULTS, archive=ArchiveSettings(size=LEADERS)))
+    assert read_before_the_finish(run) == set(range(PARTS_OF_A_BACKUP))
     assert len(run.history.all(Evaluation)) == 1, "the search's own budget"

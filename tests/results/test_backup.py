@@ -9,13 +9,16 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, InvalidInput
+from evoring.model.search import Fork
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import RunState
 from evoring.results.backup import taking, writer
 from evoring.results.backup.folder import Backup
 from evoring.results.collect import from_seal
+from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.folders import Folders
+from evoring.results.seal.seal import Islands
 from tests.results.test_export import hill, hill_ring, put, table
 from tests.results.test_incomplete import ENTRIES, damage, disk
 from tests.ring.harness import contents, evoring, refusal
@@ -78,6 +81,7 @@ def test_one_that_lacks_an_entry_says_so_and_leaves_the_whole_one(tmp_path):
     said = evoring("backup", "--dir", tmp_path / "ring", "--out", tmp_path / "backup", code=1).stderr
     assert "1 entries have no intact copy in reach; the best has the fitness -1.75" in said
     assert read(run, tmp_path)[:2] == (ENTRIES[2:], [])
+    assert "holds a later backup" in evoring("export", "--dir", tmp_path / "backup", "--out", tmp_path / "out").stderr
     latest = read(run, tmp_path, latest=True)
     assert (latest.candidates, latest.exact_to) == ([ENTRIES[0], *ENTRIES[2:]], 1)
 
@@ -141,6 +145,17 @@ def test_a_dead_disk_from_before_a_recover_brings_results_and_no_settings(tmp_pa
             stored.write(connection, RunState(), config)
     back_up(run, tmp_path)
     assert (read(run, tmp_path).candidates, read(run, tmp_path).settings) == (ENTRIES, recovered.settings)
+
+
+def test_an_entry_is_in_the_same_part_of_every_backup(tmp_path):
+    def parts():
+        return [{item.id for item in Part(backup, Fork(), id).items} for id in range(PARTS_OF_A_BACKUP)]
+
+    back_up(hill_ring(tmp_path, [ENTRIES] * 3), tmp_path)
+    backup = Backup.open(tmp_path / "backup")
+    before = parts()
+    backup.seal = replace(backup.seal, members=[1, 4], islands=[Islands(4, [backup.seal.entries()], [])])
+    assert parts() == before and sum(map(len, before)) == len(ENTRIES)
 
 
 def test_it_writes_into_no_folder_that_is_in_other_use(tmp_path):

@@ -1,6 +1,7 @@
 """A backup of a live ring has all that was acknowledged, whatever the peers do meanwhile."""
 
 import csv
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -69,3 +70,14 @@ def test_it_says_so_if_the_ring_has_lost_an_entry_that_it_does_not_have(ring, tm
             "the ring has lost every copy of 2 acknowledged entries"
             in taking.from_ring(ring.anyone, writer, 0, print)[1]
         )
+
+
+def test_a_peer_that_has_lost_its_disk_does_not_make_up_for_two_that_are_down(ring, tmp_path):
+    ring.await_evaluations(0, 60)  # so that its islands have been copied
+    ring.kill(0)
+    shutil.rmtree(ring.data(0))
+    ring.boot(0)
+    ring.await_voting(0)
+    ring.kill(1, 2)
+    said = evoring("backup", *ring.at, "--out", tmp_path / "backup", "--wait", 0, code=1).stderr
+    assert "may hold every copy of some entries" in said

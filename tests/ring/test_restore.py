@@ -75,11 +75,13 @@ def test_its_export_is_scored_again_by_the_code_in_it(old, tmp_path):
     assert best["rescored"] == best["fitness"] == max(each.fitness for each in old[1].values())
 
 
-def test_it_denies_no_entry_while_it_is_being_restored_even_after_a_stop(old, tmp_path, launch):
+@pytest.mark.parametrize("kind", ["packs", "files"])
+def test_it_denies_no_entry_while_it_is_being_restored_even_after_a_stop(old, tmp_path, launch, kind):
     evoring("restore", old[0], "--dir", new := tmp_path / "ring", "--peers", 1)
-    (pack := next((new / "restored" / "packs").iterdir())).rename(away := tmp_path / "away")
+    (pack := next((new / "restored" / kind).iterdir())).rename(away := tmp_path / "away")
     ring = launch("run", "--keep-serving", dir=new)
-    assert f"{pack} is missing" in until(lambda: ring.events(0, "import_waits"), "the import to wait")[0]["error"]
+    error = until(lambda: ring.events(0, "import_waits"), "the import to wait")[0]["error"]
+    assert (f"{pack} is missing" if kind == "packs" else "its file for the history") in error
     best = max(old[1].values(), key=lambda each: each.fitness)
     until(lambda: ring.ask(0, Client.stop) or True, "the stop")
     for read in (Client.best, Client.top, lambda client: client.get(best.id)):
@@ -108,6 +110,14 @@ def test_no_rank_is_exact_at_or_below_a_leader_that_was_lost_with_the_backup(old
     evoring("restore", backup.path, "--dir", new.path, "--partial")
     evoring("run", "--dir", new.path, "--peers", 1)
     assert from_disks(new.load_run(), new.all_data(), 1).exact_to == 2
+
+
+def test_nor_is_one_below_the_old_floor_though_there_is_more_room_now(old, tmp_path):
+    evoring("restore", old[0], "--dir", (new := RingFolder(tmp_path / "ring")).path)
+    new.run_file.write_text(new.run_file.read_text().replace("\nsize = 10\n", "\nsize = 500\n"))
+    evoring("run", "--dir", new.path, "--peers", 1)
+    found = from_disks(new.load_run(), new.all_data(), 1)
+    assert found.exact_to == 10 and len(found.candidates) > len(old[1])
 
 
 def test_a_fork_of_it_keeps_pruned_and_failed_trials_and_no_old_score(old, tmp_path):

@@ -10,7 +10,7 @@ from evoring.evaluate import updates
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
 from evoring.results.backup import restoring, taking
-from evoring.results.backup.folder import INCOMPLETE, WHOLE
+from evoring.results.backup.mark import WHOLE, warn_of_a_later_one
 from evoring.results.backup.writer import writing
 from evoring.system.terminal import print_json, say, warn
 
@@ -29,7 +29,7 @@ def backup(
     run = updates.latest(as_written := target.load_run(run_file))
     with stopped_source(run, target, data) as source, writing(out, run) as writer:
         for damage in writer.damaged.values():
-            warn(f"{damage}, so what it held is copied again")
+            warn(f"{damage}, so what it held is copied again, as far as the run still has that")
         if source:
             seal, lacks = taking.from_stopped(source, writer)
         else:
@@ -84,5 +84,5 @@ def restore(backup: Path, /, *, dir: Path, peers: int | None = None, partial: bo
     )
     for fault in faults:
         warn(f"the restored run lacks some of the old one: {fault}")
-    if not partial and (backup / INCOMPLETE).exists():
-        warn(f"{backup} also holds a later backup that is incomplete; --partial restores that one")
+    if not partial:
+        warn_of_a_later_one(backup)

@@ -16,6 +16,7 @@ from evoring.model.errors import Unsure
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.model.search import Run, configured
 from evoring.results.backup.folder import Backup
+from evoring.results.backup.mark import warn_of_a_later_one
 from evoring.results.collect import Collected, from_disks, from_ring, from_seal
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
@@ -88,7 +89,7 @@ def collect(
     run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int, partial: bool = False
 ) -> Collected:
     if not data and (backup := target.backup):
-        return from_seal(target.load_run(run_file), Backup.open(backup, latest=partial), with_weights)
+        return from_seal(target.load_run(run_file), _backup(backup, partial), with_weights)
     if disks := stopped_disks(target, data, partial):
         run = target.load_run(run_file)
         return with_held_records(from_disks(run, disks, with_weights), run, disks)
@@ -101,8 +102,14 @@ def stopped_source(
 ) -> AbstractContextManager[Sealed | None]:
     """The backup or the folders to read in place of asking the ring, if any. Raises Unsure."""
     if not given and (backup := target.backup):
-        return nullcontext(Backup.open(backup, latest=partial))
+        return nullcontext(_backup(backup, partial))
     return Folders(run, disks) if (disks := stopped_disks(target, given, partial)) else nullcontext()
+
+
+def _backup(path: Path, partial: bool) -> Backup:
+    if not partial:
+        warn_of_a_later_one(path)
+    return Backup.open(path, latest=partial)
 
 
 def stopped_disks(target: Target, given: tuple[Path, ...], partial: bool = False) -> list[Path]:

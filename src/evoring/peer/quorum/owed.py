@@ -1,6 +1,6 @@
 """What a fork or a restored run owes the run before it. It is part of the run state, so it outlasts every peer.
 
-The old run comes in *parts*, one for each of its ids: that peer's folder, or its share of a backup. Each part has a
+The old run comes in *parts*, which are the folders of its ids, or else fixed shares of a backup. Each part has a
 seal, which names the members of its day. The ring owes the parts of the latest members that any seal has named, and any
 other part that a peer has seen. A part is owed until a peer has imported it or an operator gives it up, so one that is
 missing never passes for one that is done.

@@ -29,13 +29,12 @@ from evoring.model.files import load_run_as_written
 from evoring.model.history import Store
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.results.backup.mark import FORMAT, MARK
+from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE
 from evoring.results.seal.seal import Seal
 
 T = TypeVar("T")
 
-WHOLE, INCOMPLETE, COPY = "seal", "incomplete", ".copy"
-PACKS, FILES = "packs", "files"
+COPY, FILES = ".copy", "files"
 THREADS = 8
 TAKE_WHAT_IS_LEFT = "`evoring restore --partial` goes on from what is left"
 _DIGEST_BYTES = 32

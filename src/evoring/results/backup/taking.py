@@ -194,7 +194,8 @@ def _lacks(seal: Seal, writer: Writer, due: set[bytes] | None, files: list[str])
         best = entries[-1].score * seal.sign + 0.0
         yield f"{len(entries):,} entries have no intact copy in reach; the best has the fitness {best!r}"
     if seal.may_lack_entries:
-        yield f"the disks of peers {_some(seal.unread)} were not read whole, and may hold every copy of some entries"
+        doubt = "and may hold every copy of some entries (start or retire them)"
+        yield f"the disks of peers {_some(seal.unread)} were not read whole, {doubt}"
     if absent := sorted(set(seal.unread) - {each.owner for each in seal.islands}):
         yield f"no copy of the islands of peers {_some(absent)} was found"
     if count := sum(ref not in writer and (due is None or ref in due) for ref in seal.members_of_islands()):

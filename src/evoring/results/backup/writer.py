@@ -25,10 +25,7 @@ from evoring.model.syncing import sync, sync_content
 from evoring.results.backup.folder import (
     COPY,
     FILES,
-    INCOMPLETE,
-    PACKS,
     THREADS,
-    WHOLE,
     Backup,
     Contents,
     Place,
@@ -37,7 +34,7 @@ from evoring.results.backup.folder import (
     paths_in,
     read_contents,
 )
-from evoring.results.backup.mark import FORMAT, MARK, is_backup
+from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE, is_backup
 from evoring.results.seal.seal import Seal
 
 PACK_BYTES = 16_000_000

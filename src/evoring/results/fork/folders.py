@@ -13,7 +13,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.model.search import Fork, Run
-from evoring.results.backup.mark import is_backup
+from evoring.results.backup.mark import is_backup, warn_of_a_later_one
 
 REMEMBERED = "from"
 
@@ -33,6 +33,7 @@ def check(run: Run, old: Path, new: Path) -> None:
         from evoring.results.backup.folder import Backup  # slow to import, and a launcher should stay small
 
         Backup.of_run(old, run.fork.run_id)
+        warn_of_a_later_one(old)
         return
     if not (folders := data_folders(old)):
         raise InvalidInput(f"{old} holds no peer's data; a peer that has nothing to import needs no --from")

@@ -128,7 +128,9 @@ class Intake:
             return archive_bytes / len(ctx.config.spans) / budget_of(ctx).segment_bytes
 
         if self.run.fork.restores:
-            index.coverage = index.coverage.merge(Coverage(gap=seal.board.gap, most_segments=len(seal.members)))
+            score, id = seal.board.floor  # the old ring dropped what was below it, though this one may have more room
+            gap = max(seal.board.gap, (score, id[:-1]))
+            index.coverage = index.coverage.merge(Coverage(gap=gap, most_segments=len(seal.members)))
         elif budgets() > OLD_ARCHIVE_SHARE:
             self.needs_disk_mb = needs_mb = math.ceil(2 * budgets() * ctx.run.archive.disk_mb)  # as much for the new
             self.log("import_waits", error=f"the old archive needs `evoring configure archive.disk_mb={needs_mb}`")
@@ -217,7 +219,8 @@ class Intake:
         """Each old peer's islands stay together, on the peer that has the same place among the new members."""
         if owner is None or not (new := list(self.ctx.config.staying)):
             return self.peer
-        return new[bisect.bisect_left(list(peerset.unpack(self.imports.members[1])), owner) % len(new)]
+        place = bisect.bisect_left(old := list(peerset.unpack(self.imports.members[1])), owner)
+        return new[(place if place < len(old) else owner) % len(new)]
 
     async def _pass_on(self, peer: int, request: Request[bool], size_bytes: int) -> bool:
         if peer == self.peer or not self.ctx.members.is_alive(peer):

@@ -22,6 +22,7 @@ from evoring.results.seal.seal import Seal, Sealed
 T = TypeVar("T")
 
 PROBES = 3
+PARTS_OF_A_BACKUP = 8
 MAY_PASS = (OSError, sqlite3.Error, InvalidInput, Unsure)  # the source may be on a file server that is away
 
 
@@ -40,7 +41,8 @@ class Part:
     def __init__(self, source: Sealed, fork: Fork, id: int, merge: Merge | None = None) -> None:
         """With the `merge` that made it, the seal is of one peer's folders, and the part is all that it lists.
 
-        Otherwise it is of a backup, which the old members' parts share out. Nothing else then has a copy of a result.
+        Otherwise it is of a backup, and nothing else has a copy of a result. A later backup may replace that one during
+        the import, so its parts go by the ids alone, and an entry that both have is in the same part of both.
         """
         self.source, self.seal, self.id = source, source.seal, id
         self.has_copies = merge is not None
@@ -52,9 +54,16 @@ class Part:
         self.items = _items(self.seal, id)
         self.files = sorted(self.seal.history)
         self.archive_bytes = self.seal.archive_bytes() / (merge.share_of_keys() if merge else 1)
+        self._members: Iterable[int] = self.seal.members or [id]
         if not merge:
-            self.items = [each for each in self.items if self._is_mine(each.id, each.homes)]
-            self.files = [name for name in self.files if self._is_mine(name.encode())]
+            places = {member: place for place, member in enumerate(sorted(self.seal.members))}
+            self.items = [
+                each._replace(homes=tuple((places.get(owner, owner), island) for owner, island in each.homes))
+                for each in self.items
+                if zlib.crc32(each.id) % PARTS_OF_A_BACKUP == id
+            ]
+            self.files = [name for name in self.files if zlib.crc32(name.encode()) % PARTS_OF_A_BACKUP == id]
+            self._members = range(PARTS_OF_A_BACKUP)
 
     @property
     def digest(self) -> bytes:
@@ -62,7 +71,7 @@ class Part:
 
     def facts(self) -> Imports:
         """What its seal says of the whole old run."""
-        members = self.seal.epoch, peerset.pack(peerset.of(self.seal.members or [self.id]))
+        members = self.seal.epoch, peerset.pack(peerset.of(self._members))
         return Imports(
             members,
             recovered=(self.seal.recoveries, *members) if self.seal.recoveries else Imports().recovered,
@@ -109,11 +118,6 @@ class Part:
 
     def _first(self, refs: Iterable[bytes]) -> Record | None:
         return next((record for ref in refs for record in self.source.records([ref])), None)
-
-    def _is_mine(self, name: bytes, homes: Sequence[tuple[int, int]] = ()) -> bool:
-        members = self.seal.members or [self.id]
-        able = [owner for owner, _ in homes if owner in members] or members
-        return self.id == able[zlib.crc32(name) % len(able)]
 
 
 class Source(Protocol):

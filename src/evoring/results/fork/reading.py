@@ -10,6 +10,7 @@ import functools
 from collections import Counter, deque
 
 from evoring.evaluate.problem import is_close
+from evoring.model.errors import InvalidInput
 from evoring.model.history import SEGMENT, catalogue, inherited
 from evoring.model.record import Record
 from evoring.peer.quorum.owed import Imports
@@ -108,7 +109,9 @@ class Reader:
         fork, with_scores = self._run.fork, self._may_keep(part) and not self._run.fork.drop_code
 
         def read(name: str) -> bytes | None:
-            if (content := found.read(name)) is None or fork.restores:
+            if (content := found.read(name)) is None and not part.has_copies:
+                raise InvalidInput(f"its file for the history {name} is missing or damaged")
+            if content is None or fork.restores:
                 return content
             return inherited(content, lambda row: with_scores and row.peer not in fork.drop_peers)
 

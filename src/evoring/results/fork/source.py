@@ -17,7 +17,7 @@ from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import is_backup
 from evoring.results.fork import folders
 from evoring.results.fork.importer import begin_importing
-from evoring.results.fork.part import Part
+from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.folders import Folders
 
 T = TypeVar("T")
@@ -65,7 +65,7 @@ class _OldRun:
             return {}, []
         if is_backup(self._old):
             self._backup = Backup.of_run(self._old, self._run.fork.run_id)
-            return dict.fromkeys(self._backup.seal.members or [0], self.where), []
+            return dict.fromkeys(range(PARTS_OF_A_BACKUP), self.where), []
         found, own = folders.of_the_old_run(self._run, self._old), set(folders.own(self._old, self._new))
         self._folders = found
         return {id: str(each[0]) for id, each in found.items()}, [id for id in found if own.intersection(found[id])]

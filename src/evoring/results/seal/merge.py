@@ -5,7 +5,6 @@ its work. So nothing depends on which folder is the latest, and a folder that is
 can add results but never hide any.
 """
 
-import bisect
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -16,7 +15,7 @@ from evoring.model.record import Record
 from evoring.model.search import Run, configured
 from evoring.peer.archive.store import Label
 from evoring.peer.inventory import Inventory
-from evoring.peer.membership import peerset, placement
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Version
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
@@ -104,7 +103,8 @@ class Merge:
         versions = [(owner, each) for owner in sorted(self._versions) for each in self._versions[owner]]
         islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
         leaders = sorted(each for each in self._leaders if each >= floor.rank or each.is_archived)
-        read, unread, may_lack_entries = self._unread(members, run.archive.copies)
+        read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
+        missing = len(unread) - sum(disk.peer is None and disk.is_sound for disk in self._disks.values())
         seal = Seal(
             run.problem.sign,
             self._results(islands, leaders, floor, (ref for _, each in versions for ref in each.head.outbox)),
@@ -116,9 +116,10 @@ class Merge:
             config.settings,
             read,
             unread,
-            may_lack_entries,
+            may_lack_leaders,
             self._imports.is_open(run.fork),
             len(config.origins),
+            may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
         )
         return replace(seal, board=replace(seal.board, gap=self._coverage.settled(seal.ranking()).gap))
 
@@ -149,8 +150,19 @@ class Merge:
                 results[ref] = each if retention == each.retention else replace(each, retention=retention)
         return results
 
+    def _emptied(self, members: list[int], unread: list[int]) -> int:
+        """How many other peers have ever lost a disk. Each may have had a copy of an entry that only the unread hold.
+
+        No number on a disk says whether repair has run since, so a loss counts however long ago it was.
+        """
+        stamps = ((owner, each.head.stamp) for owner, versions in self._versions.items() for each in versions)
+        lossy = {owner for owner, stamp in stamps if stamp.losses.recovered or stamp.losses.lost}
+        lossy |= self._versions.keys() - {disk.peer for disk in self._disks.values() if disk.states}
+        retired = len(self.config.retired) + len(self.config.members) - len(members)
+        return len(lossy.intersection(members).difference(unread)) + retired
+
     def _unread(self, members: list[int], copies: int) -> tuple[int, list[int], bool]:
-        """How many members' disks were read, which were not read whole, and whether entries may be missing with those.
+        """How many members' disks were read, which were not read whole, and whether leaders may be missing with those.
 
         A peer that was started on an empty disk, and never heard from the ring, makes up for nothing.
         """
@@ -160,17 +172,11 @@ class Merge:
         unnamed = [disk for disk in disks if disk.peer is None]  # each stands for some member
         read = len({disk.peer for disk in disks}.intersection(members)) + len(unnamed)
         sound = {disk.peer for disk in disks if disk.is_sound}
-        places = [place for place, member in enumerate(members) if member not in sound]
-        count, copies = len(places) - sum(disk.is_sound for disk in unnamed), min(copies, len(members))
+        unread = sorted(set(members) - sound)
+        count, copies = len(unread) - sum(disk.is_sound for disk in unnamed), min(copies, len(members))
         may_be_old = 2 * read < len(members)  # the others may have gone on
-        may_lack = may_be_old or (count >= copies and _are_close(places, len(members), copies))
-        return read, sorted(members[place] for place in places) if count > 0 else [], may_lack
-
-
-def _are_close(places: list[int], size: int, copies: int) -> bool:
-    """Whether so many of these places in the ring lie together that they may hold all the copies of an entry."""
-    twice, reach = places + [place + size for place in places], copies + placement.LOOK_AHEAD
-    return not copies or any(bisect.bisect_left(twice, first + reach) - at >= copies for at, first in enumerate(places))
+        may_lack = may_be_old or count >= copies  # any peers may hold an entry's copies, as on the small side of a cut
+        return read, unread if count > 0 else [], may_lack
 
 
 def _islands(owner: int, manifest: Manifest, usual_population: int) -> Islands:

@@ -70,9 +70,10 @@ class Seal(msgspec.Struct, frozen=True):
     settings: dict[str, Any]
     read: int  # how many members' disks it was made from
     unread: list[int]  # the members whose disks were not read, or were damaged
-    may_lack_entries: bool  # those members may have held all the copies of some
+    may_lack_leaders: bool  # they are so many that no index here may name some
     is_half_imported: bool = False  # the run is a fork, and has yet to import some of the run before it
     recoveries: int = 0  # that led to its config
+    may_lack_entries: bool = False  # the unread members may hold the last copies of some
     progress: Progress = Progress()
     history: dict[str, int] = {}  # the size of each file
 
@@ -114,7 +115,7 @@ class Seal(msgspec.Struct, frozen=True):
         """By the rule of a live ring (peer/archive/poll.py), for a reader who has these scores."""
         board = self.board
         above = [each for each in self.ranking() if each >= board.floor]
-        if self.may_lack_entries or len(above) < board.indexed:
+        if self.may_lack_leaders or len(above) < board.indexed:
             return 0
         unsure = max([board.gap, *(each[:2] for each in self.unheld(held) if each >= board.floor)])
         return exact_ranks(above, above[-1][:2], board.floor, unsure, board.size) if above else board.size
