@@ -26,6 +26,9 @@ the usual case, where TCP gives one for nothing.
 
 So TCP stays the usual carrier, and everything above it is shared: `host/network/pieces.py` has the protocol.
 
+In longer runs, 25 s at 40% loss gave 29 MB/s, and the slowest short payload took 2.6 s, which was not traced. With TCP blocked for the first 3 s of 10, the mean was 610 MB/s.
+Payloads that were accepted during a cut of 9 s arrived at its end.
+
 ## What each change gave
 
 | Change | Before | After |
@@ -49,4 +52,5 @@ The last two were made together, and each is credited with the case that it was 
 
 - I took the old design to be sound under any loss. At 10% it delivered nothing in 5 s, probably because it looked for two timeouts in a row, and only every 2 s.
 - One timeout had earlier been rejected as the sign of a stall, because a busy machine causes some. That mattered only while a change of carrier closed the connection and sent whole payloads again.
+- I took `socket.TCP_NOTSENT_LOWAT` for granted. conda-forge's Python lacks the name, so no connection could be dialed there.
 - The simulator lost a large payload after some vain retransmissions, and charged no bandwidth for them. It now resends in rounds, as the real transport does.
