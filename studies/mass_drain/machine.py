@@ -17,7 +17,7 @@ from evoring.model.files import load_run
 from studies.mass_drain.slept import LOG
 
 EVORING = sys.executable, "-m", "evoring"
-PORT, HTTP_PORT = 2000, 12000
+PORT, HTTP_PORT = 7000, 12000
 AFTER_S = 45.0  # how long the ring is watched once the drain has returned
 START_S, DRAIN_S, STOP_S = 200.0, 150.0, 60.0  # the operator gives up on each command after so long
 
