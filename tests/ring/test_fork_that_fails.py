@@ -12,7 +12,10 @@ def rescore(self, candidate):
     raise ValueError("it no longer fits")
 
 def fail_once(self, structure, parents):  # the one child that the budget allows
-    Hill.evaluate = evaluate
+    if (marker := Path(MARKER)).exists():  # a worker is replaced after a failure, and would forget it
+        return evaluate(self, structure, parents)
+    if marker.with_name("new").exists():
+        marker.touch()
     raise ValueError("bad luck")
 
 evaluate, Hill.evaluate, Hill.rescore = Hill.evaluate, fail_once, rescore
@@ -28,7 +31,9 @@ Hill.evaluate = Hill.rescore = away
 def test_it_ends_if_every_old_result_fails(tmp_path):
     project, old, new = tmp_path / "project", tmp_path / "old", tmp_path / "new"
     evoring("run", write_noisy_search(project, evaluations=30), "--peers", 1, "--dir", old)
-    search = write_noisy_search(project, evaluations=1, slope=2, code=PROBLEM + ALL_FAIL)
+    search = write_noisy_search(
+        project, evaluations=1, slope=2, code=f"{PROBLEM}{ALL_FAIL}MARKER = {str(tmp_path / 'failed')!r}"
+    )
     assert "no evaluation gave a fitness" in evoring("run", search, "--from", old, "--dir", new, code=2).stderr
     assert '"imported"' in (new / "peer-0" / "events.jsonl").read_text()
 

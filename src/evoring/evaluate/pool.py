@@ -36,6 +36,7 @@ from evoring.peer.ports import (
 
 EARLY_S = 0.002  # by which a timer may fire before its tick
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
+REPLACEMENT_S = 5.0
 
 
 class WorkerPool:
@@ -143,7 +144,11 @@ class WorkerPool:
         return any(slot.has_checkpoints for slot in self._slots) if self._is_hurried else bool(self._queue.pending)
 
     async def works(self, with_new: bool = False) -> bool:
+        """It is asked just after a failure, when that worker is being replaced, which is no sign of an outage."""
         self._loop.call_soon(self._keep_looking)
+        deadline = self._loop.time() + REPLACEMENT_S
+        while not any(slot.is_ready for slot in self._slots) and self._loop.time() < deadline:
+            await asyncio.sleep(0.01)
         return await max(self._slots, key=lambda slot: slot.is_ready).works(with_new)
 
     async def salvage(self) -> list[Spooled]:
