@@ -57,6 +57,38 @@ Times are the best of nine for 2,000 members, on one warm core.
 - **A join address** sends at most 10,000 rows a second, and refers further applicants to other members. A referral proves that a ring exists, so that applicant founds none.
 - **Shared polls** (`rpc/shared_polls.py`). Refusing a `get` on a crowded peer would have been simpler, but in a calm ring every `get` of a dropped leader would still cost a poll of its own.
 
+## After the fixes
+
+These are single simulated runs, with the counts summed through a tree. The first two use measured time, as above. The third is the scenario `half-drains`, which uses the fixed costs and passes the checker.
+Those costs gained 12 µs for a merged row and 9 µs for each member of a new config, which is about three times what they take on a warm core.
+
+| Peers, and cores | Drained | All had left within | Busiest 5 s | Reads of the best that failed | Declared down; tokens replaced |
+|---|---|---|---|---|---|
+| 672 on 24, before the stagger below | 168 | 9 s | 81% of the cores | None | 0; 0 |
+| 1,344 on 96 | 336 | 16 s | 50% | None | 0; 1 |
+| 2,000 on 142 | 1,000 | 12.6 s, in two epochs | 24%, before the stagger | None of 2,132 at peers that stayed | 0; 0 |
+
+In the third, no count was more than 2.7 s older than the fitness log. The fixes were not switched off one at a time, so what each gives by itself is known only from the tables of feeds and of changes above.
+The fixed costs never showed the collapse, so `half-drains` guards the targets, and `tests/peer/test_waves.py` guards the single causes. `python -m studies.overload half-drains --measured` uses measured time.
+
+**The first run of 2,000 had 3,677 verdicts that a peer was down.** Only 329 peers left at once, a little more than the 256 datagrams that a socket holds. I infer that the hub's socket dropped the other leavers' requests, and that they
+then watched their neighbours exit. Askers now come a hundred at a time, and a peer that has left neither accuses nor is accused. With both changes there was no verdict. Some leavers still take 8 s longer than the first, which is not traced.
+
+**Other waves.** A third of 672 peers on 16 cores lost power for 20 s, with measured time. Their return filled the cores for 20 s, during which most reads failed. All reads were answered again within 30 s, and nobody was declared down meanwhile.
+So the failure detector's rules for late probes were left as they are.
+
+**Cores that are full when calm** are still an open issue. `tests/known_issues/test_full_core.py` now passes with four seeds of five, and the start of hundreds of evaluators on one core still fails. Both call too few ranks exact, and neither is traced further.
+
+## What the simulator costs
+
+`half-drains` takes 18 minutes of CPU for 123 s, of which the checker takes 30 s, and 9.2 GB. The aim was 15 minutes, and half of its peers are gone for most of that time. A calm peer costs about 4.3 ms a simulated second, and the profile is flat.
+
+| Tried | Result |
+|---|---|
+| Fewer runs of the collector in a large ring | From 9% to 3% of a start of 1,344 peers |
+| Unsorted slots of time in place of the one heap (`317257d`) | 47.9 s against 46.9 s at 200 peers, and 17.8 s against 14.2 s on bare timers. Removed |
+| Weights as sizes and hashes | Not built. At 200 peers, weights of 25 KB in place of 1 KB cost 17% more time and 81% more memory. Budgets and batches go by the length of a record, so it needs records whose weights lie elsewhere |
+
 ## The growing fleet
 
 A fleet grew from 360 to 480 real peers on one machine, whose disk was saturated. None of 80 peers with 30 s of notice left, and 17 ids became members that no process had.
