@@ -54,6 +54,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Reads of the best](read-committee.md) | A committee of 24, of which 20 confirm a read |
 | | [Reads across sites](waits-by-round-trip.md) | Waits follow each peer's distance; the config passes over a committee that is down |
 | | [The evaluator's channel](evaluator-channel.md) | Batches, and a spool for crashes |
+| | [The fork server](fork-server.md), [whose failure it is](failing-fast.md) | Share a load where a fork is as good; a failure counts only if its slot can evaluate |
 | | [The hot path](hot-path.md) | One queue, parents by name, losers dropped; cold code is the cost |
 | | [Where the waste goes](where-the-waste-goes.md) | Parts taken out one by one; bytes hardly matter; two designs for claims that lost |
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |

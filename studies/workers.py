@@ -24,7 +24,7 @@ class Held:
     random = breed = print
 
     def __init__(self, megabytes, alone):
-        self.data, self.name = b"x" * (megabytes << 20), alone and os.getpid()
+        self.data, self.name = megabytes and __import__("numpy").ones(megabytes << 17), alone and os.getpid()
 
     def evaluate(self, structure, parents):
         return evoring.Result(1 / structure)

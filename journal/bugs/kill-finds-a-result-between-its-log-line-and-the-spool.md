@@ -23,3 +23,8 @@ The log does not name the evaluator, so with several the checker only counts.
 | The peer drops the spool's last entry; evaluations of 0.6 s | 4 of 8 | Breached |
 
 **Cost.** With evaluations under 0.25 s, a drill would miss that last fault.
+
+## The allowance is gone
+
+It excused far more than the window that it was for. The fitness log now has a second file for each worker, which names the latest evaluation until the spool has been written. The checker excuses only
+what that file names after a kill. A line for each write would have doubled the log. The test is now `test_a_kill_may_take_only_what_is_logged_as_not_yet_spooled`.

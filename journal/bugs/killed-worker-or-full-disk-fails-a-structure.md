@@ -41,3 +41,5 @@ A quota that is used up does not show as a full volume, and nor does a file that
 **Cost.** One more call for each result. While a disk on which the worker has any file open is full, other disk errors get the wait too.
 
 Outages under 30 s apart still share a minute. Without that gap, every structure that fills the volume by itself would get a wait. A volume that has 1 MB free once the evaluation has cleaned up does not show as full.
+
+**Since replaced.** A structure that a disk fails is now [set aside and tried later](../failing-fast.md#what-the-peer-does). The tests of disks that are named here gave way to `tests/host/test_outages.py` and `tests/peer/test_vain_tries.py`.

@@ -13,3 +13,5 @@
 **Cost.** A machine whose disk stays full fails the few structures that it has under way every 5 minutes. If only some other volume is full, it fails each after three tries. Like all failed structures, they are tried again before the space counts as run out.
 
 **Tried and failed.** With the bound alone, `minimize` still had not returned after 150 s: every try counted toward 50 failures in a row, after which a peer rests for up to 30 s between jobs. The tries of a structure that fails in the end now count once.
+
+**Since replaced.** A structure that a disk fails is now [set aside and tried later](../failing-fast.md#what-the-peer-does). The tests of disks that are named here gave way to `tests/host/test_outages.py` and `tests/peer/test_vain_tries.py`.

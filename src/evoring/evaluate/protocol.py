@@ -140,6 +140,7 @@ class Loaded(Message, frozen=True):
     inputs: tuple[bytes, ...]
     rescores: bool
     pid: int = 0
+    shared_bytes: int = 0  # of its memory, with the other forks of its server
 
 
 class Child(Message, frozen=True):

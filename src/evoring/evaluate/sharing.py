@@ -8,6 +8,7 @@ A wrong "no" costs only time and memory, so every doubt is settled that way.
 
 import fcntl
 import functools
+import mmap
 import os
 import random
 import secrets
@@ -45,6 +46,15 @@ def in_each_worker(begin: Callable[[], None]) -> None:
         begin()
 
 
+def common_memory(size: int) -> mmap.mmap:
+    """For a constructor of ours: zeroed bytes that all forks are meant to share, and that so outlast each of them."""
+    before = _exclusive_holdings() if _watching else set()
+    memory = mmap.mmap(-1, size)
+    if _watching:
+        _watching.harmless |= _exclusive_holdings() - before
+    return memory
+
+
 def forbid() -> None:
     """For a constructor of ours that knows its problem to fail in a fork."""
     if _watching:
@@ -58,7 +68,7 @@ class Sharing:
         self.is_personal = False
         self.beginnings: list[Callable[[], None]] = []
         self._is_noisy = is_noisy
-        self._held_before = _exclusive_holdings()
+        self.harmless = _exclusive_holdings()
         self._entropy: set[int] = set()  # that the system has given, from which numpy seeds its generators
         self._is_seeded: dict[int, bool] = {}  # by the identity of one of Python's generators
         self._global_state: Any = None  # of the module `random`, if the problem has seeded it
@@ -86,7 +96,7 @@ class Sharing:
             self.is_personal = True
 
     def prepare(self) -> bool:
-        if self.is_personal or _exclusive_holdings() - self._held_before or _has_children() or _has_threads():
+        if self.is_personal or _exclusive_holdings() - self.harmless or _has_children() or _has_threads():
             for begin in self.beginnings:
                 begin()
             return False

@@ -41,6 +41,12 @@ LEAK_CHECK_EVALUATIONS = 16
 LEAK_CHECK_S = 1.0
 
 
+def resident_bytes(statm: bytes) -> int:
+    """Without mapped files, such as data sets."""
+    _, resident, mapped_files, *_ = statm.split()
+    return (int(resident) - int(mapped_files)) * os.sysconf("SC_PAGE_SIZE")
+
+
 class LeakWatch:
     """A worker leaks if it has grown to twice what it took after its first evaluation, and by a fair margin."""
 
@@ -54,10 +60,9 @@ class LeakWatch:
         if self._share_of_interval < 1:
             return False
         self._share_of_interval = 0.0
-        _, resident, mapped_files, *_ = os.pread(self._statm, 128, 0).split()  # mapped data sets are no leak
-        resident_bytes = (int(resident) - int(mapped_files)) * os.sysconf("SC_PAGE_SIZE")
-        self._limit_bytes = self._limit_bytes or 2 * resident_bytes + LEAK_SLACK_BYTES
-        return resident_bytes > self._limit_bytes
+        held_bytes = resident_bytes(os.pread(self._statm, 128, 0))
+        self._limit_bytes = self._limit_bytes or 2 * held_bytes + LEAK_SLACK_BYTES
+        return held_bytes > self._limit_bytes
 
 
 class Worker:

@@ -9,6 +9,7 @@ import threading
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
+from pathlib import Path
 
 from evoring.evaluate import problem, protocol
 from evoring.evaluate.channel import Channel, read_settings
@@ -16,7 +17,7 @@ from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.server import Request, Server
 from evoring.evaluate.sharing import Sharing
 from evoring.evaluate.trial import note_signal
-from evoring.evaluate.worker import Worker
+from evoring.evaluate.worker import Worker, resident_bytes
 
 NICENESS = 10
 
@@ -74,7 +75,9 @@ def _load_and_work(server: Server, request: Request) -> None:
     except BaseException as error:
         Channel(*request.descriptors[2:]).tell(protocol.Raised(protocol.NO_JOB, *problem.describe(error), 0.0))
         return
+    shared_bytes = 0
     if sharing and sharing.prepare():
+        shared_bytes = resident_bytes(Path("/proc/self/statm").read_bytes())
         gc.freeze()
         if (forked := server.take_over(request)) is None:
             return
@@ -88,7 +91,7 @@ def _load_and_work(server: Server, request: Request) -> None:
     # Only now, so that loading is quick on a busy core. The group takes in any threads and children made so far.
     os.setpriority(os.PRIO_PGRP, 0, os.getpriority(os.PRIO_PROCESS, 0) + NICENESS)
     channel = Channel(*request.descriptors[2:])
-    channel.tell(protocol.Loaded(identity, fingerprints, hasattr(loaded, "rescore"), os.getpid()))
+    channel.tell(protocol.Loaded(identity, fingerprints, hasattr(loaded, "rescore"), os.getpid(), shared_bytes))
     gc.freeze()
     Worker(channel, loaded, inputs, settings).work()
 

@@ -51,7 +51,8 @@ def disk_need(run: Run, evaluators: int) -> Need:
 
 def memory_need(run: Run, evaluators: int) -> Need:
     each = run.candidate_bytes + MEMBER_BYTES
-    least = PEER_BYTES + evaluators * run.evaluator_bytes + _members(run) * each
+    shared = 0 if run.problem.gpus else min(run.shared_bytes, run.evaluator_bytes)
+    least = PEER_BYTES + shared + evaluators * (run.evaluator_bytes - shared) + _members(run) * each
     # A restart holds the islands twice over for a moment, and a peer keeps the leaders that it found.
     others = _members(run) + _leaders(run) / _peers(run) + evaluators * BUFFERED_CANDIDATES
     return Need(least, least + TABLES_BYTES + others * each, _leaders(run) * each)

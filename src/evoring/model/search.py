@@ -210,6 +210,7 @@ class Run(Search, frozen=True, kw_only=True):
     identity: dict[str, str] = {}  # the problem's, when the run was created
     candidate_bytes: int = 0  # these two are from a trial evaluation when the run was created; 0: not known
     evaluator_bytes: int = 0
+    shared_bytes: int = 0  # of those, what the evaluators of a peer hold only once
     fork: Fork = field(default_factory=Fork)
     reference: Reference = field(default_factory=Reference)
     snapshot: str = ""  # the name of the project's snapshot; empty: evaluators work in the project's own folder

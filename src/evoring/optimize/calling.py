@@ -1,7 +1,6 @@
 """The problem of the runs that `minimize` and `maximize` make: it calls the caller's function, in an evaluator."""
 
 import math
-import mmap
 from collections.abc import Sequence
 from random import Random
 
@@ -18,9 +17,9 @@ class CallersProblem(FunctionProblem):
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)
-        # Whether each generator needs a seed of its own in every evaluator. All forks share this memory. A function
-        # that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on its state.
-        self._is_drawn_from = mmap.mmap(-1, len(given.generators) + 1)
+        # Whether each generator needs a seed of its own in every evaluator. A function that is not noisy
+        # may copy a seeded generator, as scikit-learn's `clone` does, and so depend on its state.
+        self._is_drawn_from = sharing.common_memory(len(given.generators) + 1)
         sharing.in_each_worker(self._begin)
 
     def _begin(self) -> None:

@@ -1,6 +1,6 @@
 """A function and a space as a problem that a ring can search."""
 
-import itertools
+import os
 import pkgutil
 from collections.abc import Callable, Sequence
 from random import Random
@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from evoring.evaluate import trial
+from evoring.evaluate import sharing, trial
+from evoring.evaluate.devices import SLOT
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding
@@ -20,6 +21,7 @@ from evoring.optimize.surrogate import Array
 
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
+SLOTS = 4096
 LEAST_STANDINGS = 10
 
 
@@ -33,7 +35,7 @@ class FunctionProblem:
         self._encoding = Encoding(_named(space))
         self._operators = Operators(self._encoding.axes)
         self._points: dict[str, Array] = {}  # of the last parents, by id
-        self._is_early, self._children = True, itertools.count()
+        self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
         self.is_spent = False  # an evaluation has changed an object of the space, so this worker must be replaced
         self.identity = {"version": str(version), **self._encoding.description}
@@ -51,8 +53,10 @@ class FunctionProblem:
         self._points = {member.id: point for member, point in zip(members, points, strict=True)}
         losses = np.array([member.fitness for member in members])
         losses *= 1 if losses[0] <= losses[-1] else -1
-        self._is_early &= len(members) < EARLY_MEMBERS and next(self._children) < EARLY_MEMBERS
-        operator = self._operators.choose if self._is_early and rng.random() < MODEL_SHARE else self._operators.breed
+        slot = int(os.environ.get(SLOT, 0)) % SLOTS
+        is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
+        self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
+        operator = self._operators.choose if is_early and rng.random() < MODEL_SHARE else self._operators.breed
         child = operator(np.array(points), losses, np.random.default_rng(rng.getrandbits(64)))
         return self._encoding.decode(child.tolist())
 

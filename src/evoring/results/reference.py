@@ -46,7 +46,12 @@ async def _with_reference(run: Run, workspace: Workspace) -> Run:
             return replace(run, reference=reference) if is_sound else run
         # The median, since the reference also gives the tolerance its scale.
         result = sorted(results, key=lambda each: abs(each.record.fitness))[len(results) // 2]
-        run = replace(run, candidate_bytes=len(result.record.body), evaluator_bytes=peak_memory(pool.first_pid))
+        run = replace(
+            run,
+            candidate_bytes=len(result.record.body),
+            evaluator_bytes=peak_memory(pool.first_pid),
+            shared_bytes=process.loaded.shared_bytes,
+        )
     reference, body = replace(reference, seconds=result.seconds), result.record.open()
     weights = body.weights if process.loaded.rescores else b""
     if not run.problem.noisy and await _repeats(run.problem, workspace, result) and len(weights) <= WEIGHTS_BYTES:
