@@ -27,6 +27,7 @@ After eight vain tries in a row the peer rests, with nothing queued, so that its
 - **Not spooling a failure until its verdict.** A kill would then lose failures that had counted. It is spooled at once, and taken back by a later entry.
 - **Leaving a broken machine its structures.** It failed so quickly that it claimed all 24 points of a grid before the healthy peer had one. It then stopped, as nothing had ever succeeded.
   A peer that has only failed now passes its structures on, and stops only if the peer that it asks fails too.
+- **Letting a held failure take a place in the queue.** `minimize` queues one job for each worker, so no next job came. Every failure waited up to half a second, and then paid for a control.
 - **Counting vain tries in `evoring failures`.** It showed 42 where the history had 29. They have their own count.
 
 ## Results

@@ -84,3 +84,14 @@ def test_a_search_that_scores_next_to_nothing_raises(tmp_path, monkeypatch):
     with pytest.raises(evoring.EvoringError, match="19 of the 20 evaluations failed"):
         evoring.minimize(lambda x: 1 / (x == 0.123), evoring.Float(0, 1), evaluations=20, points=[0.123], dir="ring")
     assert evoring.load("ring").best.structure == 0.123
+
+
+def test_a_lone_failure_costs_a_call_no_control(tmp_path, monkeypatch):
+    def loss(x):
+        with Path("calls").open("a") as calls:
+            calls.write("c" if "EVORING_CHECK" in os.environ else "f" if calls.tell() in range(20, 60, 4) else "s")
+        return 1 / (not Path("calls").read_text().endswith("f"))
+
+    monkeypatch.chdir(tmp_path)
+    assert evoring.minimize(loss, evoring.Float(0, 1), evaluations=70, workers=1).failures == 10
+    assert Path("calls").read_text().count("fc") < 5

@@ -78,6 +78,7 @@ class WorkerPool:
             self._on_doorbell,
             self._keep_looking,
             self._cannot_start,
+            self._has_outputs.set,
             self.ended_trials,
         )
         self._slots = [Slot(process, shared) for process in loaded]
@@ -103,13 +104,15 @@ class WorkerPool:
         self._queue.post(jobs)
         self._keep_looking()
 
+    def held_failures(self) -> int:
+        return sum(slot.held_failures for slot in self._slots)
+
     def breed_s(self, has_parents: bool) -> float:
         return self._queue.breed_s[has_parents]
 
     async def outputs(self) -> list[Output]:
-        while not self._outputs:
-            self._has_outputs.clear()
-            await self._has_outputs.wait()
+        await self._has_outputs.wait()
+        self._has_outputs.clear()
         outputs, self._outputs = self._outputs, []
         return outputs
 

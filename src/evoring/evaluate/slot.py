@@ -65,6 +65,7 @@ class Shared:
     collect_all: Callable[[], None]
     keep_looking: Callable[[], None]
     cannot_start: Callable[[str], None]
+    ask_for_work: Callable[[], None]
     ended_trials: list[bytes]
     kills: Counter[int] = field(default_factory=Counter)  # by job, since it last advanced
     first_disk_faults: dict[bytes, float] = field(default_factory=dict)  # by id, until the structure has an outcome
@@ -134,6 +135,10 @@ class Slot:
             self._verdicts.convict()
             if self._judging and running == protocol.CHECK_JOB and len(self._asked) == 1:
                 self._cut_control_short()
+
+    @property
+    def held_failures(self) -> int:
+        return len(self._verdicts)
 
     @property
     def pid(self) -> int:
@@ -421,6 +426,8 @@ class Slot:
                 self._verdicts.hold(job, failure)
                 if self._verdicts.needs_control:
                     self._run_control()
+                else:
+                    self._pool.ask_for_work()
             else:
                 self._deliver(job, output)
         return job

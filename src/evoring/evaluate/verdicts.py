@@ -29,8 +29,8 @@ class Verdicts:
         self._held: list[tuple[Evaluate, Failed]] = []
         self._held_at = 0.0
 
-    def __bool__(self) -> bool:
-        return bool(self._held)
+    def __len__(self) -> int:
+        return len(self._held)
 
     @property
     def needs_control(self) -> bool:

@@ -171,6 +171,9 @@ class Evaluator(Protocol):
     timeout_s: float  # for one job; a new value also holds for those that have begun
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
 
+    def held_failures(self) -> int:
+        """How many jobs have failed, and wait for their slots to show with another job that they can evaluate."""
+
     def breed_s(self, has_parents: bool) -> float:
         """What making such a child has taken lately. It is infinite until one has been made."""
 
@@ -178,7 +181,7 @@ class Evaluator(Protocol):
         """Never blocks."""
 
     async def outputs(self) -> list[Output]:
-        """Wait for at least one output.
+        """Wait for an output, or for a failure to be held.
 
         Outputs come in batches, each at most `batch_s` late. They come at once when one is
         urgent or a slot is about to run out of work.

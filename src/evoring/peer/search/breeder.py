@@ -243,14 +243,15 @@ class Breeder:
                 break
             self._claim(state.inherited.pop(0))
         is_held_back = self._is_held_back() or self._migration.is_behind or self._replicator.is_outrun
-        room = 0 if is_held_back else min(self._ahead(self._cost_s), allowance, self.failures.room)
+        held = self._evaluator.held_failures()
+        room = 0 if is_held_back else min(self._ahead(self._cost_s) + held, allowance, self.failures.room)
         if room > 0 and self._repeats.stuck and not self._evaluating:
             self.failures.retry(self._evaluator.works)
         while self.failures.due and self._claimed < room:
             waiting = self.failures.due.pop()
             if waiting.id not in state.children and state.to_retry.retries_of(waiting.id) is not None:
                 self._begin(state.add_child(msgspec.structs.replace(waiting, number=state.new_number()), ()))
-        room, room_for_bred = 0 if self._repeats.resting else room, self._ahead(self._bred_cost_s)
+        room, room_for_bred = 0 if self._repeats.resting else room, self._ahead(self._bred_cost_s) + held
         while (under_way := len(self._breeding) + len(state.children)) < room:
             island, job = state.islands.next_island(), state.new_number()
             source = self._repeats.parents_from(island)

@@ -203,6 +203,9 @@ class Evaluator:
             if worker.kept_back:
                 worker.log(end=self.loop.clock.now)
 
+    def held_failures(self) -> int:
+        return 0
+
     def breed_s(self, has_parents: bool) -> float:
         return BREED_S
 
