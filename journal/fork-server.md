@@ -63,4 +63,4 @@ A fork copies page tables. With 2 GB in one `bytes` object a replacement took 24
 ## What a replacement forgets
 
 A search of 600 free evaluations, of which 80% failed, took 83 s against 10 s with 0.3.0. One cause was [a wait after each failure](failing-fast.md#what-went-wrong-on-the-way). The other was found by reading: each new worker believed that it had bred nothing, and so chose its children with the
-Gaussian process that is meant for the first 96. That count now lives in memory that the forks share. A problem's own counters and caches begin again in the same way, so costly set-up belongs in its constructor.
+Gaussian process that is meant for the first 96. That count now lives in memory that the forks share. On quieter cores the search then took 12 s, against 4 s. A problem's own counters and caches begin again in the same way, so costly set-up belongs in its constructor.

@@ -26,7 +26,7 @@ async def test_a_repeat_that_crashes_or_overruns_fails_and_the_next_request_is_a
         async with asyncio.timeout(PATIENCE_S):
             again = await pool.first_worker.repeat((result.record,), 0.0)
             assert isinstance(again, Failed) and error in again.error
-            assert (await pool.first_worker.hash(Hash(None))).hash
+            assert (await pool.first_worker.hash(Hash())).hash
 
 
 @on_uvloop
@@ -35,7 +35,7 @@ async def test_a_hash_whose_worker_dies_raises(tmp_path):
         (result,) = await evaluate(pool, PID)
         os.kill(int(result.record.fitness), signal.SIGKILL)
         with pytest.raises(Unsure, match="signal 9"):
-            await asyncio.wait_for(pool.first_worker.hash(Hash(None)), PATIENCE_S)
+            await asyncio.wait_for(pool.first_worker.hash(Hash()), PATIENCE_S)
 
 
 @on_uvloop

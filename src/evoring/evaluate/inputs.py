@@ -203,7 +203,7 @@ class Inputs:
         return self.states.get(name) if is_kept else state_of(self._path_of(name))
 
     def _digest(self, name: str, state: object) -> str:
-        if (name, state) not in self._digests:
+        if state is not None and (name, state) not in self._digests:  # opening a pipe would hang
             if state != state_of(path := self._path_of(name)):
                 return UNSURE
             with suppress(OSError):
