@@ -37,8 +37,9 @@ The peer learns that a worker has ended only once its processes have too, so the
 
 ## What is put back
 
-The current directory, the environment and the umask are put back after every call. Replacing a worker that had changed them would also be right for a function that sets itself up once. But one that sets
-`PYTHONHASHSEED` in each call would lose its compiled code every time. Variables that an import sets stay, since it will not run again.
+The current directory, the environment and the umask are put back after every call. That alone gave 28 wrong scores in 30 to a function whose cached set-up sets a variable, as a model that tested it found.
+Replacing every worker that has made a change is always right, but a function that sets `PYTHONHASHSEED` in each call would lose its compiled code every time. So the worker stays while each evaluation repeats the change.
+The first that does not is made again, and from then on that slot replaces its worker after any change. Variables that an import sets stay, since it will not run again.
 
 ## Figures
 

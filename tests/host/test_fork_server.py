@@ -123,10 +123,20 @@ async def test_the_next_worker_goes_on_in_the_same_spool(tmp_path):
 @on_uvloop
 async def test_the_settings_of_the_process_are_put_back(tmp_path, change, probe):
     with a_pool(tmp_path) as pool:
-        before, pid, after, same = await scores(
-            pool, f"Result({probe})", f"[{change}] and {PID}", f"Result({probe})", PID
-        )
-    assert (after, same) == (before, pid)
+        before, _, after = await scores(pool, f"Result({probe})", f"[{change}] and {PID}", f"Result({probe})")
+    with a_pool(tmp_path) as pool:
+        pids = await scores(pool, *[f"[{change}] and {PID}"] * 3)
+    assert after == before and len(set(pids)) == 1, "a change that every evaluation makes costs no worker"
+
+
+@pytest.mark.parametrize(
+    ("change", "probe"),
+    [("os.environ.update(MODE='7')", "os.getenv('MODE') == '7'"), ("os.chdir('/')", "os.getcwd() == '/'")],
+)
+@on_uvloop
+async def test_every_evaluation_has_a_set_up_that_is_made_only_once(tmp_path, change, probe):
+    with a_pool(tmp_path, f"import functools; self.set_up = functools.cache(lambda: {change})") as pool:
+        assert await scores(pool, *[f"self.set_up() or Result(int({probe}))"] * 5) == [1] * 5
 
 
 @on_uvloop

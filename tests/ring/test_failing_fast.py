@@ -89,8 +89,11 @@ def test_a_search_that_scores_next_to_nothing_raises(tmp_path, monkeypatch):
 def test_a_lone_failure_costs_a_call_no_control(tmp_path, monkeypatch):
     def loss(x):
         with Path("calls").open("a") as calls:
-            calls.write("c" if "EVORING_CHECK" in os.environ else "f" if calls.tell() in range(20, 60, 4) else "s")
-        return 1 / (not Path("calls").read_text().endswith("f"))
+            is_check, mark = "EVORING_CHECK" in os.environ, Path(f"fails-{x}")
+            if not is_check and calls.tell() in range(20, 60, 4):
+                mark.touch()
+            calls.write("c" if is_check else "f" if mark.exists() else "s")
+        return 1 / (not mark.exists())
 
     monkeypatch.chdir(tmp_path)
     assert evoring.minimize(loss, evoring.Float(0, 1), evaluations=70, workers=1).failures == 10

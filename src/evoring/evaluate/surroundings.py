@@ -21,19 +21,25 @@ class Surroundings:
     def set_variable(self, name: str, value: str) -> None:
         os.environ[name], self._saved[name.encode()] = value, value.encode()
 
-    def restore(self) -> None:
+    def restore(self) -> set[bytes]:
+        """Gives the names of the variables that had changed, and others for the folder and the umask."""
+        changed = set()
         try:
             has_moved = os.getcwd() != self._folder
         except OSError:  # user code has entered a folder and removed it
             has_moved = True
         if has_moved:
+            changed.add(b"=folder")
             with suppress(OSError):
                 os.chdir(self._folder)
-        os.umask(self._umask)
+        if os.umask(self._umask) != self._umask:
+            changed.add(b"=umask")
         if self._variables != self._saved:
+            changed.update(name for name, _ in self._variables.items() ^ self._saved.items())
             for name in self._variables.keys() - self._saved.keys():
                 del os.environb[name]
             os.environb.update(self._saved.items() - self._variables.items())
+        return changed
 
     def keep_what_imports_set(self) -> None:
         """A module is imported only once, so the variables that it sets then must stay."""

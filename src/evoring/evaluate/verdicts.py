@@ -61,6 +61,8 @@ class Verdicts:
     async def judge(self, control: Awaitable[bool] | None) -> None:
         """There is no control while nothing has had a score here. The peer then tries the structures again later."""
         if control and await control:
+            if self.pause_s:  # an outage has just ended, and these failures fell into it
+                self._held = [(job, replace(failure, began=False)) for job, failure in self._held]
             self.convict()
             return
         while self._held:

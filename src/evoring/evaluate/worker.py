@@ -30,7 +30,7 @@ from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record
-from evoring.model.search import ProblemSettings
+from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 T = TypeVar("T")
 
@@ -83,16 +83,19 @@ class Worker:
         self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
         self._surroundings = Surroundings()
         self._surroundings.keep_what_imports_set()
+        self._undone: set[bytes] = set()
+        self._leaves_after_changes = False
         self._is_spent = False  # it leaves as soon as it holds no job
         while not isinstance(start := channel.read(), protocol.Start):
             self._answer_between_jobs(start)
         self._has_started, self._previous, self._workers = True, start.after.previous, start.workers
+        self._leaves_after_changes |= start.after.leaves_after_changes
         self._taker, self._spool = Taker(channel, start), Spooler(start.stem, start.after.spool)
 
     def _leave(self, must_load_alone: bool = False) -> NoReturn:
         """A job that has no outcome yet goes back into the queue, and a request goes to the next worker."""
         position = self._spool.position if self._has_started else None
-        self._channel.tell(protocol.Leaving(position, self._previous, must_load_alone))
+        self._channel.tell(protocol.Leaving(position, self._previous, must_load_alone, self._leaves_after_changes))
         os._exit(0)
 
     def work(self) -> NoReturn:
@@ -149,11 +152,25 @@ class Worker:
         elif isinstance(request, protocol.Leave):
             self._is_spent = True
 
-    def _after_user_code(self) -> None:
+    def _after_user_code(self, evaluation_began: float | None = None) -> None:
+        """Puts back what it has changed in the process.
+
+        That is right for a change that every evaluation makes. But user code may make one only once, and remember that
+        it has. So an evaluation that did not repeat a change which was undone is made again, by a new worker.
+        Where that has happened, or would be costly, a worker leaves after any change.
+        """
         if self._channel.is_fork:
             os._exit(1)
         self._channel.words[RUNNING_JOB] = NO_JOB
-        self._surroundings.restore()
+        if (changed := self._surroundings.restore()) or self._undone:
+            changed.discard(protocol.CHECKING.encode())
+            if evaluation_began and self._undone - changed:
+                self._leaves_after_changes = True
+                self._leave()
+            is_slow = not evaluation_began or time.monotonic() - evaluation_began > SLOW_REFERENCE_S
+            self._undone |= changed
+            if changed and (self._leaves_after_changes or is_slow or self._trials.shared.has_folders):
+                self._is_spent = True
         if getattr(self._problem, "is_spent", False):
             self._is_spent = True
 
@@ -223,7 +240,7 @@ class Worker:
                 raised = self._raised(job, trials.fail(error, keep), began, self._previous)
                 reply = blame.judge(error, raised)
             trials.subject = None
-            self._after_user_code()
+            self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()
             if reply is None:
                 seconds, score = time.monotonic() - began, record.fitness * self._sign
@@ -291,7 +308,7 @@ class Worker:
             return self._raised(CHECK_JOB, error, began)
         finally:
             self._trials.subject = None
-            self._after_user_code()
+            self._after_user_code(began)
 
     def _raised(self, job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
         seconds = time.monotonic() - began
