@@ -111,3 +111,16 @@ simply down, and `retire` or the standing order removes it. No protocol can rule
 ## The question for a cluster
 
 Does the drain of 336 of 1,344 real peers complete without overload? One machine cannot hold that many. `python -m studies.mass_drain` asks it of 12 machines with 8 cores each.
+
+It does. Both builds ran once on the same machines, 2 ms apart, with slept evaluations and about 60 reads of the best a second:
+
+| | 0.3.0 | `20dc791` |
+|---|---|---|
+| Cores busy while calm | 28% | 35% |
+| Cores busy after the command | 85% in the first 20 s, and 99 to 100% from 40 s until the run was ended after 3 minutes | 61% in the first 10 s, 48% in the next, and then 35% |
+| Peers that left | None | All 336, within 12.4 s |
+| Reads that failed after the command | 131 of 256, each client waiting for its last | None of 3,512 |
+| Age of the count in `status` | Not worked out | At most 3.4 s |
+| Time for which the others evaluated | Not worked out | 96% in the worst 10 s |
+
+A calm peer now costs a quarter more CPU than in 0.3.0. That was not traced; the transport's acknowledgements and the census are the suspects.
