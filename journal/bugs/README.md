@@ -103,6 +103,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [An update changed the fitness of structures that were no leaders](update-mixes-two-functions.md)
+- [A fork kept scores of an undeclared file that only the old peers had seen](fork-ignores-what-the-old-peers-read.md)
 - [A variable whose name began like a volatile one was not compared](variable-ignored-by-prefix.md)
 - [An object of the space kept what earlier evaluations had set](space-object-keeps-settings.md)
 - [A parameter inside a dataclass was not searched](parameter-in-an-object-is-not-searched.md)

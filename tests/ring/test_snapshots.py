@@ -36,6 +36,8 @@ def test_an_edit_reaches_a_live_run_only_by_an_update_that_changes_no_score(tmp_
     ring.start()
     ring.await_evaluations(0, 5)
     assert "but the edited project gives" in refusal("update", *ring.at)
+    edit(project, "shape.py", "def height(x):\n    return -x if x < 10 else 0\n")  # no result so far shows this
+    assert "the edit of shape.py changes other scores" in refusal("update", *ring.at)
     edit(project, "shape.py", "def height(x):\n    return -x\n")
     edit(project, "hill.py", PROBLEM.replace("rng.uniform(1, 9)", "rng.uniform(0.5, 1)"))
     assert "changes hill.py. It repeated 4" in evoring("update", *ring.at).stdout
@@ -75,3 +77,13 @@ def test_a_noisy_run_that_the_last_release_began_goes_on_in_its_project(tmp_path
     assert len((tmp_path / "calls").read_text()) == before + 4
     edit(tmp_path, *EDITS["data"])
     assert "It differs in offset" in evoring("continue", "--dir", ring, "--evaluations", 12, code=2).stderr
+
+
+def test_a_fork_scores_again_if_only_the_old_peers_saw_an_undeclared_file(tmp_path):
+    (tmp_path / "rare.txt").write_text("5")
+    rarely = f"len(parents) and structure['x'] > 8 and open('{tmp_path}/rare.txt').close()"
+    search = search_of(tmp_path / "project", PROBLEM.replace("time.sleep(0.05)", rarely))
+    search.write_text(search.read_text() + "evaluations = 300\n")
+    evoring("run", search, "--peers", 1, "--dir", old := tmp_path / "old")
+    said = evoring("fork", old / "run.toml", "--from", old, "--out", tmp_path / "new.toml").stdout
+    assert "Every old result will be scored again" in said

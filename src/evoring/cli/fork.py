@@ -14,6 +14,7 @@ from evoring.launch.resume import as_written
 from evoring.launch.share import local_peers
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing
+from evoring.model.record import SETUP
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import is_backup
@@ -67,7 +68,7 @@ def fork(
         raise InvalidInput(f"--drop-peer takes a peer's id, not {min(drop_peer)}")
     refuse_existing(out)
     folders.refuse_half_an_import(old, folders_in)
-    run = _forked(old, settings, (old.peers or None) if peers is None else peers)
+    run = _forked(old, settings, (old.peers or None) if peers is None else peers, folders_in)
     run = replace(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
     )
@@ -101,7 +102,7 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
     else:
         before = Backup.open(old).load_run() if is_backup(old) else RingFolder(old).load_run()
         count = len(folders.data_folders(old)) or local_peers(before) if peers is None else peers
-        run = _forked(before, load_search(file) if file else before, count)
+        run = _forked(before, load_search(file) if file else before, count, old)
     folders.check(run, old, new.path)
     say(describe(run, old))
     return run
@@ -123,9 +124,9 @@ def describe(run: Run, old: Path | None) -> str:
     )
 
 
-def _forked(old: Run, search: Search, peers: int | None) -> Run:
+def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None) -> Run:
     run = new_run(search, peers, old)
-    rescore = not _is_known_to_score_alike(run, old)
+    rescore = not _is_known_to_score_alike(run, old) or bool(folders_in and _read_undeclared_files(old, folders_in))
     fork = Fork(
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
     )
@@ -144,6 +145,18 @@ def _is_known_to_score_alike(run: Run, old: Run) -> bool:
         old.reference.packages.get(name, each) == each for name, each in run.reference.packages.items()
     )
     return has_same_packages and _fitness_of(run) == _fitness_of(old)
+
+
+def _read_undeclared_files(old: Run, folders_in: Path) -> bool:
+    """Whether the old peers have seen an input that `init` did not, since only a few structures read it."""
+    from evoring.evaluate.check import Passes
+    from evoring.evaluate.contents import digest
+    from evoring.evaluate.inputs import DECLARED
+    from evoring.evaluate.memory import recall
+
+    known = (SETUP, *map(digest, (DECLARED, *old.reference.files)))
+    seen = (each for folder in folders.data_folders(folders_in) for each in recall(folder, Passes).fingerprints)
+    return old.problem.has_project and not all(each.startswith(known) for each in seen)
 
 
 def _fitness_of(run: Run) -> Sequence[object]:

@@ -18,7 +18,7 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     Parameters
     ----------
     same_fitness
-        Your word that the edit changes no score, where no result can show that, as in a noisy run.
+        Your word that the edit changes no score, in a noisy run or beyond the bodies of `random` and `breed`.
     """
     run = target.load_run(run_file)
     if not run.operator:
@@ -34,9 +34,9 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     repeated = 0
     if not run.problem.noisy:
         repeated = refuse_other_scores(edited, collect(run_file, target, (), LEADERS_WITH_PARENTS).candidates)
-    if not (repeated or same_fitness):
+    if not same_fitness and (doubted := updates.may_change_scores(present, edited, names) if repeated else names):
         raise InvalidInput(
-            f"no result of this run can show whether the edit of {some_of(names)} changes scores. "
+            f"no result of this run can show whether the edit of {some_of(doubted)} changes other scores. "
             "If it does not, give --same-fitness. Otherwise `evoring fork` the run"
         )
     updates.publish(run, edited)

@@ -5,6 +5,7 @@ operator's key stays with whoever made the run: it is in no run file, client fil
 ring's secret nor its token gives the power to run code.
 """
 
+import ast
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -57,6 +58,27 @@ def publish(run: Run, updated: Run) -> None:
         _write(run, replace(update, signature=key.sign(update.signed_part)))
     except OSError as error:
         raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
+
+
+def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
+    """The edited files that differ in more than comments and the bodies of the methods `random` and `breed`."""
+    folders = [snapshot.store(run, Path(run.folder)) for run in (present, edited)]
+
+    def is_alike(name: str) -> bool:
+        with suppress(OSError, SyntaxError, ValueError):
+            return name.endswith(".py") and len({_without_breeding(folder / name) for folder in folders}) == 1
+        return False
+
+    return [name for name in names if not is_alike(name)]
+
+
+def _without_breeding(source: Path) -> str:
+    tree = ast.parse(source.read_bytes())
+    for node in ast.walk(tree):
+        for method in node.body if isinstance(node, ast.ClassDef) else ():
+            if isinstance(method, ast.FunctionDef) and method.name in ("random", "breed"):
+                method.body = []
+    return ast.dump(tree)
 
 
 def latest(run: Run) -> Run:
