@@ -56,6 +56,20 @@ counts were at most 2.9 s old, and the finish came 2.0 s after the last done rep
 - **Reading each peer's rate at the census.** All peers were then read at the same point between two batches of results, and the ring's rate
   was up to 10% low. Reading it on the tick was no better. It is now timed by the batches themselves, and was within 4%.
 
+## A calm peer's messages
+
+With the census, a calm peer of 16 exceeded its 8 messages a second on three of nine seeds. Each row adds one change (simulated).
+
+| | Mean | Worst |
+|---|---|---|
+| Before | 7.82 | 8.86 |
+| In a ring of one group, the request for rows and the rows ride on the heartbeat's poll | 7.27 | 7.93 |
+| Passing grants on begins their 10 s again. Those messages fell from 0.34 to 0.25, which the noise of the total hides | 7.32 | 7.94 |
+| A peer that copies the best tries a usual holder before it asks who has it | 7.00 | 7.88 |
+
+With 5% of packets lost, half of the repeated evaluations came from claims that missed their owner twice, and went to a replica that
+lacked its latest grants. A peer that has lately seen a loss now tries the owner a third time. Repeats in nine runs fell from 18 to 10.
+
 ## Limits
 
 - Of a group that is down as a whole, only the sum is known. If its members are given up, each is credited with an equal part. If a

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from evoring.model.search import Run
 from evoring.model.views import Obstacle
 from evoring.peer.archive.index import Index
@@ -151,6 +153,8 @@ class Node:
             lambda: self.state.islands.records.values(),
             lambda heartbeat: self.token.hear(heartbeat),
             lambda: self.token.hold_a_round(),
+            lambda heartbeat: self.census.answer_the_poll(heartbeat),
+            self._take_stock,
         )
         self.leaderboard = Leaderboard(ctx, self.register, self.index, self.leader_poll, self.listing, self.best)
 
@@ -270,13 +274,16 @@ class Node:
         return self.termination.is_busy() or self.promoter.is_busy or awaits_orphans
 
     def _on_heartbeat(self, heartbeat: Heartbeat | None) -> None:
-        self.ctx.spawn(self.leader_poll.poll(heartbeat))
-        self.ctx.spawn(self._take_stock())
+        is_due = not self.census.can_wait
+        request = self.census.request_for_the_poll() if heartbeat and is_due else b""
+        self.ctx.spawn(self.leader_poll.poll(heartbeat and replace(heartbeat, census=request)))
+        if is_due and not request:
+            self.ctx.spawn(self._take_stock())
         self.ctx.spawn(self.termination.on_heartbeat())
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
-    async def _take_stock(self) -> None:
-        await self.losses.check(await self.census.on_heartbeat())
+    async def _take_stock(self, polled: list[bytes] | None = None) -> None:
+        await self.losses.check(await self.census.take(polled))
 
     def _heirs(self) -> PeerSet:
         """Those that stay. A peer with notice goes in any case, so it waits only a while for any that cannot store."""

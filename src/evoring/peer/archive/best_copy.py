@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
@@ -25,7 +26,11 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, archiv
             continue
         if kept is None or (kept.fitness * ctx.sign, kept.id) < (best.score, best.id):
             with contextlib.suppress(NotFound, Unsure):
-                fetched = await lookup.fetch(best.id, ctx.members.others(1))
+                # Any peer may have it by now. If not, a usual holder is tried before all of them are asked who has it.
+                usual = itertools.islice(ctx.members.holders(ctx.members.position_of(best.id)), register.copies)
+                fetched = await lookup.fetch(
+                    best.id, list(dict.fromkeys(ctx.members.others(1) + ctx.members.others(1, usual)))
+                )
                 kept = lookup.best_record = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
                 await ctx.store.put(KEY, kept, commit_delay_s=2.0)
         if (

@@ -67,6 +67,7 @@ class Findings(Message, frozen=True):
     best: Best | None  # if above the poller's
     wants_a_round: bool
     lowest_best: Rank
+    rows: list[bytes]  # the answers to the heartbeat's `census`
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -92,6 +93,7 @@ class PollLeaders(Query[Findings], frozen=True):
             max((answer.best for answer in answers if answer.best), default=None),
             any(answer.wants_a_round for answer in answers),
             min((answer.lowest_best for answer in answers), default=HIGHEST),
+            list(dict.fromkeys(rows for answer in answers for rows in answer.rows)),
         )
 
 
@@ -129,6 +131,8 @@ class LeaderPoll:
         in_islands: Callable[[], Iterable[Record]],
         hear: Callable[[Heartbeat], bool],
         hold_a_round: Callable[[], Coroutine[None, None, None]],
+        give_rows: Callable[[Heartbeat], list[bytes]],
+        take_rows: Callable[[list[bytes]], Coroutine[None, None, None]],
     ) -> None:
         self.outcome = Outcome()  # the latest that holds for this peer's index
         self.ranking: list[Label] = []  # that index, when it was taken in
@@ -145,6 +149,8 @@ class LeaderPoll:
         self._in_islands = in_islands
         self._hear = hear
         self._hold_a_round = hold_a_round
+        self._give_rows = give_rows
+        self._take_rows = take_rows
         self._indexed: dict[int, list[bytes]] = {}  # by the digest of a recent poll: what that index had of the outbox
         self._is_pulling = False
         self._polls = Batcher(
@@ -176,6 +182,8 @@ class LeaderPoll:
         began, era, epoch = ctx.ring_time(), ctx.rpc.clock.era, ctx.config.epoch
         ranking, digest, replies = await self._round([], self._ctx.members.counted, heartbeat)
         answered = replies.answered
+        if heartbeat and heartbeat.census:
+            ctx.spawn(self._take_rows(replies.answer.rows))
         if (first := replies.answer).wants_a_round:
             ctx.spawn(self._hold_a_round())
         committed = digest if members.is_majority(peerset.unpack(first.saved)) else None
@@ -285,6 +293,7 @@ class LeaderPoll:
             run_state.best if run_state.best_rank > query.best else None,
             query.heartbeat is not None and self._hear(query.heartbeat),
             run_state.best_rank,
+            self._give_rows(query.heartbeat) if query.heartbeat else [],
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:

@@ -17,3 +17,4 @@ class Heartbeat(Message, frozen=True):
     holder: int
     best_score: float | None  # the last that a majority is known to have
     run_state: bytes  # a digest
+    census: bytes = b""  # an encoded request for rows; see `termination/census.py`

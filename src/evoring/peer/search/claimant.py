@@ -5,6 +5,7 @@ Each refusal makes the next few claims ask for an answer. If one is lost, more d
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -18,6 +19,7 @@ SILENCE_S = 0.15
 ANSWERS_PER_REFUSAL = 2
 ANSWERS_PER_TIMEOUT = 20
 ANSWERS_PER_LOSS = 200
+LOSS_LASTS_S = 20.0
 START_S = 5.0  # when a ring starts, a claim that is not answered has met an owner that is still loading
 
 
@@ -30,6 +32,7 @@ class Claimant:
         self._unsent: dict[int, list[Claim]] = {}  # by owner
         self._answers_due = ANSWERS_PER_REFUSAL
         self._began = now()
+        self._loss_seen_at = -math.inf
         ctx.rpc.serve(Refusals, self._on_refusals)
 
     def claim(self, claim: Claim, can_wait: bool) -> None:
@@ -75,9 +78,11 @@ class Claimant:
         began = now()
         while True:
             for peer in replicas(self._ctx, self._ctx.members.position_of(claim.id)):
-                verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S)
+                # The next replica may not have the owner's latest grants, so a lost packet should not lead to it.
+                tries = 2 if peer == silent and now() - self._loss_seen_at < LOSS_LASTS_S else 1
+                verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S, tries)
                 if verdict is not None and peer == silent:
-                    self._answers_due = ANSWERS_PER_LOSS
+                    self._answers_due, self._loss_seen_at = ANSWERS_PER_LOSS, now()
                 if verdict is None:
                     unheard.add(peer)
                 elif verdict == Verdict.IN_PROGRESS and unheard - {peer}:

@@ -108,9 +108,11 @@ class Claims:
         self._answers_from = now() + SYNC_S
         self._ctx.spawn(self._keep_in_sync())
         self._ctx.spawn(self._keep_saved())
+        passed_on = 0
         for second in itertools.count():
             await asyncio.sleep(self._ctx.tick_in(1.0))
-            if second % PASS_ON_EVERY_S == 0 or len(self._unsent) >= PASS_ON_GRANTS:
+            if second >= passed_on + PASS_ON_EVERY_S or len(self._unsent) >= PASS_ON_GRANTS:
+                passed_on = second
                 self._pass_on()
 
     async def save(self, commit_delay_s: float = 0.0) -> None:

@@ -3,7 +3,7 @@
 At each heartbeat the token's holder asks one *relay* in each group (see `groups`). The relay collects its group's rows
 and answers with their sums. The holder adds those up, and each relay publishes the result to its group, with the
 group's rows. So an ordinary peer handles three messages and one group's rows, however large the ring is. A ring of up
-to 32 peers is one group, whose relay is the holder itself.
+to 32 peers is one group, whose relay is the holder itself. Its request and the rows ride on the heartbeat's poll.
 
 A peer that is down stays counted, since any peer of its group gives the relay a row that it lacks. For a group that is
 silent as a whole, the sum of the last census stands. Nothing is counted twice, for then a budget would end early: the
@@ -16,6 +16,7 @@ import asyncio
 import math
 from collections.abc import Callable, Iterable, Iterator
 
+import msgspec
 from msgspec.structs import astuple, replace
 
 from evoring.model.errors import Unsure
@@ -26,6 +27,7 @@ from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Message, Reply, Request
+from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.termination.groups import groups_of
 from evoring.peer.termination.progress import ProgressSnapshot, ProgressTable, Summary
@@ -41,6 +43,7 @@ TURN_S = 15.0  # a relay serves for this long, so that its connections to its gr
 FRESH_S = 3.0  # a peer whose sums are older gets new ones before it answers
 LAST_HEARTBEAT_S = 2.0
 TINY_PEERS = 8
+RIDING_BYTES = 600
 SPACING_S = 0.05
 CATCH_UP_S = 1.0
 OUT_OF_TOUCH_S = 4.5
@@ -71,6 +74,7 @@ class CountGroup(Request[GroupCount], frozen=True):
     groups: int
     with_claims: bool
     notes: int
+    collects: bool  # or else the rows have just come with the poll
 
 
 class Publish(Request[None], frozen=True):
@@ -114,22 +118,45 @@ class Census:
         ctx.rpc.serve(FetchRows, self._on_fetch)
         ctx.rpc.serve(Exchange, self._on_exchange)
 
-    async def on_heartbeat(self) -> list[Tally]:
+    @property
+    def can_wait(self) -> bool:
         """In a ring of one group, a peer that needs later counts takes a census itself at little cost. Unless that ring
-        is tiny, every other heartbeat is therefore left out, which saves a tenth of a calm peer's messages."""
+        is tiny, every other heartbeat is therefore left out."""
         progress = self._progress
         is_recent = progress.age_s(progress.sums.began) < LAST_HEARTBEAT_S
-        return [] if is_recent and progress.is_whole and len(progress.group) > TINY_PEERS else await self.take()
+        return is_recent and progress.is_whole and len(progress.group) > TINY_PEERS
 
-    async def take(self) -> list[Tally]:
-        """Gives some tallies that the groups have in doubt (see `archive/losses.py`)."""
+    def request_for_the_poll(self) -> bytes:
+        """Empty unless this peer's group is the whole ring."""
+        group = self._progress.group
+        is_whole = group == self._ctx.config.everyone and self._ctx.me in group
+        return msgspec.msgpack.encode(self._request_for(group)) if is_whole else b""
+
+    def answer_the_poll(self, heartbeat: Heartbeat) -> list[bytes]:
+        """A long answer goes by itself, so that the poll's stays within a datagram."""
+        if not heartbeat.census or heartbeat.holder == self._ctx.me:
+            return []
+        table = self._on_ask_rows(msgspec.msgpack.decode(heartbeat.census, type=AskRows), heartbeat.holder)
+        if len(encoded := msgspec.msgpack.encode(table)) <= RIDING_BYTES:
+            return [encoded]
+        self._ctx.rpc.tell([heartbeat.holder], Publish(None, table))
+        return []
+
+    async def take(self, polled: list[bytes] | None = None) -> list[Tally]:
+        """`polled` are the answers to `request_for_the_poll`. Gives some tallies that the groups have in doubt."""
         ctx, progress = self._ctx, self._progress
         config, era, began = ctx.config, ctx.rpc.clock.era, ctx.ring_time()
         groups, number = groups_of(config.everyone), progress.summary.number + 1
+        if polled is not None:
+            tables = [msgspec.msgpack.decode(each, type=ProgressSnapshot) for each in polled]
+            self._take_in(tables, are_all=len(tables) + 1 >= len(progress.group & ctx.members.up))
+        collects = polled is None or len(groups) > 1
 
         def request(index: int) -> CountGroup:
             with_claims = (index - number * GROUPS_SETTLED) % len(groups) < GROUPS_SETTLED
-            return CountGroup(peerset.pack(groups[index]), index, len(groups), with_claims, progress.notes_digest)
+            return CountGroup(
+                peerset.pack(groups[index]), index, len(groups), with_claims, progress.notes_digest, collects
+            )
 
         counts = await asyncio.gather(*(ctx.spawn(self._ask(each, request(at))) for at, each in enumerate(groups)))
         answers = [count for count in counts if count]
@@ -284,17 +311,22 @@ class Census:
             yield in_turn[0]
             yield from ctx.rng.sample(in_turn[1:], min(len(live), RELAYS_TRIED) - 1)
 
+    def _request_for(self, group: PeerSet) -> AskRows:
+        return AskRows({peer: self._progress.version_of(peer) for peer in group}, self._progress.notes_digest)
+
+    def _take_in(self, tables: list[ProgressSnapshot], are_all: bool) -> None:
+        digests = {table.notes for table in tables}
+        self._groups_notes = digests.pop() if are_all and len(digests) == 1 else None
+        self._progress.merge(*tables)
+
     async def _collect(self, group: PeerSet) -> None:
-        ctx, progress = self._ctx, self._progress
-        request = AskRows({peer: progress.version_of(peer) for peer in group}, progress.notes_digest)
+        ctx, request = self._ctx, self._request_for(group)
         tries = ctx.health.tries(2)
         others = (peer for peer in group & ctx.members.up if peer != ctx.me)
         if calls := [ctx.rpc.call(peer, request, 2 * ROW_S / tries, tries) for peer in others]:
             await asyncio.wait(calls, timeout=2 * ROW_S + ctx.health.slack_s)
         tables = [table for call in calls if call.done() and (table := call.result())]
-        digests = {table.notes for table in tables}
-        self._groups_notes = digests.pop() if len(digests) == 1 else None
-        progress.merge(*tables)
+        self._take_in(tables, are_all=len(tables) == len(calls))
         if late := [call for call in calls if not call.done()]:
             ctx.spawn(self._merge_when_answered(late))
 
@@ -308,7 +340,8 @@ class Census:
 
     async def _on_count(self, request: CountGroup, sender: int) -> GroupCount:
         ctx, progress, group = self._ctx, self._progress, peerset.unpack(request.members)
-        await self._collect(group)
+        if request.collects:
+            await self._collect(group)
         rows = progress.snapshot(group, progress.notes_digest).rows
         times = sorted(row.reported for row in current(ctx, rows) if ctx.members.is_alive(row.peer))
         doubts = [tally for tally, lost in progress.doubts.lost.items() if not lost and sender != ctx.me]
