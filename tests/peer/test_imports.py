@@ -182,7 +182,14 @@ def test_a_peer_is_drained_after_a_stop_and_the_others_take_its_folder_up(monkey
         await asyncio.sleep(30)
         assert not await obstacles(machines[0])
 
+    async def first_is_slow(reader, part, item):
+        """A last item that has begun is seen through, so no reader may get that far before the stop."""
+        await asyncio.sleep(3 * (item == part.items[0]))
+        return await take(reader, part, item)
+
     draw_out(monkeypatch)
+    take = Reader._take
+    monkeypatch.setattr(Reader, "_take", first_is_slow)
     faults = Stop(at_s=1), Drain(at_s=12, victims=(3,))
     run = follow(fork(4, 4, *faults, fitness="declared", duration_s=60), script)
     assert {each.fields["folder"] for each in events(run, "import_read") if each.peer != 3} == set("0123")
