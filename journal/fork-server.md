@@ -16,6 +16,8 @@ A fork is not always as good as a load. It lacks the loader's threads and childr
 | Load once as a probe, and again if that cannot be shared | A lone worker with a GPU would load twice |
 | **The first worker loads while the others wait. It becomes the server if its load left nothing personal; otherwise each loads for itself** | Chosen. A wide peer whose problem cannot be shared starts in two loads' time instead of one |
 
+A problem with private folders has [one loaded server for each slot](snapshot.md#one-load-for-each-slot), so the savings of memory below hold only for `minimize` and the pitch problem.
+
 `evaluate/sharing.py` lists what counts as personal. Any use of the system's entropy was to count, but `numpy.random.RandomState(0)` draws some
 before it takes its seed, so nothing that uses scikit-learn would be shared. Unseeded generators are therefore found and reseeded in each fork. A seeded one keeps its state, except in a noisy
 problem, where every replacement would repeat the same noise. Workers with different GPUs have different servers. We had no GPU to try.

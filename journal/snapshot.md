@@ -24,12 +24,24 @@ Only the last row was built. The others were judged by reasoning.
 - **Private folders are temporary, and not in the peer's folder.** They hold links to the project's neighbours and to large inputs, which `scp -r` of a peer's folder would follow. A peer must also evaluate while its own disk is full or stalled.
 - **Three levels of neighbours are linked.** Otherwise `glob("../data/*")` would find nothing, and give a wrong score in silence.
 - **Small files are copied.** Root writes through a link to a read-only file. The linked ones are watched like declared inputs, and the stored copy is repaired at the next start.
-- **A fork that is about to work in its server's folder loads the problem for itself.** `HERE = Path(__file__).parent` is taken before the fork, so it would be shared. The hook sees the write or the program's start before it happens.
 - **Logs are not ignored by their endings.** `result.out` may be a simulator's scratch file, which a link would share, and `flight.log` may be data. The price is that a fork scores everything again after a log in the project has grown.
 - **The list of files is in the run file.** A machine without the stored copy can then say which file of its own differs.
 - **Versions of packages are beside the snapshot, and not in its name.** They are known only after a load, which needs the snapshot, and a lazy import would make the name depend on which structures `init` drew.
 - **An update is a signed file, and no part of the ring's config.** The files must be copied to each machine anyway. Peers need not agree on when they switch, as both snapshots give the same scores.
 - **`minimize` uses the peers' notes of files,** in place of a recorder of its own. A noisy call now stops before a score of changed data counts, so it can be resumed once the data is restored. Before, its folder was given up.
+
+## One load for each slot
+
+At first a peer loaded the problem once, and each fork moved to a copy of the loader's folder. Paths from the load then [led to the wrong folder](bugs/loaded-paths-lead-to-another-folder.md).
+
+| Option | Why not, or why |
+|---|---|
+| Detect a use of the loader's folder, and then load alone | It was built, in 24f5556. No hook sees native code, or a path in a file that a program reads |
+| Load under `/proc/self/cwd`, which differs by process | `Path.resolve()` and `os.getcwd()` give the real folder |
+| Mount each copy at the same path | It needs user namespaces |
+| **Load in each slot's folder, and fork only that slot's workers there** | The two folders are one, so nothing has to be detected |
+
+The price is one load for each evaluator, in time and memory, as in 0.3.0. Replacing a worker is still a fork, and one look at each file of its folder. `minimize` and the pitch problem have no private folders, and still share one load.
 
 ## What it costs
 

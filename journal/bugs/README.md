@@ -165,6 +165,12 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [What a former member made on an old disk was not counted](former-members-work-on-an-old-disk-is-not-counted.md)
 - [A full page dropped an archived entry, and called nobody unreachable](full-page-drops-an-archived-entry.md)
 - [An evaluation with a scratch file of a fixed name gets other structures' scores](function-with-a-scratch-file-gets-wrong-scores.md)
+- [An edit reaches a run through `PYTHONPATH`](edit-arrives-by-the-import-path.md)
+- [A rename into a declared output fails, and a rotated one loses lines](renames-of-declared-outputs.md)
+- [What a timed-out evaluation leaves makes all later ones fail](leftover-of-a-timeout-fails-the-rest.md)
+- [New files beside the project are deleted](files-beside-the-project-are-deleted.md)
+- [A walk of the project skips a declared folder](walk-skips-a-declared-folder.md)
+- [A path from `__file__` leads to another folder than the evaluator's own](loaded-paths-lead-to-another-folder.md)
 - [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
 - [`history` blamed a wiped disk for rows that 0.2.0 never kept](history-blames-a-disk-for-the-first-release.md)
 - [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)

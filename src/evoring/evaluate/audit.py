@@ -11,7 +11,7 @@ import site
 import sys
 import sysconfig
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
 OURS = os.path.join(os.path.dirname(os.path.dirname(__file__)), "")
@@ -56,6 +56,16 @@ def listen(listener: Callable[[Use, str], None]) -> None:
         sys.addaudithook(_hook)
         os.environ.__class__ = _Environment
     _listeners.append(listener)
+
+
+@contextmanager
+def paused() -> Iterator[None]:
+    """For evoring's own work on files, between calls of the problem."""
+    listeners, _listeners[:] = _listeners[:], []
+    try:
+        yield
+    finally:
+        _listeners[:] = listeners
 
 
 def is_installed(path: str) -> bool:

@@ -13,7 +13,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from evoring.evaluate import protocol
+from evoring.evaluate import protocol, workspace
 from evoring.evaluate.devices import VISIBLE
 from evoring.evaluate.server import STATUS
 from evoring.evaluate.spawn import ForkServer, socket_pair
@@ -213,12 +213,17 @@ def start_workers(
     held: contextlib.ExitStack,
     output: int = STANDARD_ERROR,
 ) -> list[WorkerProcess]:
-    """Workers share a server if they have the same GPUs, since a library may note those when it is imported."""
+    """Workers share a server if they have the same GPUs, since a library may note those when it is imported.
+
+    Those with private folders never do, because a loaded problem holds paths into the folder in which it was loaded.
+    """
     servers: defaultdict[str | None, ForkServer] = defaultdict(ForkServer)
     workers: list[WorkerProcess] = []
     held.callback(close_all, workers)
     for environment in environments:
-        workers.append(WorkerProcess(settings, environment, output, servers[environment.get(VISIBLE)]))
+        is_private = settings.has_project and workspace.VARIABLE in environment
+        server = ForkServer() if is_private else servers[environment.get(VISIBLE)]
+        workers.append(WorkerProcess(settings, environment, output, server))
     return workers
 
 

@@ -17,10 +17,13 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 from evoring.evaluate import audit, contents, snapshot, workspace
 from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import FOLDER, State, digest, file_clock_ns, listing_of, state_of
+from evoring.evaluate.links import Links
+from evoring.evaluate.private import PrivateFolder
 from evoring.evaluate.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
@@ -88,7 +91,6 @@ class Inputs:
         self.outputs: set[str] = set()  # undeclared files that the problem writes
         self.on_output: Callable[[str], None] = lambda name: None
         self.on_read: Callable[[str], None] = lambda name: None  # for each state, before the problem reads it
-        self.on_shared_folder: Callable[[], None] = lambda: None  # a fork is about to work in its server's folder
         self.states: dict[str, object] = {}  # as last read
         self._environment = {name: value for name, value in os.environ.items() if name not in VOLATILE}
         declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
@@ -106,37 +108,38 @@ class Inputs:
         self._latest: Fingerprints = ()
         self._runs_programs = self._has_news = False
         self._is_watching, self._next_look = bool(plan.linked or (self._root and settings.inputs)), 0.0
-        self._began_ns, self._loader = file_clock_ns(), os.getpid()
-        self._folder = self._load_folder = self._enter(plan.template)
+        self._began_ns = file_clock_ns()
+        self._private = PrivateFolder(Path(self._root), plan.project) if self._root and plan.project else None
+        self._folder = self._private.path if self._private else self._project
+        self._links = Links(settings, self._folder) if self._private else None
+        os.chdir(self._folder)
         self.look_at_declared()
         self._declared_at_load, self._broken_at_load = self.states.get(DECLARED), self._broken()
         if self._broken_at_load is None:  # the constructor might load an empty folder without an error
             raise InvalidInput(f"cannot read all of its inputs, {', '.join(settings.inputs)}")
+        if self._private and self._links:
+            self._private.redirect_imports(self._project)
+            for name in set(settings.inputs) - plan.inputs.keys():  # the folders of few files, for programs to walk
+                self._links.unfold(self._links.place_of(settings.path_of(name)), is_deep=True)
+        self._loader, self._loaded_in = os.getpid(), self._folder
         audit.listen(self._note)
 
-    def _enter(self, original: str) -> str:
-        self._folder = ""  # the copying is no use of files by the problem
-        self._links: dict[str, str] = {}  # to the declared outputs
-        if not self._plan.template:
-            os.chdir(self._project)
-            return self._project
-        folder = workspace.enter_a_copy(original)
-        links = (os.path.abspath(name) for name in self._settings.outputs)
-        self._links = {link: os.readlink(link) for link in links if link.startswith(folder) and os.path.islink(link)}
-        return folder
-
     def enter_worker(self) -> None:
-        """A fork of the process that has loaded the problem gets a folder of its own."""
-        if os.getpid() != self._loader and self._plan.template:
-            inner = os.path.relpath(os.getcwd(), self._load_folder)  # the constructor may have changed folders
-            self._folder = self._enter(self._load_folder)
-            os.chdir(inner)
+        """A fork of the process that has loaded the problem finds the folder as the load left it."""
+        if self._private and os.getpid() != self._loader:
+            with audit.paused():
+                self._private.restore()
+                os.chdir(self._loaded_in)  # an earlier worker may have removed it
 
     def loaded(self) -> Fingerprints:
         files, self._loading, self._next_look = self._loading or {}, None, 0.0
         self.look_at_declared()
         if self.states.get(DECLARED) != self._declared_at_load:
             raise InvalidInput("its inputs changed while it was loaded")
+        if self._private:
+            self._loaded_in = os.getcwd()
+            with audit.paused():
+                self._private.keep_as_loaded()
         package = sys.modules[self._settings.factory.partition(":")[0].partition(".")[0]]
         home = tuple(getattr(package, "__path__", [package.__file__ or ""]))
         own = [path for path in files if files[path] and (path.startswith(home) or not audit.is_installed(path))]
@@ -164,10 +167,8 @@ class Inputs:
 
     def fingerprints(self) -> Fingerprints:
         """Ends an evaluation."""
-        for link, target in self._links.items():
-            with suppress(OSError):
-                if not os.path.islink(link):
-                    workspace.link_back(link, target)
+        if self._links:
+            self._links.complete_writes()
         self.look_at_declared()
         if not (self._opened or self._has_news):
             return self._latest
@@ -248,8 +249,7 @@ class Inputs:
         if self._root and path.startswith(self._root):
             if (real := os.path.realpath(path)).startswith(self._root) or f"/{snapshot.STORE}/" in real:
                 return None
-            folder = self._load_folder if path.startswith(f"{self._load_folder}/") else self._folder
-            path = self._path_of(os.path.relpath(path, folder))
+            path = self._path_of(os.path.relpath(path, self._folder))
         is_exempt = f"{path}/".startswith(self._exempt) or f"/{snapshot.STORE}/" in path or is_checkpoint(path)
         return None if is_exempt or not path.isprintable() else portable_name(path, self._project)
 
@@ -258,11 +258,8 @@ class Inputs:
             if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
                 self._variables, self._has_news = self._variables | {path}, True
             return
-        if not self._folder:
-            return
-        is_shared = self._folder != self._load_folder and f"{path}/".startswith(f"{self._load_folder}/")
-        if is_shared and use not in (Use.READ, Use.LIST):
-            self.on_shared_folder()
+        if use is Use.LIST and self._links:
+            self._links.unfold_in(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:
             self._loading[path] = state_of(path)
         self._runs_programs |= use is Use.RUN

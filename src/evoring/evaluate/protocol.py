@@ -89,8 +89,7 @@ class Leaving(Message, frozen=True):
 
     spool: tuple[int, int, int] | None = None  # see `SpoolWriter.position`
     previous: int = 0  # the job of its last evaluation
-    must_load_alone: bool = False  # the slot's next workers must not share a loaded problem
-    leaves_after_changes: bool = False  # so must they, as a change to the process may be a set-up that is made once
+    leaves_after_changes: bool = False  # so must the next workers, as a change may be a set-up that is made once
 
 
 class Start(Message, frozen=True):

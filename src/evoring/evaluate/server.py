@@ -34,7 +34,6 @@ _TAKES_OVER, _LOADS_ALONE = b"t", b"a"
 @dataclass
 class Request:
     environment: dict[str, str]
-    may_share: bool
     descriptors: list[int]  # the lifeline comes first
 
     def close(self) -> None:
@@ -126,8 +125,7 @@ class Server:
             self._hear_loader(*self._loader)
         elif self._requests.fileno() in ready:
             message, descriptors, _, _ = socket.recv_fds(self._requests, _REQUEST_BYTES, _MOST_DESCRIPTORS)
-            environment, may_share = marshal.loads(message)
-            return Request(environment, may_share, descriptors)
+            return Request(marshal.loads(message), descriptors)
         elif self._owner in ready:
             self._close()
         return None
@@ -146,7 +144,7 @@ class Server:
     def _fork(self, request: Request) -> bool:
         """Whether this is the new worker. If there can be none, its client sees it killed, and asks again."""
         try:
-            pipe = os.pipe() if request.may_share and self._may_share else None
+            pipe = os.pipe() if self._may_share else None
             pid = fork()
         except OSError:
             request.close()

@@ -26,7 +26,6 @@ from evoring.evaluate.jobs import JobQueue
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.repeats import Repeats
 from evoring.evaluate.samples import Sample
-from evoring.evaluate.spawn import ForkServer
 from evoring.evaluate.spool import KEEP_S, Spool
 from evoring.evaluate.trial import SIGNAL_S
 from evoring.evaluate.verdicts import FIRST_PAUSE_S, Verdicts
@@ -477,7 +476,6 @@ class Slot:
         if self._leaving:
             if not self._settling:
                 self._queue.post_again(self._process.words[protocol.ORDER])
-            self._server = ForkServer(may_share=False) if self._leaving.must_load_alone else self._server
         else:
             failure = self._account_for_death(ending, overdue)
         await self._restart(failure)

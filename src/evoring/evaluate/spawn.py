@@ -17,15 +17,14 @@ _QUEUE_BYTES = 1024 * 1024  # for the requests that wait while the problem loads
 class ForkServer:
     """Starts a server, as a new interpreter, whenever a worker is wanted and there is none."""
 
-    def __init__(self, may_share: bool = True) -> None:
+    def __init__(self) -> None:
         self.starts = 0
-        self._may_share = may_share
         self._requests: socket.socket | None = None
         self._held = ExitStack()
 
     def start_worker(self, environment: Mapping[str, str], lifeline: int, output: int, others: Sequence[int]) -> None:
         """Does not wait for the worker. `environment` adds to ours, and all that it prints goes to `output`."""
-        message = [marshal.dumps((dict(environment), self._may_share))]
+        message = [marshal.dumps(dict(environment))]
         rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [lifeline, output, *others]))]
         if self._requests:
             with suppress(ConnectionError):  # the server has died

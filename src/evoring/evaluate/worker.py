@@ -78,7 +78,6 @@ class Worker:
         self._peer: int | None = None
         self._previous = 0
         self._has_started, inputs.on_output = False, self._tell_output
-        inputs.on_shared_folder = self._leave_to_load_alone
         self._trials = Trials(settings, channel.words, inputs)
         self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
         self._surroundings = Surroundings()
@@ -92,10 +91,10 @@ class Worker:
         self._leaves_after_changes |= start.after.leaves_after_changes
         self._taker, self._spool = Taker(channel, start), Spooler(start.stem, start.after.spool)
 
-    def _leave(self, must_load_alone: bool = False) -> NoReturn:
+    def _leave(self) -> NoReturn:
         """A job that has no outcome yet goes back into the queue, and a request goes to the next worker."""
         position = self._spool.position if self._has_started else None
-        self._channel.tell(protocol.Leaving(position, self._previous, must_load_alone, self._leaves_after_changes))
+        self._channel.tell(protocol.Leaving(position, self._previous, self._leaves_after_changes))
         os._exit(0)
 
     def work(self) -> NoReturn:
@@ -183,11 +182,6 @@ class Worker:
     def _tell_output(self, name: str) -> None:
         if self._may_interrupt:
             self._channel.tell(protocol.Wrote(name))
-
-    def _leave_to_load_alone(self) -> None:
-        """The problem is about to write by a path that it noted while it loaded, and which all forks therefore have."""
-        if self._may_interrupt:
-            self._leave(must_load_alone=True)
 
     def _breed(self, order: protocol.BreedOrder) -> None:
         """The children share one write. A crash may lose them, but their seeds give them again."""

@@ -1,20 +1,18 @@
 """Gives each worker a private working folder over the run's snapshot.
 
-    ROOT/plan                 what the workers need to know. ROOT is locked for as long as it is in use
-    ROOT/a/b/c/               stands for the folder that holds the project, and has links to the project's neighbours
-    ROOT/a/b/c/PROJECT/       copies of the snapshot's small files, and links to all else
-    ROOT/a/b/c/PROJECT.0/     a copy of that, for a process that loads the problem
-    ROOT/a/b/c/PROJECT.0.5/   a copy of that as it was loaded, for one of its forks
+    ROOT/plan                  what the workers need to know. ROOT is locked for as long as it is in use
+    ROOT/tree/                 the template, in which nothing runs
+    ROOT/tree/a/b/c/           stands for the folder that holds the project, and has links to the project's neighbours
+    ROOT/tree/a/b/c/PROJECT/   copies of the snapshot's small files, and links to all else
+    ROOT/0/, ROOT/1/, ...      each has one slot's copy of the template; see `private`
 
 ROOT is a temporary folder. It is outside the peer's own, so that a stalled disk there stops no evaluation, and a backup
 follows no link. What evaluations leave in their folders is moved to the peer's at its exit, or else at its next start.
 """
 
-import fcntl
 import itertools
 import os
 import shutil
-import sys
 import tempfile
 import threading
 from contextlib import suppress
@@ -22,8 +20,8 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.evaluate import snapshot
-from evoring.evaluate.contents import Digests, differing, some_of, state_of, variable_digest
+from evoring.evaluate import private, snapshot
+from evoring.evaluate.contents import Digests, differing, some_of, variable_digest
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings, Run
 
@@ -36,7 +34,7 @@ _PREFIX = "evoring-work-"
 
 class Plan(msgspec.Struct, frozen=True):
     snapshot: str = ""
-    template: str = ""  # empty: the workers share the project's own folder
+    project: str = ""  # its place in the template. Empty: the workers share the project's own folder
     inputs: Digests = {}  # the declared ones
     linked: Digests = {}  # the snapshot's large files, by path
     keep_in: bytes = b""
@@ -55,10 +53,10 @@ class Workspace:
         threading.Thread(target=_sweep, daemon=True).start()
         try:
             self._root = Path(tempfile.mkdtemp(prefix=_PREFIX)).resolve()
-            self._lock, self.environment = _lock(self._root), {VARIABLE: str(self._root)}
-            template, linked = _lay_out(run, self._root) if run.problem.has_project else ("", {})
+            self._lock, self.environment = private.lock(self._root), {VARIABLE: str(self._root)}
+            project, linked = _lay_out(run, self._root) if run.problem.has_project else ("", {})
             keep_in = bytes(data.absolute() / WRITTEN) if data else b""
-            plan = Plan(run.snapshot, template, run.project.inputs, linked, keep_in)
+            plan = Plan(run.snapshot, project, run.project.inputs, linked, keep_in)
             (self._root / "plan").write_bytes(msgspec.msgpack.encode(plan))
         except BaseException as error:
             self.close()
@@ -68,7 +66,7 @@ class Workspace:
 
     def written(self) -> list[str]:
         """The names of the files that evaluations have left in their private folders."""
-        return sorted({name for _, name in _written(self._root)}) if self.environment else []
+        return sorted({name for _, _, name in _written(self._root)}) if self.environment else []
 
     def close(self) -> None:
         if self.environment:
@@ -82,46 +80,14 @@ def plan_in(root: str | Path | None) -> Plan:
     return msgspec.msgpack.decode(Path(root, "plan").read_bytes(), type=Plan) if root else Plan()
 
 
-def enter_a_copy(original: str) -> str:
-    """Makes a copy that no live process has the current folder. A worker's successor thus finds one ready."""
-    for folder in (f"{original}.{number}" for number in itertools.count()):
-        with suppress(BlockingIOError):
-            os.makedirs(claim := f"{folder}.claim", exist_ok=True)
-            _lock(claim)
-            break
-    if not os.path.exists(folder):
-        draft = tempfile.mkdtemp(dir=claim)
-        shutil.copytree(original, draft, symlinks=True, copy_function=_copy_or_link, dirs_exist_ok=True)
-        os.rename(draft, folder)
-    os.chdir(folder)
-    os.environ["PWD"] = folder
-    sys.path[:] = [folder if each == original else each for each in sys.path]
-    return folder
-
-
-def link_back(link: str, target: str) -> None:
-    """An evaluation that renames a draft to a declared output replaces only the link. This completes that write."""
-    if os.path.isfile(link):
-        shutil.move(link, draft := f"{target}.{os.urandom(4).hex()}")
-        os.replace(draft, target)
-    elif os.path.isdir(link):
-        shutil.copytree(link, target, dirs_exist_ok=True)
-        shutil.rmtree(link)
-    os.symlink(target, link)
-
-
-def _copy_or_link(source: str, target: str) -> None:
-    """A large file is one that the constructor has made, such as a cache."""
-    os.link(source, target) if os.path.getsize(source) > 8 * COPIED_BYTES else shutil.copy2(source, target)
-
-
 def _lay_out(run: Run, root: Path) -> tuple[str, Digests]:
     try:
         files = snapshot.store(run, Path(run.folder or root))
     except OSError:  # the run file's folder is full or read-only
         files = snapshot.store(run, root)
     project, entries = Path(run.problem.path_of(".")), run.project.files
-    template = root.joinpath(*("up",) * (LEVELS + 2 - len(project.parts)), *project.parts[1:][-LEVELS - 1 :])
+    place = Path(*("up",) * (LEVELS + 2 - len(project.parts)), *project.parts[1:][-LEVELS - 1 :])
+    template = root / private.TREE / place
     for name in (".", *(name for name in entries if not entries[name])):
         (template / name).mkdir(parents=True, exist_ok=True)
     room, linked = COPIED_BYTES, {}
@@ -133,7 +99,7 @@ def _lay_out(run: Run, root: Path) -> tuple[str, Digests]:
             (template / name).symlink_to(files / name)
             linked[str(files / name)] = entries[name].removesuffix(snapshot.EXECUTABLE)
     _link_the_rest(run.problem, run.project.left_out, template)
-    return str(template), linked
+    return str(place), linked
 
 
 def _link_the_rest(settings: ProblemSettings, left_out: tuple[str, ...], template: Path) -> None:
@@ -153,37 +119,22 @@ def _link_the_rest(settings: ProblemSettings, left_out: tuple[str, ...], templat
             link.symlink_to(target)
 
 
-def _lock(folder: str | Path) -> int:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except OSError:
-        os.close(descriptor)
-        raise
-    return descriptor
-
-
-def _written(root: Path) -> list[tuple[Path, str]]:
-    """Each file that is not as in the folder from which its own was copied, with its own folder."""
-    found, template = [], plan_in(root).template
-    for claim in Path(template).parent.glob("*.claim") if template else ():
-        folder = claim.with_suffix("")
-        for place, _, names in () if claim.is_symlink() else os.walk(folder):
-            for path in (Path(place, name) for name in names if not place.endswith("/__pycache__")):
-                name = str(path.relative_to(folder))
-                now, before = state_of(str(path)), state_of(str(folder.with_suffix("") / name))
-                if now and not path.is_symlink() and now[:2] != (before or ())[:2]:
-                    found.append((folder, name))
-    return found
+def _written(root: Path) -> list[tuple[Path, Path, str]]:
+    """For each file that the problem has written: its tree, its path, and its name as seen from the project."""
+    project = plan_in(root).project
+    files = ((tree, tree / name) for tree, name in private.written(root))
+    return [(tree, path, os.path.relpath(path, tree / project)) for tree, path in files if path.is_file()]
 
 
 def _retire(root: Path) -> None:
     if (root / "plan").exists() and (keep_in := os.fsdecode(plan_in(root).keep_in)):
-        for folder, name in _written(root):
+        for tree, path, name in _written(root):
             Path(keep_in).mkdir(exist_ok=True)  # this fails, and so keeps the files, while the peer's folder is away
-            target = Path(keep_in, f"{folder.name}-{root.name.removeprefix(_PREFIX)}", name)
+            folder = f"{root.name.removeprefix(_PREFIX)}-{tree.parent.name}-{tree.name}"
+            parts = ("parent" if part == ".." else part for part in Path(name).parts)
+            target = Path(keep_in, folder.removesuffix(f"-{private.TREE}"), *parts)
             target.parent.mkdir(parents=True, exist_ok=True)
-            shutil.move(folder / name, target)
+            shutil.move(path, target)
     shutil.rmtree(root)
 
 
@@ -192,7 +143,7 @@ def _sweep() -> None:
     for plan in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*/plan"):
         with suppress(OSError, msgspec.DecodeError):
             if plan.parent.lstat().st_uid == os.getuid():
-                lock = _lock(plan.parent)
+                lock = private.lock(plan.parent)
                 try:
                     _retire(plan.parent)
                 finally:

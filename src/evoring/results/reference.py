@@ -50,7 +50,7 @@ async def _with_reference(run: Run, workspace: Workspace) -> Run:
             run,
             candidate_bytes=len(result.record.body),
             evaluator_bytes=peak_memory(pool.first_pid),
-            shared_bytes=process.loaded.shared_bytes,
+            shared_bytes=0 if run.snapshot and run.problem.has_project else process.loaded.shared_bytes,
         )
     reference, body = replace(reference, seconds=result.seconds), result.record.open()
     weights = body.weights if process.loaded.rescores else b""

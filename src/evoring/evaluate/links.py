@@ -1,0 +1,103 @@
+"""Makes the links from a private folder to declared inputs and outputs behave like the files that they stand for."""
+
+import errno
+import functools
+import os
+import shutil
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from evoring.evaluate.audit import Unwatched
+from evoring.model.search import ProblemSettings
+
+
+class Links:
+    def __init__(self, settings: ProblemSettings, folder: str) -> None:
+        """`folder` is the private copy of the project."""
+        self._project, self._folder = settings.path_of("."), folder
+        self._inputs = tuple(f"{settings.path_of(name)}/" for name in settings.inputs)
+        self._outputs = {self.place_of(path): path for path in map(settings.path_of, settings.outputs)}
+        self._linked = set(filter(self._is_ours, self._outputs))
+        self._unfolding = threading.Lock()
+        if self._outputs:
+            os.rename, os.replace = self._through_links(os.rename), self._through_links(os.replace)
+
+    def place_of(self, path: str) -> str:
+        """What stands for a path in or near the real project."""
+        return os.path.normpath(os.path.join(self._folder, os.path.relpath(path, self._project)))
+
+    def unfold_in(self, folder: str) -> None:
+        """Call it before the folder is listed, because a walk does not enter a link to a folder."""
+        if self._inputs and f"{os.path.realpath(folder)}/".startswith(f"{self._folder}/"):
+            with self._unfolding, os.scandir(Unwatched(folder)) as listing:
+                for link in [each.path for each in listing if each.is_symlink() and each.is_dir()]:
+                    self.unfold(link)
+
+    def unfold(self, link: str, is_deep: bool = False) -> None:
+        """Replaces a link to a declared folder of the project by a folder of links to its contents."""
+        if not (link.startswith(f"{self._folder}/") and self._is_ours(link) and os.path.isdir(link)):
+            return
+        target = os.readlink(link)
+        if link in self._outputs or os.path.islink(target) or not f"{target}/".startswith(self._inputs):
+            return
+        outputs = [each for each in self._outputs if os.path.dirname(each) == link]  # they need not exist yet
+        names = {*os.listdir(Unwatched(target)), *map(os.path.basename, outputs)}
+        os.mkdir(draft := _draft_of(link))
+        for name in names:
+            os.symlink(f"{target}/{name}", f"{draft}/{name}")
+        os.unlink(link)
+        os.rename(draft, Unwatched(link))
+        self._linked.update(outputs)
+        for name in names if is_deep else ():
+            self.unfold(f"{link}/{name}", is_deep)
+
+    def complete_writes(self) -> None:
+        """A program that renames a draft to a declared output replaces only the link."""
+        for link in self._linked:
+            if not os.path.islink(link):
+                with suppress(OSError):
+                    if os.path.exists(link):
+                        _move(link, self._outputs[link], may_merge=True)
+                    os.symlink(self._outputs[link], link)
+
+    def _is_ours(self, link: str) -> bool:
+        """A link of the user's own, which is seen through one of ours, is not."""
+        return os.path.islink(link) and os.path.realpath(parent := os.path.dirname(link)) == parent
+
+    def _through_links(self, rename: Callable[..., None]) -> Callable[..., None]:
+        """Renaming an output moves its file, and not the link. The project may be on another file system."""
+
+        @functools.wraps(rename)
+        def call(src: Any, dst: Any, **folders: int | None) -> None:
+            if any(folders.values()):
+                return rename(src, dst, **folders)
+            if (path := os.path.abspath(os.fsdecode(src))) in self._linked and os.path.islink(path):
+                src = self._outputs[path]
+            try:
+                return rename(src, dst)
+            except OSError as error:
+                if error.errno != errno.EXDEV:
+                    raise
+            return _move(os.fsdecode(src), os.fsdecode(dst))
+
+        return call
+
+
+def _move(source: str, target: str, may_merge: bool = False) -> None:
+    """The target appears whole, as after a rename, unless a folder is merged into it."""
+    draft = _draft_of(target)
+    if not os.path.isdir(source) or os.path.islink(source):
+        shutil.copy2(Unwatched(source), draft, follow_symlinks=False)
+        os.replace(draft, target)
+        os.unlink(source)
+        return
+    shutil.copytree(source, target if may_merge else draft, symlinks=True, dirs_exist_ok=True)
+    if not may_merge:
+        os.replace(draft, target)
+    shutil.rmtree(source)
+
+
+def _draft_of(path: str) -> str:
+    return Unwatched(os.path.join(os.path.dirname(path.rstrip("/")), f".evoring-{os.urandom(6).hex()}"))

@@ -1,0 +1,144 @@
+"""A private folder behaves like the project itself, and a failed evaluation leaves nothing in it."""
+
+import contextlib
+import os
+import tempfile
+
+import pytest
+
+from evoring.evaluate import snapshot
+from evoring.evaluate.child import start_workers
+from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.workspace import Workspace
+from evoring.model.search import ProblemSettings
+from tests.host.support import a_run, on_uvloop
+from tests.host.test_fork_server import FAIL, scores
+from tests.host.test_other_data import put
+
+PROBLEM = """
+import logging.handlers, os, time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from evoring import Result
+
+HERE = Path(__file__).resolve().parent
+
+def shell(command):
+    return os.popen(command).read()
+
+class Made:
+    random = breed = print
+
+    def __init__(self):
+        {}
+
+    def evaluate(self, structure, parents):
+        return Result(float(eval(f"[{{structure}}][-1]", globals(), {{"self": self}})))
+"""
+ALONE = "os.getpid()"  # such a problem is not forked after its load
+
+
+@pytest.fixture
+def home(tmp_path):
+    put(tmp_path / "project" / "a", "1")
+    return tmp_path / "project"
+
+
+@contextlib.contextmanager
+def a_pool(home, constructor="pass", slots=1, **declared):
+    (home / "made.py").write_text(PROBLEM.format(constructor))
+    run = snapshot.with_snapshot(a_run(problem=ProblemSettings("made:Made", directory=str(home), **declared)))
+    with contextlib.ExitStack() as held:
+        workspace = held.enter_context(contextlib.closing(Workspace(run, home.parent)))
+        workers = start_workers(run.problem, [workspace.environment] * slots, held)
+        identities = [each.wait_until_loaded() for each in workers]
+        yield held.enter_context(contextlib.closing(WorkerPool(workers, identities[0], home.parent / "spool")))
+
+
+def kept(home, name):
+    return sorted(each.read_text() for each in home.parent.glob(f"written/*/{name}"))
+
+
+@pytest.mark.parametrize("read", ["(HERE / 'a').read_text()", "shell(f'cat {HERE}/a')", "shell('cat ../project/a')"])
+@on_uvloop
+async def test_every_path_to_the_project_leads_to_the_working_folder(home, read):
+    with a_pool(home) as pool:
+        assert await scores(pool, code := f"Path('a').write_text('2'), {read}", FAIL, code) == [2, 2]
+
+
+@on_uvloop
+async def test_threads_of_two_evaluators_share_no_file_beside_the_code(home):
+    (met := home.parent / "met").mkdir()
+    write = "ThreadPoolExecutor().submit((HERE / 'a').write_text, '{0}').result(), os.mkdir('{1}/{0}')"
+    wait = f"[time.sleep(0.01) for _ in iter(lambda: len(os.listdir('{met}')), 2)]"
+    with a_pool(home, slots=2) as pool:
+        codes = (f"{write.format(own, met)}, {wait}, (HERE / 'a').read_text()" for own in (2, 3))
+        assert sorted(await scores(pool, *codes)) == [2, 3]
+
+
+@pytest.mark.parametrize("loading", ["pass", ALONE])
+@pytest.mark.parametrize("ending", [FAIL, "os._exit(1)"])
+@on_uvloop
+async def test_after_a_failure_the_folder_is_as_the_load_left_it_and_no_file_is_lost(home, loading, ending):
+    mess = "shell('mkdir work; printf {} > work/x; chmod a-w work; rm a; printf 7 > made; ln -s made link')"
+    look = "shell('cat a made; ls | wc -l').strip()"
+    with a_pool(home, f"open('made', 'a').write('2'); {loading}") as pool:
+        failures = (f"{mess.format(each)}, {ending}" for each in (5, 5, 6))
+        assert await scores(pool, look, *failures, look) == [123, 123]
+    assert kept(home, "work/x") == ["5", "6"]
+
+
+@on_uvloop
+async def test_new_files_beside_the_project_are_kept(home):
+    with a_pool(home) as pool:
+        await scores(pool, "os.mkdir('../models'), Path('../models/x').write_text('5')")
+    assert kept(home, "parent/models/x") == ["5"]
+
+
+@pytest.mark.parametrize(
+    ("walk", "is_large"),
+    [
+        ("len(list(Path('data').rglob('*.csv')))", True),
+        ("sum(name.endswith('.csv') for _, _, names in os.walk(HERE) for name in names)", True),
+        ("shell('find data -name *.csv | wc -l')", False),
+    ],
+)
+@on_uvloop
+async def test_a_walk_enters_a_declared_folder(home, walk, is_large):
+    for name in ("small/a", "big/a", "big/deep/a"):
+        put(home / f"data/{name}.csv", "1")
+    for number in range(snapshot.NAMED_INPUTS * is_large):
+        (home / f"data/big/{number}").touch()
+    with a_pool(home, inputs=("data/big",), outputs=("data/big/log",)) as pool:
+        assert await scores(pool, walk, FAIL, walk, "open('data/big/log', 'a').write('x')") == [3, 3, 1]
+    assert (home / "data/big/log").read_text() == "x" and len(list(home.rglob("*.csv"))) == 3
+
+
+@on_uvloop
+async def test_a_draft_is_renamed_into_an_output_on_another_file_system(home, monkeypatch):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
+        if os.stat(other).st_dev == home.stat().st_dev:
+            pytest.skip("the test's own folder is in shared memory too")
+        monkeypatch.setattr(tempfile, "tempdir", other)
+        with a_pool(home, outputs=("out/",)) as pool:
+            code = "shell('mkdir d; printf 5 | tee x d/x'), os.replace('x', 'out/x'), Path('d').rename('out/d')"
+            assert await scores(pool, f"{code}, len(os.listdir())") == [3]
+    assert [each.read_text() for each in home.glob("out/**/x")] == ["5", "5"]
+
+
+@on_uvloop
+async def test_a_declared_log_that_is_rotated_loses_no_line(home):
+    handler = "logging.handlers.RotatingFileHandler('log', maxBytes=5, backupCount=9)"
+    with a_pool(home, f"logging.root.addHandler({handler})", outputs=("log",)) as pool:
+        await scores(pool, *(f"logging.error({number}), 0" for number in range(8)))
+    assert sorted("".join([*kept(home, "log.*"), (home / "log").read_text()]).split()) == list("01234567")
+
+
+@pytest.mark.parametrize("use", ["__import__('cost').C", "shell(os.sys.executable + ' -m cost')"])
+@on_uvloop
+async def test_an_edit_does_not_arrive_by_the_import_path(home, monkeypatch, use):
+    put(home / "src/cost.py", "print(C := 1)")
+    monkeypatch.setenv("PYTHONPATH", str(home / "src"), prepend=os.pathsep)
+    with a_pool(home) as pool:
+        put(home / "src/cost.py", "print(C := 2)")
+        assert await scores(pool, use) == [1]
