@@ -53,12 +53,26 @@ ON_A_CLUSTER = ["docs/cluster.md", "docs/changing.md", "docs/troubleshooting.md"
 
 def test_no_page_with_examples_is_left_out():
     names = [str(page.relative_to(ROOT)) for page in PAGES]
-    assert {name for name in names if steps(name)} - {"docs/performance.md"} == {"README.md", *ALONE, *ON_A_CLUSTER}
+    assert {name for name in names if steps(name)} - {"docs/performance.md"} == {
+        "README.md",
+        "docs/inputs.md",
+        *ALONE,
+        *ON_A_CLUSTER,
+    }
 
 
 def test_the_readme_shows_a_program_that_is_run_here():
     (shown,) = steps("README.md")
     assert shown.text == steps("docs/python.md")[0].text.replace("  # or maximize", "")
+
+
+def test_the_page_on_inputs_updates_the_search_of_the_page_on_problems(tmp_path):
+    reader = Reader(tmp_path, {})
+    reader.do(steps("docs/problems.md")[0])
+    (declared,) = (each.text for each in blocks(ROOT / "docs/inputs.md") if each.language == "toml")
+    (tmp_path / "search.toml").write_text(declared.replace("../data", "data") + "[stop]\nevaluations = 20\n")
+    reader.shell("mkdir data images; evoring run search.toml --peers 1 --dir runs/hill; sed -i 's/0.1)/0.2)/' hill.py")
+    assert "changes hill.py" in reader.follow("docs/inputs.md")
 
 
 @pytest.mark.parametrize("page", ALONE)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import re
 import tempfile
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -170,7 +171,7 @@ def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
 
 
 def written_in_words(written: list[str]) -> str:
-    names = list(dict.fromkeys("".join(name.partition("/")[:2]) for name in written))
+    names = list(dict.fromkeys(re.sub(r"^((?:\.\./)*+[^/]+/).*", r"\1", name) for name in written))
     return (
         f"Each evaluator writes its own {some_of(names)}, which end up in its peer's folder, under {WRITTEN}/. "
         + _advice("If they are no scratch files, and belong in the project", "outputs", names)
