@@ -38,10 +38,11 @@ At first a peer loaded the problem once, and each fork moved to a copy of the lo
 |---|---|
 | Detect a use of the loader's folder, and then load alone | It was built, in 24f5556. No hook sees native code, or a path in a file that a program reads |
 | Load under `/proc/self/cwd`, which differs by process | `Path.resolve()` and `os.getcwd()` give the real folder |
+| Share one load and its folder until anything writes there | A folder's time misses a file that is overwritten. inotify would see all but writes through a mapping, and is the way to try if the memory is needed. Every evaluation under way at the first write, and its checkpoints, would have to be dropped |
 | Mount each copy at the same path | It needs user namespaces |
 | **Load in each slot's folder, and fork only that slot's workers there** | The two folders are one, so nothing has to be detected |
 
-The price is one load for each evaluator, in time and memory, as in 0.3.0. Replacing a worker is still a fork, and one look at each file of its folder. `minimize` and the pitch problem have no private folders, and still share one load.
+The price is one load for each evaluator, in time and memory, as in 0.3.0; [the fork server's figures](fork-server.md) show how much. Replacing a worker is still a fork, and one look at each file of its folder. `minimize` and the pitch problem have no private folders, and still share one load.
 
 ## What it costs
 

@@ -12,7 +12,9 @@ from evoring.evaluate.child import start_workers
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.spool import Spool
 from evoring.host.footprint import memory_need
+from evoring.launch.creation import create_run
 from evoring.model.search import ProblemSettings, Search
+from evoring.results.reference import with_reference
 from tests.host.support import is_alive, on_uvloop, until
 from tests.host.test_evaluator import PID, collect, evaluate, job
 
@@ -203,11 +205,14 @@ async def test_a_reload_lets_the_running_evaluation_end(tmp_path):
         assert [each.record.fitness for each in await collect(pool, 2)] == [1, 2]
 
 
-@pytest.mark.parametrize(("constructor", "is_shared"), [("", True), ("os.getpid()", False)])
-def test_the_memory_that_a_wide_peer_needs_counts_shared_data_once(tmp_path, constructor, is_shared):
+@pytest.mark.parametrize(
+    ("constructor", "has_snapshot", "is_shared"), [("", False, True), ("os.getpid()", False, False), ("", True, False)]
+)
+def test_the_memory_that_a_wide_peer_needs_counts_shared_data_once(tmp_path, constructor, has_snapshot, is_shared):
     (tmp_path / "large.py").write_text(
         f"import os, evoring\nDATA = b'x' * 100_000_000\n{constructor}\nclass Large:\n"
         "    random = breed = lambda *_: 1\n    evaluate = lambda *_: evoring.Result(1)"
     )
-    run = new_run(Search(problem=ProblemSettings("large:Large", directory=str(tmp_path))), 1)
+    search = Search(problem=ProblemSettings("large:Large", directory=str(tmp_path)))
+    run = new_run(search, 1) if has_snapshot else with_reference(create_run(search, 1, {}))
     assert (memory_need(run, 192).least < 5e9) == is_shared
