@@ -19,7 +19,7 @@ FIRST = 2
 BEST = 3
 SAMPLE_BYTES = 12_000_000  # so that all of them fit one message
 FETCH_S = 10.0
-_MARK = b"\xc1"  # begins no MessagePack value, and so no message of the peer's
+MARK = b"\xc1"  # begins no MessagePack value, and so no message of the peer's
 
 Sample = tuple[Record, ...]  # a result, then the parents that it was evaluated with
 
@@ -95,10 +95,10 @@ class Exchange:
         self.attach(lambda payload: None, lambda address: None)
 
     def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
-        self._network.attach(lambda payload: (self._take if payload[:1] == _MARK else receive)(payload), hung_up)
+        self._network.attach(lambda payload: (self._take if payload[:1] == MARK else receive)(payload), hung_up)
 
     def tell(self, address: str, message: Ask | Answer | Attempts) -> None:
-        self.send(address, _MARK + msgspec.msgpack.encode(message))
+        self.send(address, MARK + msgspec.msgpack.encode(message))
 
     async def survey(self, within_s: float) -> list[Answer]:
         """What the seeds say within that time, or until one has samples."""

@@ -117,6 +117,12 @@ def test_the_command_shows_one_peer_and_saves_the_history(tmp_path):
     assert check(history.load(tmp_path)).passed
 
 
+def test_the_command_shows_messages_while_machines_are_checked():
+    done = command("wrong-machines", "--peer", "0-2", "--messages", "--until", 8)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "reply to Ping" in done.stdout
+
+
 def test_the_command_names_a_failing_seed_and_shows_its_timeline(tmp_path):
     (tmp_path / "hasty.toml").write_text(
         "duration_s = 1\nsettle_s = 0\nfinish_within_s = 1\nring.peers = 3\nclients.per_second = 0\n"

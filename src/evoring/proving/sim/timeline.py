@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from evoring.evaluate import samples
 from evoring.peer.membership.config import Config
 from evoring.peer.rpc.calls import Envelope, Request, reply_decoder, request_decoder
 from evoring.proving import history
@@ -144,6 +145,8 @@ class MessageLog:
 
     def __call__(self, time: float, sender: int, receiver: int | None, payload: bytes, fate: str) -> None:
         if sender not in self._peers and receiver not in self._peers:
+            return
+        if payload.startswith(samples.MARK):  # the check of a machine shares the network, and uses no envelope
             return
         envelope = msgspec.msgpack.decode(payload, type=Envelope)
         if envelope.kind:
