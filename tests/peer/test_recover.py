@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from evoring.model.errors import EvoringError
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Kill, Leave, Partition
 from evoring.proving.history import Evaluation
 from tests.peer.test_configure import follow
+from tests.peer.test_founding import play
 from tests.peer.watched import calm, events
 
 PEERS = 8
@@ -119,3 +121,20 @@ def test_a_retire_that_meets_another_change_is_not_told_to_recover():
     scenario = calm(9, warm_up=0, duration_s=40, faults=(Leave(at_s=3, victims=(6, 7, 8)),))
     refusals = follow(replace(scenario, machines=replace(scenario.machines, latency_s=0.02)), script)[1]
     assert [each for each in refusals if each and "smaller side" in each] == []
+
+
+def test_a_peer_that_has_lost_its_addresses_gives_the_others_time_to_find_it(monkeypatch):
+    """Peer 0 has only its config and a dead join address. Peer 1 is up, and its first probes are lost."""
+
+    async def load_no_table(gossip):
+        return 0
+
+    async def script(_, machines):
+        await asyncio.sleep(12)
+        machines[0].launch([machines[4].address], "intact")
+        return await insist(machines[0], "recover", False)
+
+    monkeypatch.setattr(Gossip, "load", load_no_table)
+    faults = Leave(at_s=5, victims=(0, 2, 3, 4)), Partition(at_s=5, for_s=12, victims=(1,))
+    _, plan = play(calm(5, warm_up=0, duration_s=30, settle_s=1, finish_within_s=1, faults=faults), script, False)
+    assert plan.given_up == [2, 3, 4]

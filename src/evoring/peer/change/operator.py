@@ -187,6 +187,8 @@ class Operator:
         config, absent = ctx.config, list(ctx.config.everyone - present)
         if any(await asyncio.gather(*map(self._detector.anyone_reaches, absent))):
             raise Unsure("some members are up that did not answer this peer; try again, or ask another peer")
+        if any(map(self._detector.may_yet_find_me, absent)):
+            raise Unsure("this peer has just started, and members whose address it lacks may yet find it; try again")
         if ctx.rpc.hears_a_rival:
             raise Unsure("this peer is in touch with a ring that went on without it, and will join that; try again")
         lost_disks = list(register.lost_disks & present) if register.has_lost_a_majority else []
