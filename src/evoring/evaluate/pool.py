@@ -177,6 +177,7 @@ class WorkerPool:
             timer.cancel()
         for slot in self._slots:
             slot.close()
+        self._spool.add_last([each for slot in self._slots for each in slot.taken_back])
         self._queue.close()
         if self._culprits:
             self._culprits.close()

@@ -38,14 +38,6 @@ _FORK_SAFE_THREAD = "jemalloc_bg_thd\n"  # pyarrow's, and so pandas's
 _watching: "Sharing | None" = None
 
 
-def in_each_worker(begin: Callable[[], None]) -> None:
-    """For a constructor of ours: calls `begin` in each process that will evaluate."""
-    if _watching:
-        _watching.beginnings.append(begin)
-    else:
-        begin()
-
-
 def common_memory(size: int) -> mmap.mmap:
     """For a constructor of ours: zeroed bytes that all forks are meant to share, and that so outlast each of them."""
     before = _exclusive_holdings() if _watching else set()
@@ -56,7 +48,7 @@ def common_memory(size: int) -> mmap.mmap:
 
 
 def forbid() -> None:
-    """For a constructor of ours that knows its problem to fail in a fork."""
+    """For a constructor of ours whose problem every worker must load for itself."""
     if _watching:
         _watching.is_personal = True
 
@@ -66,7 +58,6 @@ class Sharing:
 
     def __init__(self, is_noisy: bool) -> None:
         self.is_personal = False
-        self.beginnings: list[Callable[[], None]] = []
         self._is_noisy = is_noisy
         self.harmless = _exclusive_holdings()
         self._entropy: set[int] = set()  # that the system has given, from which numpy seeds its generators
@@ -97,8 +88,6 @@ class Sharing:
 
     def prepare(self) -> bool:
         if self.is_personal or _exclusive_holdings() - self.harmless or _has_children() or _has_threads():
-            for begin in self.beginnings:
-                begin()
             return False
         self._files = OpenFiles()
         self._unseeded = [each for each in generators.find() if self._is_noisy or self._is_unseeded(each)]
@@ -114,8 +103,6 @@ class Sharing:
             random.setstate(self._global_state)
         if (torch := sys.modules.get("torch")) and (self._is_noisy or torch.initial_seed() >= 2**32):
             generators.reseed_torch()
-        for begin in self.beginnings:
-            begin()
 
     def _is_unseeded(self, generator: Any) -> bool:
         if isinstance(generator, random.Random):

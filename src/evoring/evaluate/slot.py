@@ -89,6 +89,7 @@ class Slot:
         self._doubted_order = 0
         self._unrepeated: Evaluated | None = None  # a result that waits only for the test for a clash
         self._amendments: list[protocol.Amend] = []  # until a worker has started
+        self.taken_back: deque[protocol.Raised] = deque(maxlen=8)  # the latest failures, which may not be amended yet
         self._verdicts = Verdicts(self._deliver)
         self._judging: asyncio.Task[None] | None = None
         self._reload_at = math.inf
@@ -434,7 +435,8 @@ class Slot:
     def _deliver(self, job: Job, output: Output) -> None:
         self._pool.emit(output)
         if isinstance(output, Failed) and not output.began:  # or the next process would count the spooled failure
-            self._amend(protocol.Raised(output.job, output.error, "", output.seconds, blames_machine=True))
+            self.taken_back.append(protocol.Raised(output.job, output.error, "", output.seconds, blames_machine=True))
+            self._amend(self.taken_back[-1])
         self._has_folders |= self._process.trial.has_folders
         if self._has_folders and isinstance(job, Evaluate) and _is_outcome(output):
             self._pool.ended_trials.append(job.id)

@@ -165,6 +165,17 @@ class Spool:
             each for each in ordered if not (isinstance(each, Raised) and each.blames_machine and each.job in scored)
         ]
 
+    def add_last(self, entries: list[Raised]) -> None:
+        """For a process that is ending, and has no worker left to write them. It leaves a disk that hangs."""
+        writer = SpoolWriter(os.fsencode(self.new_stem()))
+
+        def write() -> None:
+            for entry in entries:
+                writer.append(msgspec.msgpack.encode(entry))
+
+        (thread := threading.Thread(target=write, daemon=True)).start()
+        thread.join(STALLED_S)
+
     def forget_earlier(self) -> None:
         _remove_soon([*self._marks, *self._earlier])
         self._marks, self._earlier = [], {}

@@ -65,6 +65,7 @@ def _enter(request: Request, inherited: dict[str, str]) -> None:
 
 def _load_and_work(server: Server, request: Request) -> None:
     settings = read_settings(request.descriptors[2])
+    shared_bytes = resident_bytes(Path("/proc/self/statm").read_bytes())
     try:
         inputs = Inputs(settings)
         sharing = Sharing(settings.noisy) if server.may_take_over else None
@@ -75,7 +76,6 @@ def _load_and_work(server: Server, request: Request) -> None:
     except BaseException as error:
         Channel(*request.descriptors[2:]).tell(protocol.Raised(protocol.NO_JOB, *problem.describe(error), 0.0))
         return
-    shared_bytes = 0
     if sharing and sharing.prepare():
         shared_bytes = resident_bytes(Path("/proc/self/statm").read_bytes())
         gc.freeze()

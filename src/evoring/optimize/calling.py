@@ -17,12 +17,11 @@ class CallersProblem(FunctionProblem):
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)
-        # Whether each generator needs a seed of its own in every evaluator. A function that is not noisy
-        # may copy a seeded generator, as scikit-learn's `clone` does, and so depend on its state.
-        self._is_drawn_from = sharing.common_memory(len(given.generators) + 1)
-        sharing.in_each_worker(self._begin)
-
-    def _begin(self) -> None:
+        # The caller's server has the data already, and serves peers and trials whose settings and variables differ.
+        sharing.forbid()
+        self._children = given.children or self._children
+        # A function that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on it.
+        self._is_drawn_from = given.drawn_from or bytearray(len(given.generators))
         if task.inherited:
             self._doubts.begin()
         generators.reseed_globals()

@@ -6,6 +6,7 @@ one thread, so a fork made weeks later is like the first.
 
 import gc
 import importlib
+import mmap
 import os
 import shutil
 import signal
@@ -104,7 +105,9 @@ def _part_from_caller(given: Task, files: OpenFiles, own: list[int]) -> None:
     for number in (signal.SIGCHLD, signal.SIGTERM):
         signal.signal(number, signal.SIG_DFL)
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    task.inherited = replace(given, flush=files.flush, generators=generators.find())
+    found = generators.find()
+    children, drawn_from = mmap.mmap(-1, mmap.PAGESIZE), mmap.mmap(-1, len(found) + 1)
+    task.inherited = replace(given, flush=files.flush, generators=found, children=children, drawn_from=drawn_from)
     gc.freeze()
     gc.enable()
     inheritance.cut([each for each in inheritance.connections() if each not in own])

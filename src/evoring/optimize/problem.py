@@ -53,7 +53,7 @@ class FunctionProblem:
         self._points = {member.id: point for member, point in zip(members, points, strict=True)}
         losses = np.array([member.fitness for member in members])
         losses *= 1 if losses[0] <= losses[-1] else -1
-        slot = int(os.environ.get(SLOT, 0)) % SLOTS
+        slot = int(os.environ.get(SLOT, 0)) % len(self._children)
         is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
         self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
         operator = self._operators.choose if is_early and rng.random() < MODEL_SHARE else self._operators.breed

@@ -19,7 +19,7 @@ from typing import Any, BinaryIO
 import cloudpickle
 import msgspec
 
-from evoring.evaluate import generators, sharing
+from evoring.evaluate import generators
 from evoring.model.errors import InvalidInput
 from evoring.optimize.task import Task
 
@@ -78,7 +78,6 @@ def unpack() -> Task:
     for (module, name), value in settings.items():
         setattr(importlib.import_module(module), name, value)
     task.generators = generators.find()
-    sharing.forbid()
     return task
 
 

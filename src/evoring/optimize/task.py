@@ -1,5 +1,6 @@
 """What the caller hands to its evaluators, by either way."""
 
+import mmap
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,6 +18,9 @@ class Task:
     scratch: Path  # private, and gone after the call
     flush: Callable[[], None] = field(default=lambda: None)  # after each evaluation
     generators: list[Any] = field(default_factory=list)
+    # All forks share these, so that an evaluator goes on where the last one left off.
+    children: mmap.mmap | None = None  # how many each slot has bred
+    drawn_from: mmap.mmap | None = None  # whether the function moves each of the generators
 
 
 inherited: Task | None = None  # set in a fork
