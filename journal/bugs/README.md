@@ -165,6 +165,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [What a former member made on an old disk was not counted](former-members-work-on-an-old-disk-is-not-counted.md)
 - [A full page dropped an archived entry, and called nobody unreachable](full-page-drops-an-archived-entry.md)
 - [An evaluation with a scratch file of a fixed name gets other structures' scores](function-with-a-scratch-file-gets-wrong-scores.md)
+- [`minimize` resumes after a file that it had missed is added](added-file-resumes-a-call.md)
+- [An edit of one of many declared files gets into scores](edit-among-many-declared-files-counts.md)
 - [An edit reaches a run through `PYTHONPATH`](edit-arrives-by-the-import-path.md)
 - [A rename into a declared output fails, and a rotated one loses lines](renames-of-declared-outputs.md)
 - [What a timed-out evaluation leaves makes all later ones fail](leftover-of-a-timeout-fails-the-rest.md)

@@ -150,6 +150,23 @@ async def test_a_write_to_a_linked_file_of_the_snapshot_is_in_no_score(home, mon
         assert await evaluate() == 1
 
 
+async def score_after_an_edit_among_many_files(home, read):
+    """The problem's clock stands still, so that the next look at all the files never falls due."""
+    for number in range(40):
+        put(home.parent / "data" / str(number), "1")
+    run = await a_noisy_run(home, read, "import time; time.monotonic = lambda: 1.0", 'inputs = ["../data"]')
+    with a_machine(run, home) as evaluate:
+        assert await evaluate(x=1) == 1
+        put(home.parent / "data" / "0", "2")
+        return str(await evaluate(x=2))
+
+
+@pytest.mark.parametrize("read", ['open("../data/0").read()', 'os.popen("cat ../data/0").read()'])
+@on_uvloop
+async def test_an_edit_of_one_of_many_declared_files_is_in_no_score(home, read):
+    assert "data/0" in await score_after_an_edit_among_many_files(home, read)
+
+
 @on_uvloop
 async def test_a_machine_needs_either_the_stored_snapshot_or_the_same_project(home):
     run = await a_noisy_run(home, CAT)

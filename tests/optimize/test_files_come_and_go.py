@@ -5,6 +5,7 @@ import random
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,18 @@ def test_a_file_that_it_does_not_read_or_has_written_is_no_change():
         Path("data", f"{os.urandom(8).hex()}.txt").write_text("0")
 
     assert search({10: "touch data/notes.md"}, use).evaluations == 30
+
+
+def test_a_file_that_it_has_failed_to_find_is_a_change_once_it_exists():
+    def use():
+        with suppress(FileNotFoundError):
+            Path("override").read_text()
+
+    assert search({}, use).evaluations == 30
+    assert search({}, use, evaluations=32).evaluations == 32
+    shell("echo 1 > override")
+    with pytest.raises(evoring.EvoringError, match=r"override changed\. Give a new dir"):
+        search({}, use, evaluations=34)
 
 
 def test_no_score_of_a_second_version_is_kept():

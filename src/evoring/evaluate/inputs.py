@@ -24,12 +24,12 @@ from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import FOLDER, State, digest, file_clock_ns, listing_of, state_of
 from evoring.evaluate.links import Links
 from evoring.evaluate.private import PrivateFolder
-from evoring.evaluate.protocol import OUTPUT, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
+from evoring.evaluate.protocol import MISSING, OUTPUT, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
 
-LATE_FILES = 1000
+LATE_FILES, MISSING_FILES = 1000, 64
 RESTLESS_AFTER = 4  # tries of one job under which an undeclared file changes; then it is watched no longer
 LOOK_S_PER_FILE, ALWAYS_LOOKED_AT = 0.0005, 16  # more declared files are looked at for about 1% of the time
 DECLARED = "\0declared"  # stands for all of them, in place of a path
@@ -95,6 +95,11 @@ class Inputs:
         self._environment = {name: value for name, value in os.environ.items() if name not in VOLATILE}
         declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
         self._exempt = tuple(f"{each}/" for path in declared for each in (path, os.path.realpath(path)))
+        self._used: set[str] = set()  # the paths of declared inputs that this evaluation has used
+        self._declared_states: set[State | None] = set()
+        self._looked_ns = 0
+        self._missed: set[str] = set()  # files that this evaluation has failed to find
+        self._missing: set[str] = set()  # those that were still not there when their evaluation ended
         self._loading: dict[str, State | None] | None = {}  # every file that the load has read, by path
         self._loaded: set[str] = set()
         self._unsure: set[str] = set()
@@ -112,6 +117,7 @@ class Inputs:
         self._private = PrivateFolder(Path(self._root), plan.project) if self._root and plan.project else None
         self._folder = self._private.path if self._private else self._project
         self._links = Links(settings, self._folder) if self._private else None
+        self._declared_places, self._output_places = self._places(settings.inputs), self._places(settings.outputs)
         os.chdir(self._folder)
         self.look_at_declared()
         self._declared_at_load, self._broken_at_load = self.states.get(DECLARED), self._broken()
@@ -123,6 +129,12 @@ class Inputs:
                 self._links.unfold(self._links.place_of(settings.path_of(name)), is_deep=True)
         self._loader, self._loaded_in = os.getpid(), self._folder
         audit.listen(self._note)
+
+    def _places(self, names: tuple[str, ...]) -> tuple[str, ...]:
+        """The prefixes of all paths by which the problem may reach these declared files and folders."""
+        paths = [*map(self._settings.path_of, names)]
+        paths += [*map(os.path.realpath, paths), *(map(self._links.place_of, paths) if self._links else ())]
+        return tuple(f"{path}/" for path in paths)
 
     def enter_worker(self) -> None:
         """A fork of the process that has loaded the problem finds the folder as the load left it."""
@@ -150,8 +162,10 @@ class Inputs:
                 self.sources[name] = contents.source_digest(path) if state_of(path) == files[path] else UNSURE
         imported = (vars(each).get("__file__") for each in list(sys.modules.values()) if type(each) is type(sys))
         self._exempt += tuple(f"{path}/" for path in imported if path and not audit.is_installed(path))  # tracebacks
-        self.states = {name: state for name, state in self.states.items() if state_of(self._path_of(name))}
-        self._loaded, self._opened = set(self.states) | self.sources.keys(), {}
+        self.states = {
+            name: state for name, state in self.states.items() if name == DECLARED or state_of(self._path_of(name))
+        }
+        self._loaded, self._opened = (self.states.keys() - {DECLARED}) | self.sources.keys(), {}
         outside = (state for path, state in files.items() if audit.is_installed(path) or self._name_of(path))
         read = sorted(state for state in outside if state and state[2] < self._began_ns)
         machine = os.uname(), sys.version, sorted(self._environment.items()), self._settings.threads
@@ -170,6 +184,10 @@ class Inputs:
         if self._links:
             self._links.complete_writes()
         self.look_at_declared()
+        self._used.clear()
+        while self._missed:
+            if not os.path.lexists(self._path_of(name := self._missed.pop())) and len(self._missing) < MISSING_FILES:
+                self._missing, self._has_news = self._missing | {name}, True
         if not (self._opened or self._has_news):
             return self._latest
         opened, self._opened = self._opened, {}
@@ -178,18 +196,28 @@ class Inputs:
         if self._has_news:
             late = [(name, state) for name, state in self.states.items() if name not in self._loaded]
             late += [(f"${name}", self._environment.get(name)) for name in sorted(self._variables)]
+            late += [(MISSING + name, None) for name in sorted(self._missing)]
             self._latest, self._has_news = (self._latest[0], *(_fingerprint(*each) for each in late)), False
         return (self._latest[0], *torn, *self._latest[1:]) if torn else self._latest
 
     def look_at_declared(self) -> None:
-        if self._is_watching and time.monotonic() >= self._next_look:
-            paths = list(self._plan.linked)
+        if self._is_watching and (time.monotonic() >= self._next_look or any(map(self._is_new, tuple(self._used)))):
+            paths, self._looked_ns = list(self._plan.linked), file_clock_ns()
             with suppress(OSError):
                 paths += (path for name in self._settings.inputs for path in snapshot.input_files(self._settings, name))
             self._next_look = time.monotonic() + LOOK_S_PER_FILE * len(paths) * (len(paths) > ALWAYS_LOOKED_AT)
             if (state := [(path, state_of(path)) for path in paths]) != (before := self.states.get(DECLARED)):
                 self._opened.setdefault(DECLARED, state if before is None else before)
+                self._declared_states = {each for _, each in state}
                 self._set(DECLARED, state)
+
+    def _is_new(self, path: str) -> bool:
+        """Whether a declared file is not as at the last look. A folder, or a missing file's, is judged by its time."""
+        if state := state_of(path):
+            return state not in self._declared_states
+        while not (state := state_of(path + FOLDER)):
+            path = os.path.dirname(path)
+        return state[2] >= self._looked_ns
 
     def digest_of(self, name: str) -> str:
         """A listing, or a file that was loaded, counts as it was then. Empty if it cannot be read."""
@@ -223,7 +251,9 @@ class Inputs:
         variables = (f"${name}" for name in sorted(self._variables) if request.others is None and name.isprintable())
         return Hashed(
             digest(sorted(map(bytes.fromhex, digests)), 8).hex() if all(digests) else "",
-            files | dict.fromkeys(self.outputs, OUTPUT) | {name: self.digest_of(name) for name in variables},
+            files
+            | dict.fromkeys((*self.outputs, *(MISSING + name for name in self._missing)), OUTPUT)
+            | {name: self.digest_of(name) for name in variables},
             last_states((*self._latest, *now)),
             self.sources,
             tuple(digest(name) for name in request.others or () if files.get(name, UNSURE) != UNSURE),
@@ -260,6 +290,8 @@ class Inputs:
             return
         if use is Use.LIST and self._links:
             self._links.unfold_in(path)
+        if f"{path}/".startswith(self._declared_places) and not f"{path}/".startswith(self._output_places):
+            self._used.add(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:
             self._loading[path] = state_of(path)
         self._runs_programs |= use is Use.RUN
@@ -282,6 +314,8 @@ class Inputs:
                     self._give_up(listing_of(name))  # the evaluation has added a file there unseen
                 elif listing_of(name) not in self._opened:
                     self._read(listing_of(name), is_sure=True)
+        elif use is Use.READ and self._settings.is_a_call and not (name in self._missing or HIDDEN.search(f"/{name}")):
+            self._missed.add(name)
 
     def _read(self, name: str, is_sure: bool) -> None:
         """A file is *sure* if it is seen to be only read. One that is newer than the evaluation is its own work."""

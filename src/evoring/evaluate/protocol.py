@@ -37,6 +37,7 @@ CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeat
 TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
 OUTPUT = ""  # in place of the digest of a file that the problem writes
 UNSURE = "00"  # likewise, for one that it may write unseen, or that may differ between right machines
+MISSING = "?/"  # before the name of a file that a function has tried to read, and that did not exist
 SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
 SCRATCH = "EVORING_TRIALS_SCRATCH"  # in their environment: where those go, so that a killed worker leaves none
 

@@ -2,6 +2,7 @@
 
 Its peers note their digests as they do in any run (`evaluate.hashing`), and the search's folder keeps them. An output
 has no digest. Nor has a file that Python only names, such as a database, since the function may write it unseen.
+A file that the function has failed to find is noted too, since a default then stood in for it.
 """
 
 import os
@@ -13,7 +14,7 @@ from evoring.evaluate.check import Passes
 from evoring.evaluate.contents import Digests, state_of
 from evoring.evaluate.hashing import comparable
 from evoring.evaluate.memory import recall
-from evoring.evaluate.protocol import OUTPUT, UNSURE
+from evoring.evaluate.protocol import MISSING, OUTPUT, UNSURE
 
 MAY_GO = "?"  # follows the digest of a file that need not be there at the next call
 
@@ -29,12 +30,18 @@ def without_passing_files(known: Digests, before: Digests, began_ns: int) -> Dig
     states = {name: state_of(os.path.abspath(name)) for name in comparable(known)}
     came = [name for name, state in states.items() if state and state[2] >= began_ns and name not in before]
     went = [name for name, state in states.items() if not state]
-    return known | {name: known[name] + MAY_GO for name in came} | dict.fromkeys(went, OUTPUT)
+    made = filter(os.path.isfile, _missed(known))
+    return known | {name: known[name] + MAY_GO for name in came} | dict.fromkeys((*went, *made), OUTPUT)
+
+
+def _missed(known: Digests) -> list[str]:
+    """The files that the function has looked for, and has never found or written."""
+    return [name for each in known if (name := each.removeprefix(MISSING)) not in known]
 
 
 def changed(known: Digests, home: str) -> list[str]:
     """In words. A file that has not moved with the project is looked for from the project's earlier `home`."""
-    found = []
+    found = [f"the file {os.path.abspath(name)}" for name in _missed(known) if os.path.isfile(name)]
     for name, digest in comparable(known).items():
         places = list(filter(state_of, (os.path.abspath(name), os.path.abspath(os.path.join(home, name)))))
         if not (_holds(places[0], digest.rstrip(MAY_GO)) if places else digest.endswith(MAY_GO)):
