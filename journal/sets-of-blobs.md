@@ -24,7 +24,7 @@ A peer's own islands use the first two layers and the hand-over, but keep their 
 
 Details that matter:
 
-- **The sender has credit too.** A batch holds one of four slots until its receiver reports it. Credit at the receivers alone would not bound a sender that 600 peers ask for the best.
+- **The sender has credit too.** A batch holds one of eight slots until its receiver reports it. Credit at the receivers alone would not bound a sender that 600 peers ask for the best.
 - **Priority sets the size of a turn, and not its order.** Strict priority would starve the history, and ageing would idle a fast link.
 - **The sender ranks a transfer,** since only it knows whether it has the last copy. That replaced the offers that were marked as put off.
 - **New results and changes of up to 500 KB are still pushed.** They are nearly all the traffic of a calm ring, and a pull would add four messages to each.
@@ -57,6 +57,7 @@ On real processes that shared three cores, with slept evaluations and slept sync
 - **Doubling and halving one batch size** oscillated between 32 and 512 KB every 4 s on a narrow link. Each time that small batches had emptied the queue, the link passed for idle and patient transfers got whole slots, so the last copy missed its 30 s. The size now follows each large batch's own size and time, and a link counts as full for 3 s.
 - **Asking for 16 names at first** left a second sender one entry of 3 MB, since the first had claimed the rest. With batches of 512 KB as well, a simulated repair at 40% loss ran at 2.3 MB a second and was late. It now begins with 4 names, and batches reach 1 MB.
 - **Pulling a large new entry for each write that named it** filled a slow link with doubles, as the writer hedged. Writes now share one pull, and the hedge waits for a full link.
+- **Trusting any transfer that moves** lost entries that 0.3.0 kept, as a model that tested the service on real peers found. Two new holders that received at 2 Mbit/s got no stand-in, and 98 of 134 entries were lost. A sender at that speed kept its claim on entries of 4 MB from a fast one, and 2 of 9 were lost. A new holder now gets a stand-in after 8 s, each receiver's batches are sized apart, and a sender with nothing else to do takes over claims that are 5 s old (`tests/peer/test_uneven_links.py`).
 - We expected to delete more than we added. The source grew by about 600 lines, since flow control, resuming and the two new kinds of back-pressure did not exist before.
 
 ## Room for later

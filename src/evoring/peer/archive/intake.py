@@ -4,7 +4,7 @@ The two peers compare digests, first of 16 buckets and then of 256 leaves, and t
 differ. The receiver walks through that list once: acknowledged entries first, and then leaders, best first.
 
 Several senders share the work, since each walk skips what another has asked for. It comes back to those at its end,
-and takes them over if the other sender has stalled. Two new holders begin at opposite ends, so that the last holder of
+and takes them over if the other sender is slow. Two new holders begin at opposite ends, so that the last holder of
 a segment spends its link on a second copy of every entry before a third.
 """
 
@@ -26,7 +26,7 @@ from evoring.peer.waiting import now
 
 ENTRIES = "entries"  # the kind of set
 PAGE_LABELS = 2000
-STALLED_S = 5.0  # then another sender is asked for the same entries
+OVERDUE_S = 5.0  # then another sender is asked for the same entries
 LOOK_AGAIN_S = 0.1
 OVERHEAD_BYTES = 500  # of an entry in memory
 READ_BACK_HOLDS_S = 30.0
@@ -62,7 +62,7 @@ class _Walk:
     wanted: dict[bytes, Label] = field(default_factory=dict)
     writes: list[asyncio.Task[bool]] = field(default_factory=list)
     skipped: list[Label] = field(default_factory=list)
-    moved_at: float = math.inf  # when its last batch came. It cannot stall while it waits for this peer's disk
+    is_back: bool = False  # it has come back to those that it skipped
     has_received: bool = False
 
 
@@ -74,7 +74,7 @@ class Intake:
         self._offers = offers
         self._transfer = transfer
         self._taking: set[tuple[Span, int]] = set()  # with the sender
-        self._asked: dict[bytes, _Walk] = {}  # by id
+        self._asked: dict[bytes, tuple[_Walk, float]] = {}  # by id: by which walk, and when
         self._read_back: set[bytes] = set()
         self._read_back_at = -math.inf
         self._shelters_at: dict[str, float] = {}  # by address: when to copy from it again
@@ -149,10 +149,10 @@ class Intake:
         is_served = await self._list(offer.segment, buckets, sender, walk)
         queue = _in_order(list(walk.wanted.values()), offer.from_the_end)
         while queue and is_served:
-            walk.moved_at, keep = now(), functools.partial(self._keep, walk)
+            keep = functools.partial(self._keep, walk)
             is_served = await self._transfer.pull(sender, (ENTRIES, 0), self._claim(walk, queue), keep)
-            self._asked = {id: by for id, by in self._asked.items() if by is not walk}
-            queue, walk.skipped = walk.skipped, []
+            self._asked = {id: by for id, by in self._asked.items() if by[0] is not walk}
+            queue, walk.skipped, walk.is_back = walk.skipped, [], True
             if queue:
                 await asyncio.sleep(LOOK_AGAIN_S * (1 + len(queue) / PAGE_LABELS))
         if not all([await write for write in walk.writes]) or not (is_served or walk.has_received):
@@ -182,22 +182,22 @@ class Intake:
     def _claim(self, walk: _Walk, queue: list[Label]) -> Iterator[bytes]:
         for label in filter(self._is_wanted, queue):
             other = self._asked.get(label.id)
-            if label.id in self._archive.arriving or (other and now() - other.moved_at < STALLED_S):
+            is_taken = other and not (walk.is_back and now() - other[1] > OVERDUE_S)
+            if is_taken or label.id in self._archive.arriving:
                 walk.skipped.append(label)
             else:
-                self._asked[label.id] = walk
+                self._asked[label.id] = walk, now()
                 yield label.id
 
     async def _keep(self, walk: _Walk, blobs: list[Blob]) -> bool:
         ctx = self._ctx
-        walk.moved_at, walk.has_received = math.inf, True
+        walk.has_received = True
         if not (ctx.is_applicant or ctx.members.stays(ctx.me)):
             return False
         if records := [each for each in intact_records(blobs) if each.fitness * ctx.sign >= walk.wanted[each.id].score]:
             retentions = {record.id: walk.wanted.pop(record.id).retention for record in records}
             size_bytes = sum(len(record.body) + OVERHEAD_BYTES for record in records)
             walk.writes.append(await self._offers.write_behind(self._archive.put(records, retentions), size_bytes))
-        walk.moved_at = now()
         return not (ctx.store.trouble and any(write.done() and not write.result() for write in walk.writes))
 
     def _is_wanted(self, label: Label) -> bool:

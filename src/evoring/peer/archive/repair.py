@@ -2,6 +2,9 @@
 
 New entries arrive with all their copies, so a segment that has only grown is offered again after a while, not at once.
 
+A new holder that takes long gets a stand-in, since its link may be narrow. The stand-in's transfer is less urgent, so
+it takes little from the others if the narrow link is the sender's own.
+
 A peer whose own disk is slow would only add to the load, so it stands in for a slow holder only if the sender has the
 last copy.
 
@@ -21,7 +24,7 @@ from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.keeper import Confirmation, Keeper, Rule
-from evoring.peer.copies.offers import Offers, Stored
+from evoring.peer.copies.offers import SLOW_JOB_S, Offers, Stored
 from evoring.peer.copies.records import as_blob
 from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership import peerset
@@ -66,6 +69,7 @@ class Repair(Keeper[Span, Version]):
         self._offers_due = now() + OFFERS_WITHIN_S
         self._config = ctx.config
         self._held: list[Span] = []
+        self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
         register.listeners.append(self._on_run_state)
         transfer.serve(ENTRIES, self._read, self._priority)
 
@@ -117,10 +121,21 @@ class Repair(Keeper[Span, Version]):
         if label is None or label.retention == Retention.LEADER:
             return Priority.LEADERS
         is_elsewhere = any(self._confirmation(span, peer) for peer in set(self._others(span)) - self._unable(span))
-        return Priority.ENTRIES if is_elsewhere else Priority.LAST_COPY
+        is_extra = wanted.receiver not in self.holders(span, super()._unable(span))
+        return Priority.ENTRIES if is_elsewhere or is_extra else Priority.LAST_COPY
+
+    def _unable(self, key: Span) -> set[int]:
+        """On a full core every copy takes long, and more of them would not help."""
+        new = {} if self._ctx.health.is_crowded else self._new_since.get(key, {})
+        return super()._unable(key) | {peer for peer, since in new.items() if now() - since > SLOW_JOB_S}
 
     async def _look(self) -> None:
         await super()._look()
+        before, self._new_since = self._new_since, {}
+        for span, peer in sorted(self._offering):
+            segment = self._archive.segments.get(span)
+            if segment and segment.pinned_bytes and not self._confirmation(span, peer):
+                self._new_since.setdefault(span, {})[peer] = before.get(span, {}).get(peer, now())
         if self._register.copies == 1 and self._archive.ranking:
             await self._offer_best(self._archive.ranking[-1][:2])
 
@@ -168,6 +183,7 @@ class Repair(Keeper[Span, Version]):
         return is_fallback and is_starting and members.stays(self._ctx.me)
 
     async def _on_supplied(self, key: Span, peer: int, is_new_holder: bool) -> None:
+        self._new_since.get(key, {}).pop(peer, None)
         if is_new_holder and (segment := self._archive.segments.get(key)):
             self._ctx.log("supplied", segment=self._ctx.config.spans[key], holder=peer, entries=len(segment.entries))
         confirmations = [each for other in self._others(key) if (each := self._confirmation(key, other))]

@@ -27,7 +27,7 @@ from evoring.peer.rpc.calls import ANYONE, Message, Request, transfer_timeout_s
 from evoring.peer.waiting import now, resolve
 
 SLOTS_IN = 8
-SLOTS_OUT = 4
+SLOTS_OUT = 8
 READS_AT_ONCE = 4  # for each kind of set, so that a disk that hangs holds up no other kind
 FIRST_NAMES = 4  # more are asked for as they prove to fit, so that other senders can take the rest
 MOST_NAMES = 2048
@@ -100,7 +100,7 @@ class Transfer:
         self.listeners: list[Callable[[Pull, int], None]] = []  # told of each pull that is served, and for whom
         self._ctx = ctx
         self._in, self._out = Credit(SLOTS_IN), Credit(SLOTS_OUT)
-        self.uplink = Uplink()
+        self.uplink = Uplink(ctx.members.by_peer())
         self._numbers = itertools.count(ctx.session)
         self._sources: dict[str, _Source] = {}
         self._serving: dict[int, tuple[int, asyncio.Future[None]]] = {}  # by pull: the attempt, and its report
@@ -214,7 +214,7 @@ class Transfer:
         del self._serving[pull.number]
 
     async def _read(self, source: _Source, pull: Pull, wanted: Wanted, priority: Priority) -> Batch:
-        room_bytes = min(pull.room_bytes, self.uplink.room_bytes(priority))
+        room_bytes = min(pull.room_bytes, self.uplink.room_bytes(priority, wanted.receiver))
         begun = self._being_sent.pop((pull.set, pull.names[0]), ([], 0.0))[0] if pull.offset else []
         rest = wanted._replace(names=pull.names[len(begun) :])
         to_read_bytes = pull.offset + room_bytes - sum(len(each.content) for each in begun)
@@ -232,7 +232,7 @@ class Transfer:
         while not (await asyncio.wait([reported], timeout=LONGEST_REPEAT_S / 2))[0] and now() < sent + PULL_S:
             if receiver != ANYONE and not self._ctx.members.is_alive(receiver):
                 return
-        self.uplink.note_batch(size_bytes, now() - sent)
+        self.uplink.note_batch(receiver, size_bytes, now() - sent)
 
 
 def _size_of(batch: Batch) -> int:
