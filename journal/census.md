@@ -72,7 +72,8 @@ lacked its latest grants. A peer that has lately seen a loss now tries the owner
 
 ## Limits
 
-- Of a group that is down as a whole, only the sum is known. If its members are given up, each is credited with an equal part. If a
+- Of a group that is down as a whole, only the sum is known. If its members are given up, they share that credit, and
+  counts that turn up later take their place in it. Crediting equal parts gave 2,530 evaluations for 2,025 on real peers. If a
   newcomer joins it first, their counts are left out until one of them returns.
 - A peer's failures and speed are compared with those of its group, and not of the whole ring.
 - The evaluations since an improvement can include results that ended up to 1 s before it, and were still waiting for their peer.

@@ -135,3 +135,12 @@ def test_a_peer_shows_the_rows_and_the_troubles_of_other_groups():
     _, (told, table) = follow(ring(FullDisk(at_s=5, for_s=15, victims=(sick,))), script)
     assert [each.peers for each in told.obstacles if each.kind == "disk"] == [[sick]]
     assert len(table.members) == PEERS and all(each.evaluations > 15 for each in table.members)
+
+
+def test_counts_that_turn_up_take_their_place_in_the_sum_of_a_group_that_was_given_up(monkeypatch):
+    shared = totals.Account(group=(7, totals.Totals(90)))
+    former = totals.FormerTotals().credited(dict.fromkeys(range(3), shared), range(3))
+    returned = former.credited({1: totals.Account(totals.Totals(80))})
+    more = returned.credited({2: totals.Account(totals.Totals(15))})
+    monkeypatch.setattr(totals, "LISTED", 2)
+    assert [each.total.evaluations for each in (former, returned, more, returned.credited({}))] == [90, 90, 95, 90]

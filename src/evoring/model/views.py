@@ -246,7 +246,7 @@ class Status(View, frozen=True):
     missing_files: int = 0  # how many of the `missing_copies` are of the history
     counts_age_s: float | None = None  # how long ago the peers reported these counts; None if that is not known
     restarts: Restarts = Restarts()
-    lost_entries: int = 0  # at least so many acknowledged entries have no copy on any member
+    lost_entries: int = 0  # an estimate of the acknowledged entries that have no copy on any member
 
     @property
     def absent(self) -> list[int]:

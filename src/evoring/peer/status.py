@@ -285,7 +285,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
 
 def _lost_entries(node: Node) -> Iterator[views.Obstacle]:
     if lost := node.progress.doubts.lost_entries:
-        message = f"No member has a copy of at least {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
+        message = f"No member has a copy of about {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
         remedy = "Start a peer on any folder that held them. If all are gone, submit them again, or restore a backup."
         yield views.Obstacle("lost_entries", message, [], remedy)
 

@@ -9,6 +9,7 @@ import functools
 from collections.abc import Iterable, Mapping
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 LISTED = 512
 SESSIONS_LISTED = 2048
@@ -52,6 +53,8 @@ class Account(msgspec.Struct, array_like=True, frozen=True):
     totals: Totals = Totals()
     sessions: tuple[Part, ...] | None = ()  # None: too long ago to be told apart
     rest: Part = Part()
+    # A digest and the sum of its group, if that was removed as a whole and nobody had its rows.
+    group: tuple[int, Totals] | None = None
 
     def merge(self, other: "Account") -> "Account":
         return _merged(self, other)
@@ -62,13 +65,13 @@ def _merged(one: Account, other: Account) -> Account:
     """After a wave, every heartbeat compares the same accounts with the same credits."""
     totals = one.totals.merge(other.totals)
     if one.sessions is None or other.sessions is None:
-        return Account(totals, None)
+        return Account(totals, None, group=one.group)
     rest, parts = max(one.rest, other.rest), {part.session: part for part in one.sessions}
     for part in other.sessions:
         parts[part.session] = part.merge(parts.get(part.session, part))
     sessions = tuple(sorted(part for part in parts.values() if not rest.hides(part)))
     added = Totals(*map(sum, zip(rest.counts, *(part.counts for part in sessions), strict=True)))
-    return Account(totals.merge(added), sessions, rest)
+    return Account(totals.merge(added), sessions, rest, one.group)
 
 
 class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
@@ -77,7 +80,7 @@ class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
 
     @property
     def total(self) -> Totals:
-        return Totals.sum([self.earlier, *(account.totals for _, account in self.listed)])
+        return Totals.sum([self.earlier, *(account.totals for _, account in self.listed), *_unassigned(self.listed)])
 
     def news_in(self, known: Mapping[int, Account]) -> dict[int, Account]:
         """Those that would add to a credit."""
@@ -86,9 +89,25 @@ class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
     def credited(self, known: Mapping[int, Account], removed: Iterable[int] = ()) -> "FormerTotals":
         """With the members that are removed now, and with whatever more is known of those that are listed."""
         listed, sessions = [], 0
-        for id, credit in reversed([*self.listed, *((id, Account()) for id in removed)]):
+        for id, credit in reversed([*self.listed, *((id, known.get(id, Account())) for id in removed)]):
             account = credit.merge(known[id]) if id in known else credit
             sessions += len(account.sessions or ())
-            listed.append((id, account if sessions <= SESSIONS_LISTED else Account(account.totals, None)))
-        earlier = Totals.sum([self.earlier, *(account.totals for _, account in listed[LISTED:])])
-        return FormerTotals(tuple(reversed(listed[:LISTED])), earlier)
+            listed.append(
+                (id, account if sessions <= SESSIONS_LISTED else Account(account.totals, None, group=account.group))
+            )
+        # Once any member of a group is listed no more, the rest of that group's sum is settled too.
+        closed = {account.group for _, account in listed[LISTED:] if account.group}
+        rests = _unassigned(each for each in listed if each[1].group in closed)
+        earlier = Totals.sum([self.earlier, *(account.totals for _, account in listed[LISTED:]), *rests])
+        kept = [(id, replace(each, group=None) if each.group in closed else each) for id, each in listed[:LISTED]]
+        return FormerTotals(tuple(reversed(kept)), earlier)
+
+
+def _unassigned(listed: Iterable[tuple[int, Account]]) -> list[Totals]:
+    """For each group, what its sum has beyond its members' accounts. That shrinks as their own counts turn up."""
+    known: dict[tuple[int, Totals], list[Totals]] = {}
+    for _, account in listed:
+        if account.group:
+            known.setdefault(account.group, []).append(account.totals)
+    pairs = (zip(astuple(whole), astuple(Totals.sum(parts)), strict=True) for (_, whole), parts in known.items())
+    return [Totals(*(max(0, whole - part) for whole, part in each)) for each in pairs]

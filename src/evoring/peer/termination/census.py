@@ -226,7 +226,12 @@ class Census:
         """For the config that removes these peers. Raises Unsure."""
         are_here = self._progress.is_whole and all(peer in self._progress.rows for peer in peers)
         rows = [] if are_here else (await self.rows_of(peers, latest=True)).rows
-        return dict.fromkeys(peers, Account()) | self.estimates(peers) | {row.peer: Account(row.totals) for row in rows}
+        accounts = dict.fromkeys(peers, Account())
+        sums = {each.members: each.totals for each in self._progress.sums.groups}
+        for group in groups_of(self._ctx.config.everyone):
+            if not (group & self._ctx.members.up or group - peers) and (digest := digest_of(group)) in sums:
+                accounts |= dict.fromkeys(group, Account(group=(digest, sums[digest])))
+        return accounts | {row.peer: Account(row.totals) for row in rows}
 
     def estimates(self, peers: PeerSet) -> dict[int, Account]:
         """Where a whole group is down, only its sum is known. Each of its peers is given an equal part."""

@@ -293,7 +293,9 @@ class ProgressTable:
             self._settled_claims |= {
                 peer: claims for peer, claims in summary.settled_claims.items() if peer in self._ctx.config.by_id
             }
-        if 1 < groups == len(groups_of(self._ctx.config.everyone)):
+        if groups == 1:
+            self.stall.forget_the_ring()
+        elif groups == len(groups_of(self._ctx.config.everyone)):
             index = index_of(self._ctx.me, groups)
             self.rows = {peer: row for peer, row in self.rows.items() if index_of(peer, groups) == index}
             self.stall.forget_other_groups(index, groups)

@@ -90,6 +90,10 @@ class Stall:
         if ring.scores == (self._best, self._found):
             self._ring = msgspec.structs.replace(ring, made=max(ring.made, self._ring.made))
 
+    def forget_the_ring(self) -> None:
+        """The ring is one group now, so no later sum will replace the last."""
+        self._ring = StallSum()
+
     def forget_other_groups(self, index: int, groups: int) -> None:
         self._made = {place: count for place, count in self._made.items() if place % groups == index}
 
