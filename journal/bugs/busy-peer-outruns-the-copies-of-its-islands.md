@@ -20,3 +20,17 @@ That tester also found that a peer which was cut off meanwhile stood idle for up
 
 The second fix stopped a peer for good if only its holders' disks were slow, as another such model found. Migrants kept its deltas large, and each was late. It now waits only until its own results are copied. A limit of 30 s on that wait [was a bug](copies-of-islands-never-catch-up.md).
 That case still costs much: with weights of 150 KB, five results a second and holders that sync in 1 s or 1.6 s, the peer made 52 and 24 evaluations where the others made 222 (real peers, slept, one run each). The test is `test_a_peer_goes_on_though_its_holders_disks_are_slow`.
+
+## Results that each fill the link
+
+This is open. Four real peers with three evaluators each made results of 12 MiB in 1 s (slept), on a machine whose cores were overloaded. With links capped at 150 Mbit/s, a peer that lost its disk resumed from state that was 29 s old,
+with 4 of its 18 evaluations (one run). At 1 Gbit/s the state was 30 s old in one run of two. In the capped run, evaluations went on for about 20 s after the first results, and then stopped. A late copy stops only the breeding, and the children that were bred ahead are still evaluated.
+
+`tests/known_issues/test_narrow_links.py` simulates it with results of 400 KB. One fix was tried: a peer whose copy is late withdraws its queued children each second, and begins none of them.
+
+| Link | Greatest age of the newest copy, and evaluations in 50 s | With the withdrawal |
+|---|---|---|
+| 0.8 MB/s | 19 s, 39 | 14 s, 35 |
+| 0.4 MB/s | 42 s, 19 | 37 s, 11 |
+
+It was not kept, because the queue is only a part of the cause: 11 results cross the narrower link in 11 s. The rest has not been traced. Migrants, leaders and further copies share that link with the first copy.
