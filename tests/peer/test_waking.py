@@ -1,7 +1,6 @@
 """A peer that wakes calls no old list exact, though no process is left that has counted the time (P8)."""
 
 import asyncio
-import contextlib
 
 import pytest
 from msgspec.structs import replace
@@ -38,8 +37,10 @@ def test_a_peer_that_wakes_among_restarted_peers_calls_no_old_list_exact(earlier
         machines[0].resume()
         tops = []
         for _ in range(20):
-            with contextlib.suppress(Unsure):  # a retired peer refuses reads for a moment, as it takes its new id
+            try:
                 tops.append(await machines[0].request("top", (SIZE, True)))
+            except Unsure as refusal:  # a retired peer refuses reads for a moment, as it takes its new id
+                assert is_retired and "has not read its disk yet" in str(refusal)
             await asyncio.sleep(0.1)
         await asyncio.sleep(5)
         return earlier, tops, await insist(machines[0], "top", SIZE)

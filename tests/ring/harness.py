@@ -232,15 +232,6 @@ class Ring:
         process.send_signal(signal.SIGCONT)
         return copy
 
-    def holders(self, id, among):
-        """Each is asked, as `get` leaves out a holder that is slower than the others."""
-
-        def holds(peer):
-            with suppress(NotFound):
-                return self.clients[peer].get(id, local=True)
-
-        return [peer for peer in among if holds(peer)]
-
     def events(self, peer, name):
         return events(self.folder / f"events-{peer}.jsonl", name)
 

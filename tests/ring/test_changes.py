@@ -54,7 +54,7 @@ def test_a_ring_starts_with_what_is_there_grows_and_outlives_all_its_first_machi
     status = ask("status", *ring.at)
     assert (status["members"], status["down"], status["margin"], status["leaving"]) == ([3, 4, 5], [], 1, [])
     assert "Members    3-5 (epoch" in evoring("status", *ring.at).stdout
-    assert all(ring.holders(id, later) == [3, 4, 5] for id in kept)
+    assert all(sorted(ring.anyone.get(id).holders) == [3, 4, 5] for id in kept)
     assert ring.anyone.best().fitness >= best.fitness
     evoring("stop", *ring.at)
     ring.await_finish(*later)

@@ -86,13 +86,8 @@ def test_a_lone_peer_whose_log_was_lost_shows_no_best(tmp_path, new_ring):
     (ring.data(0) / "peer.db-wal").unlink()
     ring.boot(0)
     until(lambda: ring.clients[0].this_peer().restart, "the report")
-
-    def refusal():
-        with pytest.raises(Unsure) as refused:
-            ring.clients[0].best()
-        return str(refused.value)
-
-    until(lambda: "evoring recover" in refusal(), "a refusal that names the remedy")
+    with pytest.raises(Unsure, match="evoring recover"):
+        ring.clients[0].best()
 
 
 def test_a_local_ring_goes_on_in_a_copy_of_its_folder_and_says_so(tmp_path, launch):
