@@ -58,6 +58,8 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 | `0493294` | 0 of 2,778 | 5 of 3,774 |
 | `3dac19c` | 0 of 2,196 | 1 of 3,025 |
 | `26adadc` | 0 of 511 | 0 of 695 |
+| `813f0a3`, 397 of them with at most 7 peers | 0 of 504 | 1 of 1,007 |
+| `37ffce5`, 64 of them with 33 to 70 peers | 1 of 315 | 0 of 681 |
 
 | Seeds | Cause |
 |---|---|
@@ -74,6 +76,8 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 | 131006297, 131007420, 131009445 | [A retired peer that ran `recover` never finished](bugs/retired-peer-that-recovers-never-finishes.md) |
 | 131005254 | [`retire` advised `recover` during another change](bugs/retire-advises-recover-during-another-change.md) |
 | 131010426 | [A damaged column type made a peer's copies unreadable](bugs/damaged-column-type-goes-unnoticed.md) |
+| 7200000221 | [`recover` gave up a live member whose address was lost](bugs/recover-gives-up-a-member-whose-address-is-lost.md) |
+| 7100001252 | [A stale copy of the token went round beside the real one](bugs/stale-token-runs-in-front-of-the-real-one.md) |
 | 111001159, 113000150, 11 on `7334a86` and 4 on `0493294` | [The checker or the audit was wrong](bugs/false-alarms-after-lost-disks.md) |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 

@@ -350,6 +350,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A restored ring gave an id out twice, and a healthy peer exited for good](restored-ring-gives-ids-twice.md)
 - [`retire` advised `recover` in a healthy ring, during another change](retire-advises-recover-during-another-change.md)
 - [`recover` gave up a live member whose address the peer had lost](recover-gives-up-a-member-whose-address-is-lost.md)
+- [A stale copy of the token went round beside the real one](stale-token-runs-in-front-of-the-real-one.md)
 - [A retired peer that ran `recover` never finished](retired-peer-that-recovers-never-finishes.md)
 - [A right machine of a noisy run was refused for a cache, and the refusal named no file](right-machine-is-refused-for-a-cache.md)
 - [With syncs of 3 s, a ring never finished](slow-syncs-block-the-finish.md)

@@ -2,9 +2,11 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.rpc.health import MAX_SLACK_S, Health
-from evoring.peer.termination.token import TokenRing
+from evoring.peer.termination.token import LAP, Token, TokenRing
 from evoring.proving.faults import Partition
 from tests.peer.test_true_reasons import SMALL
 from tests.peer.watched import calm, events, watch
@@ -38,3 +40,22 @@ def test_the_last_peer_of_the_ring_still_makes_one_in_time_if_it_is_cut_off(monk
     cut = Partition(at_s=5, for_s=25, victims=(last := ring_order(24)[-1],))
     run = watch(calm(24, SMALL, warm_up=0, duration_s=30, settle_s=1, faults=(cut,)), must_pass=False)
     assert events(run, "token_replaced", last)[0].time - run.zero_s - 5 < 20
+
+
+def test_a_copy_that_is_laps_behind_is_dropped_though_it_runs_in_front_of_the_token(monkeypatch):
+    """No peer on the copy's way has held the token, so only the heartbeats show that it has gone further."""
+    pass_on = TokenRing._pass
+
+    async def double_it_once(ring, mark, arrived):
+        if mark.hops == 1:
+            there = (mark.travel % LAP + 6) % 24
+            copy = replace(mark, travel=2 * LAP + there, hops=2)
+            ring._ctx.rpc.call(ring_order(24)[there], Token(copy, None), 1.0)
+            mark = replace(mark, travel=mark.travel + 10 * LAP, hops=100)
+        await pass_on(ring, mark, arrived)
+
+    monkeypatch.setattr(TokenRing, "_pass", double_it_once)
+    run = watch(calm(24, SMALL, warm_up=0, duration_s=15, settle_s=1))
+    late = [each.fields["hops"] for each in events(run, "token_pulse") if each.time > run.zero_s + 8]
+    assert min(late) > 100
+    assert not events(run, "token_replaced")

@@ -108,7 +108,9 @@ class TokenRing:
             if (arrived := self.held) is None:
                 continue
             await asyncio.sleep(max(0.0, self._heartbeat_in_s))
-            if self.held is arrived:
+            if self.held is arrived and self._is_ahead(arrived):
+                self.held = None  # before its own heartbeat, which would hide that another copy has gone further
+            elif self.held is arrived:
                 await self._pass(await self._heartbeat_if_due(arrived), arrived)
 
     async def _pass(self, mark: Mark, arrived: Mark) -> None:
