@@ -454,7 +454,7 @@ def forgetting_the_leaders_of_retired_peers(patch):
             register.run_state = replace(register.run_state, floor=replace(register.run_state.floor, leaders=0))
 
     init = Index.__init__
-    patch(Index, "__init__", lambda index, ctx, register: init(indexes.setdefault(register, index), ctx, register))
+    patch(Index, "__init__", lambda index, ctx, reg, *rest: init(indexes.setdefault(reg, index), ctx, reg, *rest))
     patch(Register, "_note_epoch", rebuild)
     patch(poll, "floor_for", lambda *_: None)
 
