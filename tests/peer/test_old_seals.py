@@ -55,8 +55,9 @@ def test_an_upgraded_fork_learns_of_a_member_that_the_first_folder_does_not_name
 
 def test_a_disk_that_a_recover_gave_up_does_not_hide_a_later_member():
     def part(id, epoch, members, recoveries):
-        seal = replace(Merge(Run(run_id="old", api_token="t")).seal(), epoch=epoch, members=members)
-        facts = Part(SimpleNamespace(seal=replace(seal, recoveries=recoveries)), Fork("old"), id).facts()
+        merge = Merge(Run(run_id="old", api_token="t"))
+        seal = replace(merge.seal(), epoch=epoch, members=members)
+        facts = Part(SimpleNamespace(seal=replace(seal, recoveries=recoveries)), Fork("old"), id, merge).facts()
         return replace(facts, read=peerset.pack(peerset.of([id])))
 
     assert list(part(0, 9, [0, 1], 0).merge(part(1, 4, [1, 5], 1)).owed(Fork("old"))) == [5]

@@ -641,7 +641,7 @@ def needing_a_sure_majority_to_retire(patch):
     patch(
         Register,
         "read_with_writeback",
-        lambda register, thorough=False, caught_up=False, **more: settle(register, thorough, True, **more),
+        lambda register, thorough=False, caught_up=False, *a, **more: settle(register, thorough, True, *a, **more),
     )
 
 
