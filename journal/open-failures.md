@@ -195,3 +195,17 @@ begun, and when a submit's clients went away, a child took its place. A share no
 **`points` could exceed the budget**, in 10 of 40 calls with two peers. The first sharing came before a peer had submitted its points, or before it had
 its state, so the search got their part. A peer now reserves its points at once, and a hub that has just started waits up to a second for a peer that
 answers without a state. Then 60 of 60 calls kept the budget.
+
+## Two tests of `minimize` on overloaded cores
+
+Each failed once, on Python 3.14 with far more work than cores, and passed alone on 3.11. Neither has been traced to its end.
+
+- `test_a_search_that_only_failed_begins_anew_once_the_cause_is_mended`: the first call stopped after 2 of its 4 evaluations, and the second resumed it with those failures. `sameness._has_ended` asks whether the budget is spent, and fast failures no longer spend it.
+- `test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights`: the winner of the repeats was 0, where 3 is right. Find out whether 3 was among the leaders at all. If it was, this is a wrong answer.
+
+## Leads without a test
+
+- A fork carries neither the gap nor the floor of its old run.
+- After two disks are lost or retired, one member that is down makes a backup incomplete. A paused peer delays a backup by 30 s.
+- `evoring update` accepts a `breed` that always raises.
+- The files that failed evaluations leave are set aside without a limit on their size.
