@@ -209,3 +209,7 @@ Each failed once, on Python 3.14 with far more work than cores, and passed alone
 - After two disks are lost or retired, one member that is down makes a backup incomplete. A paused peer delays a backup by 30 s.
 - `evoring update` accepts a `breed` that always raises.
 - The files that failed evaluations leave are set aside without a limit on their size.
+
+## A backup whose peers are killed
+
+`test_it_outlasts_the_peers_that_it_reads_and_needs_to_reach_only_one` failed once, on Python 3.14. The backup reported that one member of an island had no intact copy in reach. The likely cause, not yet confirmed, is that a killed owner had listed a member which no holder had yet, and that the member stays due on every retry.
