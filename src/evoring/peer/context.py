@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from evoring.model.search import Run
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members
+from evoring.peer.membership.place import Place
 from evoring.peer.ports import TICK_S, Ports, until_tick
 from evoring.peer.rpc.calls import Rpc
 from evoring.peer.rpc.health import Health
@@ -38,6 +39,7 @@ class Context:
         self.store = Store(ports.disk, ports.log)
         network = ports.network
         config = Config.unstarted(run.peers)
+        self.place = Place.labelled(ports.zone, network.host, ports.evaluator.slots)
         self.members = Members(config, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
         self.members.config_listeners.append(self._note_revision)
         self.revised_at = -math.inf  # when this peer learnt of its revision (`change/command.py`), by `monotonic`

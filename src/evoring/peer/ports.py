@@ -277,3 +277,4 @@ class Ports:
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
     unnamed_seat: str = ""  # the seat that it would have if its machine had not been given a name
+    zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together

@@ -41,6 +41,8 @@ class RingSettings(Section, frozen=True):
     # How many, or the peers on each. Consecutive ids share a host; 0: each peer has its own.
     hosts: PeerCount | tuple[Annotated[int, Meta(ge=1)], ...] = 0
     sites: Annotated[int, Meta(ge=1)] | tuple[Annotated[int, Meta(ge=1)], ...] = 1  # how many, or the hosts in each
+    zones: bool = False  # each site is a zone, and its peers are told so
+    racks: Annotated[int, Meta(ge=1)] = 1  # of each zone; its hosts are dealt to them in turn
     shuffle: Annotated[int, Meta(ge=0)] = 0  # a seed that deals the places to the hosts in random order; 0: in blocks
     aged_archive_mb: Annotated[float, Meta(ge=0, le=1e6)] = 0.0  # each disk starts with this much history
 
@@ -81,6 +83,11 @@ class RingSettings(Section, frozen=True):
 
     def site_of(self, peer: int) -> int:
         return _group_of(self.host_of(peer), self.host_count, self.sites)
+
+    def zone_of(self, peer: int) -> str:
+        """The label that the peer is started with."""
+        rack = f"/rack{self.host_of(peer) % self.racks}" if self.racks > 1 else ""
+        return f"zone{self.site_of(peer)}{rack}" if self.zones else ""
 
 
 def _group_of(item: int, items: int, groups: int | tuple[int, ...]) -> int:

@@ -20,6 +20,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
 from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.place import Place
 from evoring.peer.membership.totals import Account
 from evoring.peer.quorum.differences import Update
 from evoring.peer.quorum.reconfigure import ABANDONED_S, Reconfigurer
@@ -49,6 +50,7 @@ class Settle(Request[Settled], frozen=True):
     mine: MemberState
     version: Version
     application: Application | None
+    place: Place | None = None  # the asker's, if the config has another
 
 
 class Coordinator:
@@ -67,6 +69,7 @@ class Coordinator:
         self._fetch_accounts = fetch_accounts
         self._fetched: dict[int, Account] = ctx.members.by_peer()
         self._applications: list[Application] = []  # whose askers are waiting
+        self._places: dict[int, Place] = {}  # likewise
         self._batcher = Batcher(ctx.spawn, self._settle, lambda: max(SPACING_S, self._lull_s / 2))
         self._askers: set[tuple[int, int]] = set()  # since this peer's last change, each with its wish or nonce
         self._new_asker_at = -math.inf
@@ -112,8 +115,10 @@ class Coordinator:
     async def _call_a_hub(self, application: Application | None) -> Settled | None:
         if turn := self._ctx.me % self._ctx.members.size // ASKERS_AT_ONCE:
             await asyncio.sleep(STAGGER_S * turn)
-        request = Settle(self._ctx.members.mine, self._ctx.config.version, application)
-        if settled := await ask_hub(self._ctx, Hub.MEMBERS, request, hedge_s=4.0, timeout_s=8.0):
+        ctx = self._ctx
+        place = None if ctx.config.place_of(ctx.me) == ctx.place else ctx.place
+        request = Settle(ctx.members.mine, ctx.config.version, application, place)
+        if settled := await ask_hub(ctx, Hub.MEMBERS, request, hedge_s=4.0, timeout_s=8.0):
             self._register.merge(settled.run_state, self._register.config_after(settled.update))
         return settled
 
@@ -138,6 +143,10 @@ class Coordinator:
         if application := request.application:
             self._applications.append(application)
             outcome.add_done_callback(lambda _: self._applications.remove(application))
+        peer = request.mine.peer
+        if request.place and request.mine.incarnation == self._ctx.members.incarnation_of(peer):
+            self._places[peer] = request.place
+            outcome.add_done_callback(lambda _: self._places.pop(peer, None))
         return outcome
 
     async def _settle(self, askers: list[None]) -> bool:
@@ -169,7 +178,7 @@ class Coordinator:
         """By gossip alone, which costs no round."""
         config, run_state, up, wishes = self._ctx.config, self._register.run_state, self._ctx.members.up, self._wishes()
         exiting = up & peerset.of(peer for peer, wish in wishes.items() if wish >= Wish.LEAVE)
-        seen = Seen(wishes, up, up, up, exiting, self._applications, long_down=self._long_down())
+        seen = Seen(wishes, up, up, up, exiting, self._applications, long_down=self._long_down(), places=self._places)
         is_due = next_config(config, run_state, seen) is not config
         return is_due or not run_state.agreement.is_at_rest
 
@@ -183,7 +192,15 @@ class Coordinator:
             return committed.config
         wishes = {peer: wish for peer, wish in self._wishes().items() if wish != Wish.GO or peer in totals}
         seen = Seen(
-            wishes, self._ctx.members.up, agreed, caught_up, exiting, self._applications, totals, self._long_down()
+            wishes,
+            self._ctx.members.up,
+            agreed,
+            caught_up,
+            exiting,
+            self._applications,
+            totals,
+            self._long_down(),
+            self._places,
         )
         return next_config(committed.config, committed.run_state, seen)
 

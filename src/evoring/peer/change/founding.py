@@ -20,6 +20,7 @@ from evoring.model.search import Restored
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Member
+from evoring.peer.membership.place import NOWHERE, Place
 from evoring.peer.membership.totals import FormerTotals, Totals
 from evoring.peer.rpc.calls import ANYONE, Message, Reply, Request
 from evoring.peer.waiting import AutoResetEvent, now
@@ -49,6 +50,7 @@ class Applicant(Message, frozen=True, order=True):
     seat: int
     has_islands: bool = False
     granted: int = 0  # the nonce with which `id` was, if its disk knows
+    place: Place = NOWHERE
 
     @property
     def ticket(self) -> str:
@@ -94,7 +96,7 @@ def first_config(roster: int, founders: Sequence[Applicant], ring: int, restored
     first_free = max([roster - 1, *given]) + 1
     fresh = iter(range(first_free, first_free + len(founders)))
     members = [
-        Member(next(fresh) if each.id is None else each.id, 0, True, seat=each.seat, nonce=each.nonce)
+        Member(next(fresh) if each.id is None else each.id, 0, True, seat=each.seat, nonce=each.nonce, place=each.place)
         for each in founders
     ]
     config = replace(

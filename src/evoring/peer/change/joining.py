@@ -117,7 +117,8 @@ class Joining:
         seat_hash = _hashed(seat or address)
         self._unnamed_seats = _seats_from(_hashed(unnamed_seat)) if unnamed_seat else range(0)
         self._seeds = [seed for seed in seeds if seed != address]
-        self._me = Applicant(True, ctx.session, address, host, None if ctx.me == ANYONE else ctx.me, seat_hash)
+        id = None if ctx.me == ANYONE else ctx.me
+        self._me = Applicant(True, ctx.session, address, host, id, seat_hash, place=ctx.place)
         self._is_applying = self._has_relayed = False
         self._rows: list[MemberState] = []
         self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
@@ -236,7 +237,7 @@ class Joining:
         config, me, application = self._ctx.config, self._seated(), None
         if config.is_started and not _is_unknown(me, config):
             id = None if me.id is None or config.is_former(me.id) or me.id in config.by_id else me.id
-            application = Application(id, me.seat, me.nonce, config.next_id)
+            application = Application(id, me.seat, me.nonce, config.next_id, me.place)
         election = Election(me, me) if config.is_started else self.founding.view
         request = Apply(election, application, list(self._heard))
         answer = await self._ctx.rpc.call(ANYONE, request, ASK_S, 8 if application else 2, address) or ApplyReply()

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from evoring.model import limits
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import Config, Leaving, Member
+from evoring.peer.membership.config import Config, Leaving, Member, Newcomer
 from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.membership.place import NOWHERE, Place
 from evoring.peer.membership.totals import Account
 from evoring.peer.quorum.committee import next_passed_over
 from evoring.peer.quorum.run_state import RunState
@@ -27,6 +28,7 @@ class Application(Message, frozen=True):
     seat: int
     nonce: int
     next_id: int  # of a config in which the applicant was no member
+    place: Place = NOWHERE
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class Seen:
     applications: Sequence[Application] = ()
     totals: Mapping[int, Account] = field(default_factory=dict)
     long_down: PeerSet = NOBODY
+    places: Mapping[int, Place] = field(default_factory=dict)  # of members that have restarted with other labels
 
     def wishing(self, *wishes: Wish) -> PeerSet:
         return peerset.of(peer for peer, wish in self.wishes.items() if wish in wishes)
@@ -86,6 +89,7 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     passed_over = peerset.unpack(config.passed_over)
     if (wanted := next_passed_over(voters, passed_over, voters - seen.up, seen.long_down)) != passed_over:
         following = replace(following, passed_over=peerset.pack(wanted))
+    following = following.placed(seen.places) if seen.places else following
     return _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
 
 
@@ -108,4 +112,6 @@ def _joined(config: Config, applications: list[Application]) -> Config:
         return config
     # Islands are stored by id, and adopted once their id is a former one. So an id of another history is passed over.
     next_id = max([config.next_id, *(each.id + 1 for each in newcomers if each.id is not None)])
-    return replace(config, next_id=next_id).joined((each.id, each.seat, each.nonce) for each in newcomers)
+    return replace(config, next_id=next_id).joined(
+        Newcomer(each.id, each.seat, each.nonce, each.place) for each in newcomers
+    )

@@ -1,4 +1,4 @@
-"""Keeps this peer's wish in its row, and keeps asking until the config has it: to vote, and at last to leave.
+"""Keeps this peer's wish in its row, and keeps asking until the config has it: its place, a vote, and its leave.
 
 A peer that is leaving holds no segment and is nobody's successor, so the usual repair moves what it has to peers that
 stay, and it takes nothing new. It wishes to go once they have confirmed all of it. Its successors then adopt its
@@ -70,7 +70,8 @@ class Wishes:
                     ctx.log("wish", to=wish.name.lower())
                     members.wish_for(wish)
                     self._gossip.announce(members.mine)
-                if not self._is_met(wish, member):  # a hub that fails is silent, and the wish may change meanwhile
+                if not self._is_met(wish, member) or member.place != ctx.place:
+                    # A hub that fails is silent, and the wish may change meanwhile.
                     await within(ASK_S + members.size / 300, self._coordinator.ask())
                 elif member.voter and not member.leaving and self._leaves_at == math.inf:
                     await self._wake.wait(3600)

@@ -11,8 +11,8 @@ import functools
 import hashlib
 import heapq
 import itertools
-from collections.abc import Container, Iterable, Sequence
-from typing import Any
+from collections.abc import Container, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from evoring.model import limits
 from evoring.model.search import StopRules
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.place import NOWHERE, Place
 from evoring.peer.membership.totals import FormerTotals
 
 KEYS = 1 << 64
@@ -58,6 +59,14 @@ class Member(msgspec.Struct, array_like=True, frozen=True, gc=False):
     leaving: Leaving = Leaving.NO
     seat: int = 0  # a hash of its machine and folder, by which a wiped peer finds its id again
     nonce: int = 0  # of the process that joined, which therefore knows that it has no past
+    place: Place = NOWHERE
+
+
+class Newcomer(NamedTuple):
+    wanted_id: int | None
+    seat: int
+    nonce: int
+    place: Place = NOWHERE
 
 
 class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
@@ -115,6 +124,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     def version(self) -> Version:
         """The last fields are left out while they are unset, so that appending one changes no stored digest."""
         fields, unset = list(msgspec.structs.astuple(self)), msgspec.structs.astuple(Config((), 0))
+        fields[0] = [msgspec.structs.astuple(each)[:-1] if each.place == NOWHERE else each for each in self.members]
         while len(fields) > FIELDS_ALWAYS_HASHED and fields[-1] == unset[len(fields) - 1]:
             fields.pop()
         digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="deterministic"), digest_size=4).digest()
@@ -143,6 +153,21 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     @functools.cached_property
     def staying(self) -> PeerSet:
         return peerset.of(member.id for member in self.members if not member.leaving)
+
+    @functools.cached_property
+    def zones(self) -> dict[str, frozenset[int]]:
+        """The members of each zone, by name. Those without a label are under the empty name."""
+        zones: dict[str, list[int]] = {}
+        for member in self.members:
+            zones.setdefault(member.place.zone, []).append(member.id)
+        return {name: frozenset(ids) for name, ids in sorted(zones.items())}
+
+    def place_of(self, peer: int) -> Place:
+        member = self.by_id.get(peer)
+        return member.place if member else NOWHERE
+
+    def zone_of(self, peer: int) -> str:
+        return self.place_of(peer).zone
 
     @functools.cached_property
     def spans(self) -> dict[Span, int]:
@@ -198,12 +223,12 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
             previously_passed_over=before.passed_over,
         )
 
-    def joined(self, newcomers: Iterable[tuple[int | None, int, int]]) -> "Config":
-        """Each is a wanted id, a seat and a nonce. It takes half of the widest segment, so little else moves."""
+    def joined(self, newcomers: Iterable[Newcomer]) -> "Config":
+        """Each takes half of the widest segment, so little else moves."""
         reserved, next_id, members = peerset.unpack(self.reserved), self.next_id, list(self.members)
         widest = [(-_width(span), span[0]) for span in self.spans]
         heapq.heapify(widest)
-        for id, seat, nonce in newcomers:
+        for id, seat, nonce, place in itertools.starmap(Newcomer, newcomers):
             if id is None or id not in reserved:
                 id, next_id = next_id, next_id + 1
             reserved -= peerset.of([id])
@@ -214,11 +239,16 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
                 heapq.heappush(widest, (less_width // 2, middle))
             else:
                 middle, widest = 0, [(-KEYS, 0)]
-            members.append(Member(id, middle, seat=seat, nonce=nonce))
+            members.append(Member(id, middle, seat=seat, nonce=nonce, place=place))
         return replace(self.with_members(members), reserved=peerset.pack(reserved), next_id=next_id)
 
     def changed(self, ids: Container[int], **fields: Any) -> "Config":
         return self.with_members([replace(each, **fields) if each.id in ids else each for each in self.members])
+
+    def placed(self, places: Mapping[int, Place]) -> "Config":
+        """This very config, if all of those that are members have these places already."""
+        members = tuple(replace(each, place=places[each.id]) if each.id in places else each for each in self.members)
+        return self if members == self.members else replace(self, members=members)
 
     def without(self, ids: Container[int]) -> "Config":
         return self.with_members([each for each in self.members if each.id not in ids])

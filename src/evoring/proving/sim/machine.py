@@ -19,6 +19,7 @@ class Machine:
     def __init__(self, stage: Stage, id: int) -> None:
         self.id = id
         self.host = f"host{stage.scenario.ring.host_of(id)}"
+        self.zone = stage.scenario.ring.zone_of(id)
         self.health = Health(stage.scenario.machines.sync_s)
         self.medium = Medium()
         self.installation = Installation()

@@ -14,7 +14,7 @@ class Stranger:
     """It has no place of its own, and is under the network's faults at the place `id`."""
 
     def __init__(self, stage: Stage, id: int, address: str, error: float, join: Sequence[str]) -> None:
-        self.id, self.host = id, address
+        self.id, self.host, self.zone = id, address, ""
         self.health = Health(stage.scenario.machines.sync_s)
         self.installation = Installation(error, b"else", "else")
         self._stage = stage
