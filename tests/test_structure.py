@@ -28,6 +28,7 @@ PEER_PARTS = [
     "waiting",
     "storage",
     "membership.peerset",
+    "membership.place",
     "membership.placement",
     "membership.totals",
     "membership.config",
