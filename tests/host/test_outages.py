@@ -1,6 +1,7 @@
 """A failure is its structure's only if the slot can evaluate something else."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -114,3 +115,29 @@ async def test_checkpoints_go_only_after_a_long_wait_for_the_disk(home, monkeypa
         monkeypatch.setattr(slot, "CHECKPOINTS_PATIENCE_S", 0.0)
         assert await outcomes(pool, saves) == [None]
         await until(lambda: pool.ended_trials)
+
+
+@on_uvloop
+async def test_a_peer_that_stops_during_an_outage_leaves_no_failure_to_the_next(home):
+    """The worker has left after its failure, and the next has not started, so none can take the failure back."""
+    with a_pool(home, is_checked=True) as pool:
+        assert await outcomes(pool, WORKS) == [True]
+        (home / "raises").touch()
+        assert await outcomes(pool, "", "") == [None] * 2
+    assert {each.job: each for each in Spool(home / "spool").salvage()}[1].blames_machine
+
+
+@pytest.mark.parametrize(("is_known", "outcome"), [(True, None), (False, "counts")])
+@on_uvloop
+async def test_a_failure_that_is_held_at_a_notice_counts_unless_the_slot_knows_of_an_outage(home, is_known, outcome):
+    async def give_notice_once_it_is_held():
+        while not pool.held_failures():
+            await asyncio.sleep(0)
+        pool.give_notice(time.monotonic() + 60, is_hurried=False)
+
+    with a_pool(home, is_checked=True) as pool:
+        assert await outcomes(pool, WORKS) == [True]
+        (home / "raises").touch()
+        assert not is_known or await outcomes(pool, "") == [None]
+        found, _ = await asyncio.gather(outcomes(pool, FAILS), give_notice_once_it_is_held())
+    assert found == [outcome]

@@ -14,6 +14,7 @@ import pytest
 
 import evoring
 from evoring import Float
+from evoring.optimize import task
 from studies.optimize import callers
 
 TOGETHER = ["module setting", "patched library", "pickled class", "lock", "open file", "sqlite", "copied generator"]
@@ -61,6 +62,26 @@ def test_a_function_s_own_fault_is_a_failure_though_the_caller_has_threads(fault
     finally:
         beside.cancel()
     assert search.best.fitness == 0 and search.failures and "fork" not in capsys.readouterr().err
+
+
+def test_scores_that_only_forks_gave_are_not_returned_once_new_processes_have_begun_anew():
+    def loss(x):
+        """It catches one error of a fork, and dies of another."""
+        is_fork = task.inherited is not None
+        if is_fork and "EVORING_TRIALS" in os.environ and "EVORING_CHECK" not in os.environ:
+            if len(os.listdir("calls")) >= 3:
+                os._exit(3)
+            Path("calls", str(x)).touch()
+        return x - 100 * is_fork
+
+    Path("calls").mkdir()
+    beside = threading.Timer(600, print)
+    beside.start()
+    try:
+        found = evoring.minimize(loss, Float(0, 1), evaluations=8, workers=1)
+    finally:
+        beside.cancel()
+    assert found.evaluations == 8 and all(each.fitness == each.structure for each in found.top)
 
 
 def test_no_draw_is_repeated_and_no_line_is_lost_or_doubled():

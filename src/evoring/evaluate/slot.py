@@ -153,7 +153,7 @@ class Slot:
 
     def give_notice(self, deadline: float, is_hurried: bool) -> None:
         self._has_notice = True
-        self._verdicts.convict()  # there is no time for a control
+        self._verdicts.judge_at_once(has_control=bool(self._check and self._check.has_control))
         if self._unrepeated and self._check and not self._check.suspects_a_clash:
             self._finish(self._unrepeated)  # the next process would take it from the spool, also without a repeat
         self._process.trial.is_hurried, self._process.trial.deadline = is_hurried, deadline

@@ -65,9 +65,19 @@ class Verdicts:
                 self._held = [(job, replace(failure, began=False)) for job, failure in self._held]
             self.convict()
             return
-        while self._held:
-            job, failure = self._held.pop(0)
-            self._deliver(job, replace(failure, began=job.urgent and not control, may_be_at_fault=not control))
+        self._take_back(has_control=bool(control))
         if control:
             self.pause_s = min(2 * self.pause_s or FIRST_PAUSE_S, LONGEST_PAUSE_S)
             await asyncio.sleep(self.pause_s)
+
+    def judge_at_once(self, has_control: bool) -> None:
+        """With no time for a control, the slot is taken to work if it did when that was last known."""
+        if has_control and not self.pause_s:
+            self.convict()
+        else:
+            self._take_back(has_control)
+
+    def _take_back(self, has_control: bool) -> None:
+        while self._held:
+            job, failure = self._held.pop(0)
+            self._deliver(job, replace(failure, began=job.urgent and not has_control, may_be_at_fault=not has_control))

@@ -150,8 +150,8 @@ class Running:
                         self._bar.show(report)
                     case Note(text):
                         self._bar.note(text)
-                    case Opened():
-                        self.opened = self.opened or report
+                    case Opened(dir) if not self.opened or self.opened.dir != dir:  # a later launcher may begin anew
+                        self.opened = report
                     case Tried():
                         tried = report
                     case Refusal(kind, message):
