@@ -4,10 +4,14 @@ import json
 import os
 import re
 import signal
+import tempfile
 from dataclasses import replace
+from pathlib import Path
+
+import pytest
 
 from evoring.client import Client
-from tests.ring.harness import PATIENCE_S, ask, evoring, refusal, until, write_search
+from tests.ring.harness import ask, evoring, refusal, until, write_search
 
 
 def test_a_rolling_restart_loses_nothing(tmp_path, new_ring):
@@ -131,14 +135,21 @@ def test_machines_launch_their_shares_and_a_dead_ones_ids_are_taken_over(tmp_pat
     assert all(spare.events(peer, "finished") for peer in range(5))
 
 
-def test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace(tmp_path, launch):
-    run_file = tmp_path / "run.toml"
-    evoring("init", write_search(tmp_path), "--peers", 4, "--out", run_file)
+@pytest.fixture
+def in_memory():
+    """A peer syncs three times as it stops, and one sync of a busy disk can outlast a grace of a second."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+def test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace(in_memory, launch):
+    run_file = in_memory / "run.toml"
+    evoring("init", write_search(in_memory), "--peers", 4, "--out", run_file)
     options = ("launch", run_file, "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--grace-s", 1)
     allowed = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {core := max(allowed)})
     try:
-        launcher = launch(*options, "--ids", "2-", dir=tmp_path / "a")
+        launcher = launch(*options, "--ids", "2-", dir=in_memory / "a")
     finally:
         os.sched_setaffinity(0, allowed)
     until(lambda: launcher.ask(2, Client.this_peer), "the peer")
@@ -146,14 +157,13 @@ def test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace(tmp_path, lau
     assert (peer, os.sched_getaffinity(pid)) == (2, {core})
     os.kill(pid, signal.SIGSTOP)
     launcher.process.terminate()
-    launcher.process.wait(PATIENCE_S)
-    launcher.wait(code=int("did not stop within 1 s and was killed" in launcher.output))  # as after one slow sync
+    launcher.wait()
     assert not launcher.pids()
 
-    evoring("init", write_search(tmp_path), "--peers", 4, "--out", tmp_path / "other.toml")
+    evoring("init", write_search(in_memory), "--peers", 4, "--out", in_memory / "other.toml")
     assert "another run" in refusal(
-        "launch", tmp_path / "other.toml", *options[2:], "--ids", 2, "--dir", tmp_path / "a"
+        "launch", in_memory / "other.toml", *options[2:], "--ids", 2, "--dir", in_memory / "a"
     )
-    for copy in list(tmp_path.rglob("hill.py")):
+    for copy in list(in_memory.rglob("hill.py")):
         copy.unlink()
-    assert "lacks or differs in hill.py" in refusal(*options, "--ids", 2, "--dir", tmp_path / "a")
+    assert "lacks or differs in hill.py" in refusal(*options, "--ids", 2, "--dir", in_memory / "a")
