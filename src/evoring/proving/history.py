@@ -112,6 +112,7 @@ class Launch(Item, frozen=True):
     host: str = ""
     events: str = ""  # this process's own event log, relative to the file that holds this item; `load` reads it
     join: tuple[int, ...] = ()  # the places at its join addresses
+    has_moved: bool = False  # its address is not that of the last process at its place
 
 
 class Exit(Item, frozen=True):

@@ -39,9 +39,9 @@ class Story:
     def event(self, time, peer, name, /, **fields):
         self.add(h.Event(time, peer, self.pid[peer], name, fields))
 
-    def launch(self, time, peer, disk="intact", copied_at=None, boot=None):
+    def launch(self, time, peer, disk="intact", copied_at=None, boot=None, **launch):
         self.pid[peer] = next(self._numbers)
-        self.add(h.Launch(time, peer, self.pid[peer], disk, copied_at))
+        self.add(h.Launch(time, peer, self.pid[peer], disk, copied_at, **launch))
         self.event(time, peer, "epoch", epoch=1, digest=self.config.version[1], members=self.peers, joint=False)
         self.event(time, peer, "boot", life=self.pid[peer], boot=boot or self.pid[peer])
 

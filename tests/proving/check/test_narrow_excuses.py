@@ -97,3 +97,18 @@ def test_a_ring_of_retired_members_has_run_out_only_if_they_say_so(reason, breac
     story.event(9, 0, "stopping", reason=reason)
     story.event(10, 0, "finished", declared=True)
     assert len(list(early_exhaustion(Facts(story.history)))) == breaches
+
+
+@pytest.mark.parametrize("way", [None, "it stays", "another stays", "it is named", "they had time"])
+def test_the_standing_order_may_retire_a_running_peer_only_if_no_address_leads_to_it_or_from_it(way):
+    story, others_move_at = Story(retire_after_s=12), 13 if way == "they had time" else 11.3
+    story.kill(10, 6)
+    story.launch(11, 6, join=(0, 1), has_moved=way != "it stays")
+    story.report(11.2, 6, "resumed")
+    story.kill(others_move_at, *range(6))
+    for peer in range(6):
+        join = (0, 6) if (way, peer) == ("it is named", 3) else (0,)
+        story.launch(others_move_at + 0.4, peer, join=join, has_moved=(way, peer) != ("another stays", 3))
+        story.report(others_move_at + 1, peer, "resumed")
+    story.event(30, 0, "retired", peer=6, by="standing order")
+    assert ("but was up at" in story.evidence("departures")) == bool(way)

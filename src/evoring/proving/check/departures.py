@@ -101,6 +101,7 @@ def _too_soon(facts: Facts, event: Event) -> Iterator[Breach]:
     for life in (each for each in facts.machines.of_peer[peer] if each.id == id):
         seen = min(life.end, time - SETTLE_S) - 0.001
         was_up = life.first("boot") < seen - SETTLE_S and facts.reachable(event.peer, peer, seen, seen)
+        was_up = was_up and not facts.machines.is_stranded(life, seen)
         if was_up and seen > time - after_s + 1 and not any(facts.conditions.on_links(seen - QUIET_S, seen)):
             yield facts.breach(
                 time, peer, f"was retired by an order of {after_s:g} s, but was up at {facts.when(seen)}"

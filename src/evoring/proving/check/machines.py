@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from evoring.proving.history import DiskState, Evaluation, Event, Exit, History, Launch, Usage
 
+MEETING_S = 1.0  # in which a new process reaches a join address
+
 
 @dataclass(eq=False)
 class Process:
@@ -97,6 +99,26 @@ class Machines:
         others = (other for other in self.of_peer[process.peer] if other is not process)
         return any(other.begin < min(process.end, end) and max(process.begin, begin) < other.end for other in others)
 
+    def is_stranded(self, process: Process, until: float) -> bool:
+        """Whether it has moved, no process has been told its address, and all the addresses that it can know are dead.
+
+        No protocol can join such a peer to the others. A process that it has shared only a moment with does not count.
+        """
+        launch = next(each.launch for each in self.of_peer[process.peer] if each.launch.pid == process.launch.pid)
+        last_end = max((each.end for each in self.of_peer[process.peer] if each.begin < launch.time), default=inf)
+
+        def may_meet(other: Process) -> bool:
+            moves = (each.begin for each in self.of_peer[other.peer] if each.launch.has_moved)
+            there_since = max((time for time in moves if time <= other.begin), default=-inf)
+            is_known = there_since <= (launch.time if other.peer in launch.join else last_end)
+            return is_known or (other.begin >= launch.time and process.peer in other.launch.join)
+
+        return launch.has_moved and not any(
+            may_meet(other)
+            for other in self.processes
+            if other.peer != process.peer and min(other.end, until) - max(other.begin, launch.time) > MEETING_S
+        )
+
     def host(self, peer: int) -> str:
         return (self.of_peer[peer] and self.of_peer[peer][-1].launch.host) or f"peer {peer}"
 
@@ -150,7 +172,7 @@ def _split_at_rebuilds(process: Process) -> Iterator[Process]:
 def _split(process: Process, time: float, disk: DiskState) -> tuple[Process, Process]:
     launch = process.launch
     before = Process(launch, Exit(time, launch.peer, launch.pid, "exited"))
-    after = Process(replace(launch, time=time, disk=disk), process.exit)
+    after = Process(replace(launch, time=time, disk=disk, has_moved=False), process.exit)
     for event in (event for events in process.events.values() for event in events):
         (before if event.time <= time else after).events.setdefault(event.event, []).append(event)
     # The evaluator lives on. The job that it had in hand is the old life's, however late a stall makes it seem.

@@ -32,6 +32,7 @@ class Machine:
         self._stage = stage
         self._rng = stage.rng(f"machine/{id}")
         self._addresses = 0
+        self._launched_at: str | None = None  # the address of the last launch
         self._powered = True
         self._with_killed_evaluators: list[Process] = []
         self._asked_at: float | None = None  # of a SIGTERM
@@ -84,7 +85,9 @@ class Machine:
         self.processes.append(process)
         stage = self._stage
         join = tuple(stage.places[address] for address in process.join if address in stage.places)
-        stage.history.add(history.Launch(stage.now(), self.id, process.pid, disk, copied_at, self.host, join=join))
+        has_moved, self._launched_at = self._launched_at not in (None, self.address), self.address
+        launch = history.Launch(stage.now(), self.id, process.pid, disk, copied_at, self.host, "", join, has_moved)
+        stage.history.add(launch)
 
     def take_down(self, how: history.Ending) -> None:
         """Ends a twin too. The next launch finds the disk of the older process."""
