@@ -1,4 +1,4 @@
-"""A private folder behaves like the project itself, and a failed evaluation leaves nothing in it."""
+"""A private folder behaves like the project itself, and an evaluation leaves nothing in it."""
 
 import contextlib
 import os
@@ -8,6 +8,7 @@ import pytest
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.child import start_workers
+from evoring.evaluate.leftovers import FAILURES_KEPT
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.workspace import Workspace
 from evoring.model.search import ProblemSettings
@@ -88,6 +89,84 @@ async def test_after_a_failure_the_folder_is_as_the_load_left_it_and_no_file_is_
     assert kept(home, "work/x") == ["5", "6"]
 
 
+LOOK = "shell('cat a in/b; ls -AR | wc -l').strip()"
+BLIND = "__import__('evoring.evaluate.watch', fromlist='_')._libc.inotify_add_watch = lambda *_: -1"
+
+
+@pytest.mark.parametrize("loading", ["pass", ALONE, BLIND])
+@pytest.mark.parametrize(
+    "mess",
+    [
+        "echo 1 | tee out.txt",
+        "printf 7 > a; printf 8 >> in/b",
+        "mkdir -p in/new/deep; touch in/new/deep/x; chmod a-w in/new/deep",
+        "rm -r in; touch in; rm a; mkdir a",
+        "mv in out; ln -s out in",
+    ],
+)
+@on_uvloop
+async def test_an_evaluation_finds_nothing_of_the_last_and_a_worker_that_repeats_its_writes_stays(home, loading, mess):
+    put(home / "in/b", "2")
+    with a_pool(home, loading) as pool:
+        (first,) = await scores(pool, LOOK)
+        assert await scores(pool, *[f"({LOOK}, shell('{mess}'))[0]"] * 3) == [first] * 3
+        assert len(set(await scores(pool, *[f"shell('{mess}'), os.getpid()"] * 3))) == 1
+        assert await scores(pool, "shell('printf 9 > in/b'), 0", LOOK) == [0, first]
+
+
+@pytest.mark.parametrize("read", ["open('once').read()", "shell('cat once') or 0"])
+@on_uvloop
+async def test_a_file_that_the_problem_makes_only_once_is_there_for_each_evaluation(home, read):
+    once = "hasattr(self, 'done') or setattr(self, 'done', shell('printf 5 > once'))"
+    with a_pool(home) as pool:
+        assert await scores(pool, *[f"{once}, shell('touch out'), {read}"] * 4) == [5] * 4
+
+
+@on_uvloop
+async def test_a_database_whose_index_is_in_memory_is_not_restored_under_it(home):
+    loading = "import dbm.dumb; self.db = dbm.dumb.open('db'); self.db['a'] = '0'; self.db.sync()"
+    with a_pool(home, loading) as pool:
+        codes = (f"self.db.update({{'{x}': '{x}'}}), self.db.get('1', 1)" for x in (1, 2))
+        assert await scores(pool, *codes) == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("loading", "write"),
+    [
+        ("pass", "open('log', 'a').write('{}')"),
+        ("self.log = open('log', 'w', buffering=1)", "print({}, file=self.log)"),
+        (
+            "self.solver = os.popen('cat > log', 'w')",
+            "size := len(shell('cat log')), print({}, file=self.solver, flush=True), "
+            "[0 for _ in iter(lambda: len(shell('cat log')) > size, True)]",
+        ),
+    ],
+)
+@on_uvloop
+async def test_a_log_loses_no_line_and_costs_no_worker(home, loading, write):
+    with a_pool(home, loading) as pool:
+        codes = (f"{write.format(number)}, os.getpid()" for number in range(4))
+        assert len({*await scores(pool, *codes), *await scores(pool, "os.getpid()")}) == 1
+    assert "".join("".join(kept(home, "log")).split()) == "0123"
+
+
+@on_uvloop
+async def test_failures_leave_a_few_versions_of_a_file_and_all_of_a_log(home):
+    with a_pool(home) as pool:
+        await scores(pool, *(f"open('log', 'a').write('{x}'), shell('printf {x} > core'), {FAIL}" for x in range(9)))
+    assert kept(home, "core") == list("012345678")[-FAILURES_KEPT - 1 :]
+    assert "".join(kept(home, "log")) == "012345678"
+
+
+@on_uvloop
+async def test_what_the_snapshot_leaves_out_is_still_found(home):
+    names = {".env": "", "plots/a": "", "in/b.ipynb": "", "env/pyvenv.cfg": "", "in/id": "-----BEGIN PRIVATE KEY"}
+    for name, text in names.items():
+        put(home / name, text)
+    with a_pool(home, ignore=("plots", "*.ipynb")) as pool:
+        assert await scores(pool, f"sum(map(os.path.exists, {list(names)}))") == [len(names)]
+
+
 @on_uvloop
 async def test_new_files_beside_the_project_are_kept(home):
     with a_pool(home) as pool:
@@ -101,6 +180,8 @@ async def test_new_files_beside_the_project_are_kept(home):
         ("len(list(Path('data').rglob('*.csv')))", True),
         ("sum(name.endswith('.csv') for _, _, names in os.walk(HERE) for name in names)", True),
         ("shell('find data -name *.csv | wc -l')", False),
+        ("shell('find data -name *.csv | wc -l')", True),
+        ("os.listdir('data'), shell('find . -name *.csv | wc -l')", True),
     ],
 )
 @on_uvloop
@@ -141,4 +222,30 @@ async def test_an_edit_does_not_arrive_by_the_import_path(home, monkeypatch, use
     monkeypatch.setenv("PYTHONPATH", str(home / "src"), prepend=os.pathsep)
     with a_pool(home) as pool:
         put(home / "src/cost.py", "print(C := 2)")
+        assert await scores(pool, use) == [1]
+
+
+HOOK = """
+import importlib.util, sys
+MAPPING = {{"cost": "{0}/src/cost"}}
+
+class Finder:
+    def find_spec(name, path, target=None):
+        return importlib.util.spec_from_file_location(name, MAPPING[name] + "/__init__.py") if name in MAPPING else None
+
+sys.meta_path.append(Finder)
+"""
+
+
+@pytest.mark.parametrize("use", ["__import__('cost.part').part.C", "shell(os.sys.executable + ' -m cost.part')"])
+@pytest.mark.parametrize("install", ["import __editable___cost_finder", "import sys; sys.path.append('{0}/src')"])
+@on_uvloop
+async def test_an_edit_does_not_arrive_by_an_editable_install(home, monkeypatch, install, use):
+    put(home / "src/cost/__init__.py", "")
+    put(home / "src/cost/part.py", "print(C := 1)")
+    put(home.parent / "site/__editable___cost_finder.py", HOOK.format(home))
+    put(home.parent / "site/sitecustomize.py", install.format(home))
+    monkeypatch.setenv("PYTHONPATH", str(home.parent / "site"), prepend=os.pathsep)
+    with a_pool(home) as pool:
+        put(home / "src/cost/part.py", "print(C := 2)")
         assert await scores(pool, use) == [1]

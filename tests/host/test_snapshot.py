@@ -114,7 +114,9 @@ async def test_no_edit_reaches_a_noisy_run_however_its_data_is_read(home, value,
 @on_uvloop
 async def test_a_declared_input_that_is_wrong_only_within_an_evaluation_is_in_no_score(home):
     spoils = 'os.popen("[ -e once ] || echo 5 > a; cat a; [ -e once ] || printf 1 > a; touch once").read()'
-    run = await a_noisy_run(home, f'{spoils} if "spoils" in structure else {CAT}', problem='inputs = ["a"]')
+    run = await a_noisy_run(
+        home, f'{spoils} if "spoils" in structure else {CAT}', problem='inputs = ["a"]', outputs=["once"]
+    )
     with a_machine(run, home) as evaluate:
         for _ in range(5):
             put(home / "a", "1")
@@ -150,21 +152,47 @@ async def test_a_write_to_a_linked_file_of_the_snapshot_is_in_no_score(home, mon
         assert await evaluate() == 1
 
 
-async def score_after_an_edit_among_many_files(home, read):
+async def score_after_an_edit_among_many_files(home, read, loading="pass", edit=None):
     """The problem's clock stands still, so that the next look at all the files never falls due."""
     for number in range(40):
         put(home.parent / "data" / str(number), "1")
-    run = await a_noisy_run(home, read, "import time; time.monotonic = lambda: 1.0", 'inputs = ["../data"]')
+    run = await a_noisy_run(home, read, f"import time; time.monotonic = lambda: 1.0; {loading}", 'inputs = ["../data"]')
     with a_machine(run, home) as evaluate:
         assert await evaluate(x=1) == 1
-        put(home.parent / "data" / "0", "2")
+        edit() if edit else put(home.parent / "data" / "0", "2")
         return str(await evaluate(x=2))
 
 
-@pytest.mark.parametrize("read", ['open("../data/0").read()', 'os.popen("cat ../data/0").read()'])
+UNSEEN = 'os.popen("cat ../dat?/0").read()'
+NO_WATCH = "import evoring.evaluate.watch as w; w._libc.inotify_init1 = lambda flags: -1"
+FROM_AFAR = "import evoring.evaluate.watch as w; w.Watch.changes = lambda self: {}"  # as with an edit over NFS
+
+
+@pytest.mark.parametrize(
+    ("read", "loading"),
+    [
+        ('open("../data/0").read()', FROM_AFAR),
+        ('os.popen("cat ../data/0").read()', FROM_AFAR),
+        (UNSEEN, "pass"),
+        (UNSEEN, NO_WATCH),
+    ],
+)
 @on_uvloop
-async def test_an_edit_of_one_of_many_declared_files_is_in_no_score(home, read):
-    assert "data/0" in await score_after_an_edit_among_many_files(home, read)
+async def test_an_edit_of_one_of_many_declared_files_is_in_no_score(home, read, loading):
+    assert "data/0" in await score_after_an_edit_among_many_files(home, read, loading)
+
+
+@pytest.mark.parametrize("swapped", ["data", "store", "store/one"])
+@on_uvloop
+async def test_a_swap_on_the_way_to_one_of_many_declared_files_is_in_no_score(home, swapped):
+    def swap():
+        copy = shutil.copytree(path := home.parent / swapped, home.parent / "copy")
+        put(next(copy.rglob("0")), "2")
+        path.rename(home.parent / "old"), copy.rename(path)
+
+    (home.parent / "store/one").mkdir(parents=True)
+    (home.parent / "data").symlink_to("store/one")
+    assert "data/0" in await score_after_an_edit_among_many_files(home, UNSEEN, edit=swap)
 
 
 @on_uvloop

@@ -15,23 +15,26 @@ import re
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
 from evoring.evaluate import audit, contents, snapshot, workspace
 from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import FOLDER, State, digest, file_clock_ns, listing_of, state_of
+from evoring.evaluate.imports import redirect_imports
 from evoring.evaluate.links import Links
 from evoring.evaluate.private import PrivateFolder
 from evoring.evaluate.protocol import MISSING, OUTPUT, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
+from evoring.evaluate.sharing import is_a_librarys_own
+from evoring.evaluate.watch import Watch
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
 
 LATE_FILES, MISSING_FILES = 1000, 64
 RESTLESS_AFTER = 4  # tries of one job under which an undeclared file changes; then it is watched no longer
-LOOK_S_PER_FILE, ALWAYS_LOOKED_AT = 0.0005, 16  # more declared files are looked at for about 1% of the time
+LOOK_S_PER_FILE, ALWAYS_LOOKED_AT = 0.0005, 16  # more declared files are watched, and looked at for 1% of the time
 DECLARED = "\0declared"  # stands for all of them, in place of a path
 VOLATILE = frozenset((  # these differ from one launch to the next
     "EVORING_PEER", "EVORING_PEER_PID", "EVORING_SLOT", "EVORING_TRIALS", "EVORING_TRIALS_SCRATCH", "EVORING_CHECK",
@@ -97,7 +100,8 @@ class Inputs:
         self._exempt = tuple(f"{each}/" for path in declared for each in (path, os.path.realpath(path)))
         self._used: set[str] = set()  # the paths of declared inputs that this evaluation has used
         self._declared_states: set[State | None] = set()
-        self._looked_ns = 0
+        self._looked_ns, self._has_many_files = 0, False
+        self._watch: Watch | None = None  # it shows edits on this machine, whoever reads the file
         self._missed: set[str] = set()  # files that this evaluation has failed to find
         self._missing: set[str] = set()  # those that were still not there when their evaluation ended
         self._loading: dict[str, State | None] | None = {}  # every file that the load has read, by path
@@ -116,7 +120,7 @@ class Inputs:
         self._began_ns = file_clock_ns()
         self._private = PrivateFolder(Path(self._root), plan.project) if self._root and plan.project else None
         self._folder = self._private.path if self._private else self._project
-        self._links = Links(settings, self._folder) if self._private else None
+        self._links = Links(settings, self._private, self._root) if self._private and self._root else None
         self._declared_places, self._output_places = self._places(settings.inputs), self._places(settings.outputs)
         os.chdir(self._folder)
         self.look_at_declared()
@@ -124,7 +128,7 @@ class Inputs:
         if self._broken_at_load is None:  # the constructor might load an empty folder without an error
             raise InvalidInput(f"cannot read all of its inputs, {', '.join(settings.inputs)}")
         if self._private and self._links:
-            self._private.redirect_imports(self._project)
+            redirect_imports(self._project, self._folder)
             for name in set(settings.inputs) - plan.inputs.keys():  # the folders of few files, for programs to walk
                 self._links.unfold(self._links.place_of(settings.path_of(name)), is_deep=True)
         self._loader, self._loaded_in = os.getpid(), self._folder
@@ -142,13 +146,29 @@ class Inputs:
             with audit.paused():
                 self._private.restore()
                 os.chdir(self._loaded_in)  # an earlier worker may have removed it
+        if self._has_many_files:
+            self._watch, self._next_look = Watch(), 0.0
+            self.look_at_declared()
+
+    def tidy(self, has_failed: bool) -> Collection[str]:
+        """After a call of the problem. Gives the names of what it had changed in the private folder."""
+        if not (self._private and self._links):
+            return ()
+        self._links.complete_writes()
+        return self._private.tidy(has_failed)
+
+    @property
+    def is_spent(self) -> bool:
+        """Whether the problem's memory may no longer match its files."""
+        return bool(self._private and self._private.holds_state)
 
     def loaded(self) -> Fingerprints:
         files, self._loading, self._next_look = self._loading or {}, None, 0.0
         self.look_at_declared()
         if self.states.get(DECLARED) != self._declared_at_load:
             raise InvalidInput("its inputs changed while it was loaded")
-        if self._private:
+        if self._private and self._links:
+            self._links.complete_writes()
             self._loaded_in = os.getcwd()
             with audit.paused():
                 self._private.keep_as_loaded()
@@ -181,8 +201,6 @@ class Inputs:
 
     def fingerprints(self) -> Fingerprints:
         """Ends an evaluation."""
-        if self._links:
-            self._links.complete_writes()
         self.look_at_declared()
         self._used.clear()
         while self._missed:
@@ -201,15 +219,25 @@ class Inputs:
         return (self._latest[0], *torn, *self._latest[1:]) if torn else self._latest
 
     def look_at_declared(self) -> None:
-        if self._is_watching and (time.monotonic() >= self._next_look or any(map(self._is_new, tuple(self._used)))):
+        if self._is_watching and self._is_a_look_due():
             paths, self._looked_ns = list(self._plan.linked), file_clock_ns()
             with suppress(OSError):
-                paths += (path for name in self._settings.inputs for path in snapshot.input_files(self._settings, name))
-            self._next_look = time.monotonic() + LOOK_S_PER_FILE * len(paths) * (len(paths) > ALWAYS_LOOKED_AT)
+                paths += (path for name in self._settings.inputs for path in snapshot.input_paths(self._settings, name))
+            if self._watch:
+                self._watch.add_all(paths)
+            paths = [path for path in paths if path in self._plan.linked or os.path.isfile(path)]
+            self._has_many_files = len(paths) > ALWAYS_LOOKED_AT
+            self._next_look = time.monotonic() + LOOK_S_PER_FILE * len(paths) * self._has_many_files
             if (state := [(path, state_of(path)) for path in paths]) != (before := self.states.get(DECLARED)):
                 self._opened.setdefault(DECLARED, state if before is None else before)
                 self._declared_states = {each for _, each in state}
                 self._set(DECLARED, state)
+
+    def _is_a_look_due(self) -> bool:
+        changes = self._watch.changes() if self._watch else {}
+        if changes is None or (changes and not all(f"{path}/".startswith(self._output_places) for path in changes)):
+            return True
+        return time.monotonic() >= self._next_look or any(map(self._is_new, tuple(self._used)))
 
     def _is_new(self, path: str) -> bool:
         """Whether a declared file is not as at the last look. A folder, or a missing file's, is judged by its time."""
@@ -288,8 +316,12 @@ class Inputs:
             if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
                 self._variables, self._has_news = self._variables | {path}, True
             return
-        if use is Use.LIST and self._links:
-            self._links.unfold_in(path)
+        if self._private and self._links:
+            self._private.note(use, path)
+            if use is Use.LIST:
+                self._links.unfold_in(path)
+            elif use is Use.RUN and not is_a_librarys_own(sys._getframe()):
+                self._links.unfold_all()
         if f"{path}/".startswith(self._declared_places) and not f"{path}/".startswith(self._output_places):
             self._used.add(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:

@@ -10,17 +10,21 @@ from contextlib import suppress
 from typing import Any
 
 from evoring.evaluate.audit import Unwatched
+from evoring.evaluate.contents import digest
+from evoring.evaluate.private import PrivateFolder
 from evoring.model.search import ProblemSettings
 
 
 class Links:
-    def __init__(self, settings: ProblemSettings, folder: str) -> None:
-        """`folder` is the private copy of the project."""
-        self._project, self._folder = settings.path_of("."), folder
+    def __init__(self, settings: ProblemSettings, private: PrivateFolder, root: str) -> None:
+        """`root` is the workspace's."""
+        self._project, self._folder, self._private = settings.path_of("."), private.path, private
+        self._shared = os.path.join(root, "links")
         self._inputs = tuple(f"{settings.path_of(name)}/" for name in settings.inputs)
         self._outputs = {self.place_of(path): path for path in map(settings.path_of, settings.outputs)}
         self._linked = set(filter(self._is_ours, self._outputs))
         self._unfolding = threading.Lock()
+        self._is_unfolded = False
         if self._outputs:
             os.rename, os.replace = self._through_links(os.rename), self._through_links(os.replace)
 
@@ -35,23 +39,39 @@ class Links:
                 for link in [each.path for each in listing if each.is_symlink() and each.is_dir()]:
                     self.unfold(link)
 
+    def unfold_all(self) -> None:
+        """Call it before a program starts, because nothing shows which folders that will list."""
+        with self._unfolding:
+            for path in () if self._is_unfolded else self._inputs:
+                self.unfold(self.place_of(path), is_deep=True)
+            self._is_unfolded = True
+
     def unfold(self, link: str, is_deep: bool = False) -> None:
         """Replaces a link to a declared folder of the project by a folder of links to its contents."""
-        if not (link.startswith(f"{self._folder}/") and self._is_ours(link) and os.path.isdir(link)):
-            return
+        if link.startswith(f"{self._folder}/") and os.path.isdir(link) and self._is_private(os.path.dirname(link)):
+            if os.path.islink(link):
+                self._replace(link)
+            if is_deep and not os.path.islink(link):
+                with os.scandir(Unwatched(link)) as listing:
+                    folders = [each.path for each in listing if each.is_dir()]
+                for each in folders:
+                    self.unfold(each, is_deep)
+
+    def _replace(self, link: str) -> None:
         target = os.readlink(link)
         if link in self._outputs or os.path.islink(target) or not f"{target}/".startswith(self._inputs):
             return
         outputs = [each for each in self._outputs if os.path.dirname(each) == link]  # they need not exist yet
-        names = {*os.listdir(Unwatched(target)), *map(os.path.basename, outputs)}
+        os.makedirs(shared := f"{self._shared}/{digest(target, 16).hex()}", exist_ok=True)
         os.mkdir(draft := _draft_of(link))
-        for name in names:
-            os.symlink(f"{target}/{name}", f"{draft}/{name}")
+        for name in {*os.listdir(Unwatched(target)), *map(os.path.basename, outputs)}:
+            with suppress(FileExistsError):
+                os.symlink(f"{target}/{name}", f"{shared}/{name}")
+            os.link(f"{shared}/{name}", f"{draft}/{name}", follow_symlinks=False)  # so all slots share one inode
         os.unlink(link)
         os.rename(draft, Unwatched(link))
         self._linked.update(outputs)
-        for name in names if is_deep else ():
-            self.unfold(f"{link}/{name}", is_deep)
+        self._private.adopt(link)
 
     def complete_writes(self) -> None:
         """A program that renames a draft to a declared output replaces only the link."""
@@ -64,7 +84,11 @@ class Links:
 
     def _is_ours(self, link: str) -> bool:
         """A link of the user's own, which is seen through one of ours, is not."""
-        return os.path.islink(link) and os.path.realpath(parent := os.path.dirname(link)) == parent
+        return os.path.islink(link) and self._is_private(os.path.dirname(link))
+
+    @staticmethod
+    def _is_private(folder: str) -> bool:
+        return os.path.realpath(folder) == folder
 
     def _through_links(self, rename: Callable[..., None]) -> Callable[..., None]:
         """Renaming an output moves its file, and not the link. The project may be on another file system."""

@@ -5,20 +5,21 @@ lead to the working folder only because a loaded problem never moves: the slot's
 
     SLOT/tree/       a copy of the workspace's template. SLOT is locked for as long as it is in use
     SLOT/loaded/     copies of the files that the load has changed, from which they can be restored
-    SLOT/left-N/     what the Nth worker to leave any files has left
+    SLOT/left-N/     what evaluations have left; see `leftovers`
 """
 
 import fcntl
-import filecmp
 import itertools
 import os
 import shutil
-import sys
-from collections.abc import Iterator
+import stat
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.evaluate.audit import Unwatched
+from evoring.evaluate.audit import Unwatched, Use, paused
+from evoring.evaluate.leftovers import Leftovers
+from evoring.evaluate.watch import MODIFIED, Watch
 
 TREE = "tree"
 LARGEST_COPY_BYTES = 64_000_000  # a larger file that the load has made, such as a cache, is kept by a hard link
@@ -37,23 +38,16 @@ class PrivateFolder:
         self._slot, self._tree, self._template = slot, slot / TREE, root / TREE
         self.path = str(self._tree / project)
         self._wanted = entries_of(self._template)
+        self._leftovers, self._watch = Leftovers(slot, self._tree), Watch()  # forks use the watch in turn
+        self._prefix = f"{self._tree}/"
+        self._uses: dict[str, set[Use]] = {}  # of each file, through Python, since the last `tidy`
+        self._spared: set[str] = set()  # changed files that stay
+        self._logs: set[str] = set()  # those that Python last opened for appending
+        self.holds_state = False  # a file was updated in place, so the problem's memory may mirror it
         shutil.rmtree(slot / "loaded", ignore_errors=True)
         self.restore()
         os.chdir(self.path)
         os.environ["PWD"] = self.path
-
-    def redirect_imports(self, project: str) -> None:
-        """PYTHONPATH or an editable install may name a folder of the real project, where edits would reach the run."""
-
-        def inside(entry: str) -> str:
-            name = os.path.relpath(os.path.realpath(entry), os.path.realpath(project))
-            copy = os.path.normpath(os.path.join(self.path, name))
-            is_copied = not name.startswith("..") and os.path.exists(copy) and os.path.realpath(copy) == copy
-            return copy if is_copied else entry
-
-        sys.path[:] = map(inside, sys.path)
-        if entries := os.environ.get("PYTHONPATH"):
-            os.environ["PYTHONPATH"] = os.pathsep.join(map(inside, entries.split(os.pathsep)))
 
     def keep_as_loaded(self) -> None:
         """From now on, `restore` brings back the present contents."""
@@ -63,48 +57,107 @@ class PrivateFolder:
             copy.parent.mkdir(parents=True, exist_ok=True)
             with suppress(FileNotFoundError):  # a thread or a program of the problem has removed it
                 os.link(source, copy) if source.stat().st_size > LARGEST_COPY_BYTES else shutil.copy2(source, copy)
+        self._watch_anew()
+
+    def adopt(self, path: str) -> None:
+        """What evoring itself has put at this path stays."""
+        self._wanted |= (found := entries_of(self._tree, path.removeprefix(self._prefix)))
+        self._watch_folders(found)
+
+    def note(self, use: Use, path: str) -> None:
+        if path.startswith(self._prefix):
+            self._uses.setdefault(name := path.removeprefix(self._prefix), set()).add(use)
+            self._logs.add(name) if use is Use.APPEND else self._logs.discard(name)
 
     def restore(self) -> None:
-        """Undoes all that an earlier worker did here, since it may have ended half way. Its files are set aside."""
-        found, wanted = entries_of(self._tree), self._wanted
+        """Undoes all that an earlier worker did here, since it may have ended half way."""
+        self._undo(entries_of(self._tree), self._wanted, (), has_failed=True)
+        self._watch_anew()
+
+    def tidy(self, has_failed: bool) -> Collection[str]:
+        """Undoes what a call of the problem has done here, and gives the names of the files and folders concerned.
+
+        A file stays while the problem holds it open for writing, and so does a log to which Python has only appended.
+        """
+        if (changes := self._watch.changes()) == {} and not self._uses:
+            return ()
+        uses, self._uses = self._uses, {}
+        if changes is None or str(self._tree) in changes:
+            found, wanted = entries_of(self._tree), self._wanted
+        else:
+            found, wanted = self._part_with({path.removeprefix(self._prefix): changes[path] for path in changes}, uses)
         if found == wanted:
-            return
-        for name in (name for name, entry in found.items() if entry is None):
-            (self._tree / name).chmod(0o755)  # a copy of read-only data is read-only too
-        self._set_aside(_changed_files(found, wanted))
-        for name, entry in reversed(found.items()):
-            if entry != wanted.get(name, ()) and not isinstance(entry, tuple):
-                shutil.rmtree(self._tree / name) if entry is None else os.unlink(self._tree / name)
-        for name, entry in wanted.items():
-            if entry == found.get(name, ()):
+            return ()
+        with paused():
+            files = _changed_files(found, wanted)
+            spared = {name for name in files if self._is_a_log(name, uses.get(name, set()))}
+            for name in spared - self._spared:
+                self._leftovers.mark_as_log(name)
+            if len(spared) < len(files):
+                spared |= {path.removeprefix(self._prefix) for path in _open_for_writing(os.getpid())} & {*files}
+            self._spared = self._spared - found.keys() | spared
+            undone = self._undo(found, wanted, spared, has_failed)
+            self.holds_state |= any(Use.UPDATE in uses.get(name, ()) for name in undone)
+            if undone:
+                self._watch.changes()  # which are our own
+            self._watch_folders(found | wanted)
+        return undone
+
+    def _is_a_log(self, name: str, uses: set[Use]) -> bool:
+        """`log.1` is one, if `log` was rotated to it."""
+        is_rotated = uses == {Use.REPLACE} and name.rpartition(".")[0] in self._logs
+        return is_rotated or (name in self._logs and uses <= {Use.APPEND})
+
+    def _part_with(self, changes: dict[str, int], uses: Collection[str]) -> tuple[Entries, Entries]:
+        """These names and all under them, as they are and as they should be."""
+        found: Entries = {}
+        wanted: Entries = {}
+        for name in changes:
+            if changes[name] == MODIFIED and name in self._spared and name not in uses:
                 continue
+            found |= entries_of(self._tree, name)
+            if (entry := self._wanted.get(name, ())) is None:
+                wanted |= {each: self._wanted[each] for each in self._wanted if f"{each}/".startswith(f"{name}/")}
+            elif entry:
+                wanted[name] = entry
+        return found, wanted
+
+    def _undo(self, found: Entries, wanted: Entries, spared: Collection[str], has_failed: bool) -> list[str]:
+        staying = {str(each) for name in spared for each in (name, *Path(name).parents)}
+        names = sorted(
+            name for name in (found | wanted).keys() - staying if found.get(name, ()) != wanted.get(name, ())
+        )
+        files = [name for name in names if isinstance(found.get(name), tuple)]
+        restored = {name for name in files if isinstance(wanted.get(name), tuple)}
+        for name in {os.path.dirname(name) for name in names if name in found} | restored:
+            path = self._prefix + name  # a copy of read-only data is read-only too
+            os.chmod(path, os.stat(path).st_mode | (0o600 if name in restored else 0o700))
+        self._leftovers.take(files, restored, has_failed)
+        for name in reversed(names):
+            if (entry := found.get(name, ())) is None:
+                shutil.rmtree(self._tree / name)
+            elif isinstance(entry, str):
+                os.unlink(self._tree / name)
+        for name in filter(wanted.__contains__, names):
             path, loaded = self._tree / name, self._slot / "loaded" / name
-            if entry is None:
+            if (entry := wanted[name]) is None:
                 path.mkdir()
             elif isinstance(entry, str):
                 path.symlink_to(entry)
             else:
                 with suppress(shutil.SameFileError):
                     shutil.copy2(loaded if loaded.exists() else self._template / name, path)
+        return names
 
-    def _set_aside(self, names: list[str]) -> None:
-        """A file that will be restored keeps its inode, because the loaded problem may have it open."""
-        counter = self._slot / "count"  # by its size
-        number = counter.stat().st_size if counter.exists() else 0
-        earlier, aside = (self._slot / f"left-{each}" for each in (number, number + 1))
-        is_new = filecmp.cmpfiles(self._tree, earlier, names, shallow=False)[0] != names
-        if is_new:
-            counter.touch()
-            os.truncate(counter, number + 1)
-        for name in names:
-            path, stays = self._tree / name, isinstance(self._wanted.get(name), tuple)
-            if stays:
-                path.chmod(path.stat().st_mode | 0o600)
-            if is_new:
-                (aside / name).parent.mkdir(parents=True, exist_ok=True)
-                shutil.copy2(path, aside / name) if stays else path.rename(aside / name)
-            elif not stays:
-                path.unlink()
+    def _watch_anew(self) -> None:
+        self._watch.add(str(self._tree))
+        self._watch_folders(self._wanted)
+        self._watch.changes()
+        self._uses.clear()
+
+    def _watch_folders(self, entries: Entries) -> None:
+        for name in (name for name, entry in entries.items() if entry is None):
+            self._watch.add(self._prefix + name)
 
 
 def written(root: Path) -> Iterator[tuple[Path, str]]:
@@ -114,22 +167,35 @@ def written(root: Path) -> Iterator[tuple[Path, str]]:
         yield from ((tree, name) for name in _changed_files(entries_of(tree), template))
 
 
-def entries_of(tree: Path) -> Entries:
-    """By their paths in the tree, and a folder before its contents. No link is followed."""
+def entries_of(tree: Path, top: str = "") -> Entries:
+    """By their paths in the tree: all, or `top` and what lies under it. No link is followed."""
     found: Entries = {}
-    folders = [""]
-    while folders:
-        with suppress(FileNotFoundError), os.scandir(Unwatched(f"{tree}/{(folder := folders.pop())}")) as listing:
-            for each in listing:
-                with suppress(FileNotFoundError):
-                    if each.is_symlink():
-                        found[folder + each.name] = os.readlink(each)
-                    elif not each.is_dir():
-                        found[folder + each.name] = each.stat().st_size, each.stat().st_mtime_ns
-                    elif each.name != "__pycache__":
-                        found[folder + each.name] = None
-                        folders.append(f"{folder}{each.name}/")
+    names = [top]
+    while names:
+        name = names.pop()
+        with suppress(FileNotFoundError, NotADirectoryError):
+            if stat.S_ISLNK((status := os.lstat(path := f"{tree}/{name}")).st_mode):
+                found[name] = os.readlink(path)
+            elif not stat.S_ISDIR(status.st_mode):
+                found[name] = status.st_size, status.st_mtime_ns
+            elif not path.endswith("/__pycache__"):
+                found[name] = None
+                names += (f"{name}/{each}" if name else each for each in os.listdir(Unwatched(path)))
+    found.pop("", None)
     return found
+
+
+def _open_for_writing(process: int | str) -> Iterator[str]:
+    """The paths that this process and its descendants hold."""
+    with suppress(OSError):
+        for number in os.listdir(f"/proc/{process}/fd"):
+            with suppress(OSError):
+                if os.lstat(link := f"/proc/{process}/fd/{number}").st_mode & stat.S_IWUSR:
+                    yield os.readlink(link)
+        for thread in os.listdir(f"/proc/{process}/task"):
+            with suppress(OSError), open(f"/proc/{process}/task/{thread}/children", "rb", buffering=0) as children:
+                for child in children.read().decode().split():
+                    yield from _open_for_writing(child)
 
 
 def lock(folder: Path) -> int:

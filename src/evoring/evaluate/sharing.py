@@ -118,7 +118,7 @@ class Sharing:
             self._note_personal()
 
     def _note_personal(self, *_: object) -> None:
-        self.is_personal = self.is_personal or not _is_a_librarys_own(sys._getframe())
+        self.is_personal = self.is_personal or not is_a_librarys_own(sys._getframe())
 
 
 @contextmanager
@@ -141,7 +141,7 @@ def _spy(owner: object, name: str, note: Callable[..., object]) -> Iterator[None
             setattr(owner, name, function)
 
 
-def _is_a_librarys_own(frame: FrameType | None) -> bool:
+def is_a_librarys_own(frame: FrameType | None) -> bool:
     """Whether a call serves a log record, or the import of an installed package. Those expect to be forked."""
     while frame:
         if frame.f_globals.get("__name__") == "logging":

@@ -77,10 +77,14 @@ def name_of(snapshot: Snapshot) -> str:
     return hashlib.sha256(msgspec.json.encode(parts, order="sorted")).hexdigest()[:16]
 
 
-def input_files(settings: ProblemSettings, name: str) -> list[str]:
+def input_paths(settings: ProblemSettings, name: str) -> Iterator[str]:
+    """Of files and folders."""
     outputs = set(map(settings.path_of, settings.outputs))
-    paths = walk(settings.path_of(name), lambda path: path in outputs or path.endswith("/__pycache__"))
-    return list(filter(os.path.isfile, paths))
+    return walk(settings.path_of(name), lambda path: path in outputs or path.endswith("/__pycache__"))
+
+
+def input_files(settings: ProblemSettings, name: str) -> list[str]:
+    return list(filter(os.path.isfile, input_paths(settings, name)))
 
 
 def input_digests(settings: ProblemSettings) -> Digests:

@@ -152,7 +152,7 @@ class Worker:
             self._is_spent = True
 
     def _after_user_code(self, evaluation_began: float | None = None) -> None:
-        """Puts back what it has changed in the process.
+        """Puts back what it has changed in the process and in its private folder.
 
         That is right for a change that every evaluation makes. But user code may make one only once, and remember that
         it has. So an evaluation that did not repeat a change which was undone is made again, by a new worker.
@@ -161,14 +161,17 @@ class Worker:
         if self._channel.is_fork:
             os._exit(1)
         self._channel.words[RUNNING_JOB] = NO_JOB
-        if (changed := self._surroundings.restore()) or self._undone:
+        files = self._inputs.tidy(has_failed=self._is_spent)
+        if (changed := self._surroundings.restore()) or files or self._undone:
+            changed.update(os.fsencode(f"/{name}") for name in files)
             changed.discard(protocol.CHECKING.encode())
             if evaluation_began and self._undone - changed:
                 self._leaves_after_changes = True
                 self._leave()
             is_slow = not evaluation_began or time.monotonic() - evaluation_began > SLOW_REFERENCE_S
             self._undone |= changed
-            if changed and (self._leaves_after_changes or is_slow or self._trials.shared.has_folders):
+            is_costly = is_slow or self._trials.shared.has_folders
+            if changed and (self._leaves_after_changes or is_costly or self._inputs.is_spent):
                 self._is_spent = True
         if getattr(self._problem, "is_spent", False):
             self._is_spent = True

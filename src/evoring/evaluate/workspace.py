@@ -4,6 +4,7 @@
     ROOT/tree/                 the template, in which nothing runs
     ROOT/tree/a/b/c/           stands for the folder that holds the project, and has links to the project's neighbours
     ROOT/tree/a/b/c/PROJECT/   copies of the snapshot's small files, and links to all else
+    ROOT/links/                links to the files of declared folders, which the slots share; see `links`
     ROOT/0/, ROOT/1/, ...      each has one slot's copy of the template; see `private`
 
 ROOT is a temporary folder. It is outside the peer's own, so that a stalled disk there stops no evaluation, and a backup
