@@ -207,8 +207,6 @@ Each failed once, on Python 3.14 with far more work than cores, and passed alone
 
 - A fork carries neither the gap nor the floor of its old run.
 - After two disks are lost or retired, one member that is down makes a backup incomplete. A paused peer delays a backup by 30 s.
-- `evoring update` accepts a `breed` that always raises.
-- The files that failed evaluations leave are set aside without a limit on their size.
 
 ## A backup whose peers are killed
 

@@ -87,3 +87,32 @@ def test_a_fork_scores_again_if_only_the_old_peers_saw_an_undeclared_file(tmp_pa
     evoring("run", search, "--peers", 1, "--dir", old := tmp_path / "old")
     said = evoring("fork", old / "run.toml", "--from", old, "--out", tmp_path / "new.toml").stdout
     assert "Every old result will be scored again" in said
+
+
+@pytest.mark.parametrize(("method", "noisy"), [("breed", False), ("breed", True), ("random", False)])
+def test_an_update_with_which_nothing_can_be_bred_is_refused(tmp_path, method, noisy):
+    search, ring = search_of(tmp_path, noisy=noisy), ("--dir", tmp_path / "ring")
+    search.write_text(search.read_text() + "evaluations = 4\n")
+    evoring("run", search, "--peers", 1, *ring)
+    edit(tmp_path, "hill.py", f"{PROBLEM}\nHill.{method} = lambda *_: 1 / 0\n")
+    assert f"`{method}` failed 8 times in a row: ZeroDivisionError" in refusal("update", *ring, "--same-fitness")
+
+
+LEAVES = """
+def evaluate(self, structure, parents):
+    import os
+    is_used = hasattr(self, "is_spent") or os.path.exists("out") or "USED" in os.environ
+    {}
+    return Result(structure["x"] + 100 * is_used)
+
+Hill.evaluate = evaluate
+"""
+
+
+@pytest.mark.parametrize("mark", ["self.is_spent = True", "os.system('touch out')", "os.environ['USED'] = '1'"])
+def test_an_export_scores_no_candidate_with_what_another_has_left(tmp_path, mark):
+    search, ring = write_search(tmp_path, "evaluations = 5"), ("--dir", tmp_path / "ring")
+    edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + LEAVES.format(mark))
+    evoring("run", search, "--peers", 1, *ring)
+    entries = ask("export", *ring, "--out", tmp_path / "out", "--top", 3)["candidates"]
+    assert [each["rescored"] for each in entries] == [each["structure"]["x"] for each in entries] and len(entries) == 3

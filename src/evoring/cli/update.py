@@ -1,12 +1,16 @@
 """`evoring update`."""
 
+from collections.abc import Sequence
+from contextlib import nullcontext, suppress
+
 from evoring.cli.export import collect
 from evoring.cli.target import ANY, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.snapshot import with_snapshot
-from evoring.model.errors import InvalidInput
-from evoring.results.reevaluate import LEADERS_WITH_PARENTS, refuse_other_scores
+from evoring.model.candidate import Candidate
+from evoring.model.errors import EvoringError, InvalidInput
+from evoring.results.reevaluate import LEADERS_WITH_PARENTS, refuse_broken_breeding, refuse_other_scores
 from evoring.system.terminal import say
 
 
@@ -31,14 +35,16 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     if not names:
         say(f"The project is as in the run's snapshot, {present.snapshot}.")
         return
-    repeated = 0
-    if not run.problem.noisy:
-        repeated = refuse_other_scores(edited, collect(run_file, target, (), LEADERS_WITH_PARENTS).candidates)
+    leaders: Sequence[Candidate] = ()
+    with suppress(EvoringError) if run.problem.noisy else nullcontext():  # a noisy run needs them only as parents
+        leaders = collect(run_file, target, (), LEADERS_WITH_PARENTS).candidates
+    repeated = 0 if run.problem.noisy else refuse_other_scores(edited, leaders)
     if not same_fitness and (doubted := updates.may_change_scores(present, edited, names) if repeated else names):
         raise InvalidInput(
             f"no result of this run can show whether the edit of {some_of(doubted)} changes other scores. "
             "If it does not, give --same-fitness. Otherwise `evoring fork` the run"
         )
+    refuse_broken_breeding(edited, leaders)
     updates.publish(run, edited)
     say(f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results.")
     say(f"Machines that do not share {run.folder} need a copy of its folder evoring-snapshots.")

@@ -130,8 +130,8 @@ class PrivateFolder:
         files = [name for name in names if isinstance(found.get(name), tuple)]
         restored = {name for name in files if isinstance(wanted.get(name), tuple)}
         for name in {os.path.dirname(name) for name in names if name in found} | restored:
-            path = self._prefix + name  # a copy of read-only data is read-only too
-            os.chmod(path, os.stat(path).st_mode | (0o600 if name in restored else 0o700))
+            path = self._tree / name  # a copy of read-only data is read-only too
+            path.chmod(path.stat().st_mode | (0o600 if name in restored else 0o700))
         self._leftovers.take(files, restored, has_failed)
         for name in reversed(names):
             if (entry := found.get(name, ())) is None:

@@ -87,7 +87,7 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
 
 def _inspect(run: Run, export: Path, to_average: Path, timeout_s: float) -> Manifest:
     """A fresh process has nothing but the files, as any later user of them. It adds its findings to the manifest."""
-    command = [sys.executable, "-P", "-m", "evoring.results.inspector", str(export), str(to_average), str(os.getpid())]
+    command = [sys.executable, "-P", "-m", "evoring.results.inspector", *map(str, (export, to_average, os.getpid(), 0))]
     try:
         with closing(Workspace(updates.latest(run))) as workspace:
             variables = {**os.environ, **ONE_THREAD, **workspace.environment}

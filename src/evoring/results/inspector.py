@@ -1,7 +1,7 @@
 """The fresh process that runs the problem's code on an export: it scores each candidate again and adds files.
 
 Nothing that goes wrong here costs the export; it becomes a note in the manifest. Each call gets a copy of its
-arguments, which it is free to change.
+arguments, which it is free to change. If one candidate leaves anything behind, the process begins anew for the next.
 """
 
 import math
@@ -23,6 +23,7 @@ from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.problem import describe, identity_of, load
 from evoring.evaluate.seeding import without_seeds
+from evoring.evaluate.surroundings import Surroundings
 from evoring.model.candidate import Candidate, canonical
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest
@@ -30,15 +31,18 @@ from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifes
 _SAVE_EVERY_S = 0.5
 
 
-def inspect(export: Path, to_average: list[Candidate]) -> None:
+def inspect(export: Path, to_average: list[Candidate], first: int = 0) -> int | None:
+    """From the candidate in this place on. Gives the place from which a new process must go on, if any."""
     manifest = read_manifest(export)
     problem = writer = None
     with _noting(manifest.notes, "not scored again"):
-        problem = _the_runs_problem(manifest)
+        problem, inputs = _the_runs_problem(manifest)
+    surroundings = Surroundings()
+    surroundings.keep_what_imports_set()
     with suppress(Exception):  # a static method needs no data, so it works where the problem does not load
         writer = (problem or pkgutil.resolve_name(manifest.problem.factory)).export
     saved = -math.inf
-    for entry in manifest.candidates:
+    for done, entry in enumerate(manifest.candidates[first:], first + 1):
         candidate = read_candidate(export, entry)
         if problem:
             with _noting(entry.notes, "not scored again"):
@@ -49,6 +53,10 @@ def inspect(export: Path, to_average: list[Candidate]) -> None:
         if writer:
             with _noting(entry.notes, "files are missing"):
                 writer(deepcopy(candidate), export / str(entry.rank))
+        if problem and (inputs.tidy(has_failed=False) or surroundings.restore() or getattr(problem, "is_spent", False)):
+            write_manifest(export, manifest)
+            if done < len(manifest.candidates) or len(to_average) > 1:
+                return done
         if time.monotonic() - saved > _SAVE_EVERY_S:  # in case the problem's code kills this process
             write_manifest(export, manifest)
             saved = time.monotonic()
@@ -57,13 +65,15 @@ def inspect(export: Path, to_average: list[Candidate]) -> None:
         with _noting(manifest.notes, "no average was made"):
             manifest.average = problem.export_average(to_average, export / AVERAGE)
     write_manifest(export, manifest)
+    return None
 
 
-def _the_runs_problem(manifest: Manifest) -> Any:
-    Inputs(manifest.problem)  # enters a folder over the run's snapshot
+def _the_runs_problem(manifest: Manifest) -> tuple[Any, Inputs]:
+    inputs = Inputs(manifest.problem)  # enters a folder over the run's snapshot
     problem = load(replace(deepcopy(manifest.problem), seed_from=""), os.curdir)
     check_identity(identity_of(problem), without_seeds(manifest.identity))
-    return problem
+    inputs.loaded()
+    return problem, inputs
 
 
 def _rescore(problem: Any, candidate: Candidate) -> Any:
@@ -95,7 +105,17 @@ def _end_with(parent: int) -> None:
     os._exit(1)
 
 
+def main() -> None:
+    export, to_average, parent, first = sys.argv[1:]
+    del sys.argv[1:]  # user modules may parse arguments on import
+    folder, variables = os.open(os.curdir, os.O_PATH), dict(os.environ)
+    threading.Thread(target=_end_with, args=[int(parent)], daemon=True).start()
+    candidates = msgspec.json.decode(Path(to_average).read_bytes(), type=list[Candidate])
+    if rest := inspect(Path(export), candidates, int(first)):
+        sys.stdout.flush()
+        os.chdir(folder)
+        os.execve(sys.executable, [*sys.orig_argv[:-1], str(rest)], variables)
+
+
 if __name__ == "__main__":
-    threading.Thread(target=_end_with, args=[int(sys.argv.pop())], daemon=True).start()
-    candidates = msgspec.json.decode(Path(sys.argv.pop()).read_bytes(), type=list[Candidate])
-    inspect(Path(sys.argv.pop()), candidates)  # popped, as user modules may parse arguments on import
+    main()

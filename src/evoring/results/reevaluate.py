@@ -31,10 +31,12 @@ from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.record import Record, seal
 from evoring.model.search import Run
-from evoring.peer.ports import COMPLAINT, Evaluate, Evaluated, Failed, Output
+from evoring.peer.ports import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output
 from evoring.results.halving import field_for, measure, successive_halving
+from evoring.results.trial import do
 
 LEADERS_WITH_PARENTS = 30  # among which an update looks for a leader's parents
+BREEDING_TRIES = 8  # of each method, in an update
 MEASURING_SHARE = 0.15  # of the budget, for the winner once it is chosen
 
 Evaluator = Callable[[Sequence[tuple[bytes, Structure]]], list[Output]]  # of structures with their ids
@@ -133,12 +135,28 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
     return len(samples)
 
 
+def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> None:
+    """A method that fails only now and then passes, since a run outlives that."""
+    best = tuple(map(_sealed, leaders[:2]))
+    methods: dict[str, tuple[Record, ...]] = {"random": (), "breed": (best[0], best[-1])} if best else {"random": ()}
+    numbers = itertools.count(1)
+    with asyncio.Runner() as runner, ExitStack() as held:
+        pool = runner.run(_pool(run, 1, held))
+        for name, parents in methods.items():
+            for tries, job in enumerate(numbers, 1):
+                if not isinstance(bred := runner.run(do(pool, Breed(job, job, parents))), Failed) or bred.infeasible:
+                    break
+                if tries == BREEDING_TRIES:
+                    raise InvalidInput(f"the edited project's `{name}` failed {tries} times in a row: {bred.error}")
+
+
 def _inherits(candidate: Candidate) -> bool:
     return any(parent.encode() in canonical(candidate.structure) for parent in candidate.parents)
 
 
 def _sealed(each: Candidate) -> Record:
-    return seal(bytes.fromhex(each.id), msgspec.json.encode(each.structure), (), Result(each.fitness, each.weights))
+    result = Result(each.fitness, each.weights, each.metrics)
+    return seal(bytes.fromhex(each.id), msgspec.json.encode(each.structure), (), result)
 
 
 async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
