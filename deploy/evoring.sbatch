@@ -9,7 +9,8 @@
 #
 # DIR must be on a file system that every node sees and that supports locks. The peers find each other through it,
 # and a task that is requeued on another node resumes from it. Further arguments go to `evoring launch`.
-# `evoring` must be on the PATH. Set EVORING_HOST where other nodes cannot reach this one by its Slurm name.
+# `evoring` must be on the PATH. Where nodes cannot reach each other by their Slurm names, set EVORING_HOST to
+# a network interface, such as ib0, or to a name in which %N stands for the node's, such as %N-ib.
 #
 #SBATCH --job-name=evoring
 #SBATCH --nodes=1
@@ -26,18 +27,29 @@ if [[ ${1-} =~ ^[0-9]+$ ]]; then
     set -- --machines "$@"
 fi
 
+host=${EVORING_HOST:-%N}
+host=${host//%N/${SLURMD_NODENAME-}}
+if [[ -e /sys/class/net/$host ]]; then
+    host=$(ip -o address show dev "$host" | awk -F '[ /]+' '{print $4; exit}')
+fi
+
 # The default grace of 20 s fits within Slurm's default KillWait of 30 s, and within the warning of the time limit.
 # Slurm does not requeue a task that exits by itself, so the launcher's patience must outlast a file server's restart.
-evoring launch "$run_file" --dir "$folder" --host "${EVORING_HOST:-$SLURMD_NODENAME}" --port 0 --http-port 0 \
+evoring launch "$run_file" --dir "$folder" --host "$host" --port 0 --http-port 0 \
     --machine "${SLURM_ARRAY_TASK_ID:?$usage}" --exit-when-finished \
     --patience-s "${EVORING_PATIENCE_S:-900}" "$@" &
 launcher=$!
 
 # USR1 warns of the time limit, at which Slurm would end the task for good. TERM comes with a preemption, a
 # requeue or a cancellation, and Slurm itself decides what follows.
-requeue=false
+requeue=false preempted=false ended=false
 trap 'requeue=true; kill -TERM "$launcher"' USR1
-trap 'kill -TERM "$launcher"' TERM
+trap 'kill -TERM "$launcher"; ended=true' TERM
+
+# Where a partition has a GraceTime, only steps hear of a preemption at once. This one passes that on, as USR2.
+trap 'preempted=true; kill -TERM "$launcher"' USR2
+srun --overlap --ntasks=1 --job-name=notice \
+    bash -c "trap 'kill -USR2 $$; exit' TERM; while kill -0 $$ 2>/dev/null; do sleep 1 & wait; done" &
 
 while kill -0 "$launcher" 2>/dev/null; do  # a signal interrupts `wait`
     wait "$launcher"
@@ -53,4 +65,8 @@ if $requeue; then
     done
     exit 1
 fi
+# A task that exits by itself may count as complete, so a preempted one waits for Slurm to end it.
+while $preempted && ! $ended; do
+    sleep 1
+done
 exit "$code"

@@ -23,8 +23,15 @@ spec:
     metadata:
       labels: {app: evoring}
     spec:
-      # From SIGTERM to SIGKILL. It is 10 s more than --grace-s. A spot node's own notice may be shorter.
+      # From SIGTERM to SIGKILL. GKE cuts it to 15 s on a spot node, which is what --grace-s is set for.
       terminationGracePeriodSeconds: 30
+      shareProcessNamespace: true  # the launcher is then not process 1, which would have to reap orphans
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway  # so that other zones can replace a lost one
+          labelSelector:
+            matchLabels: {app: evoring}
       affinity:
         podAntiAffinity:  # each pod counts as a host, so two copies must not share a node
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -39,18 +46,22 @@ spec:
           args:
             - --dir=/data
             - --host=$(POD_IP)
+            - --join=evoring:7000  # any pod, so that newcomers get in when the next three are gone
             - --join=evoring-0.evoring:7000
             - --join=evoring-1.evoring:7000
             - --join=evoring-2.evoring:7000
             - --leave-on-exit
-            - --grace-s=20
+            - --grace-s=10
             - --patience-s=inf
           env:
             - name: POD_IP
               valueFrom:
                 fieldRef: {fieldPath: status.podIP}
+            - name: EVORING_ZONE  # Kubernetes copies this label from the node, by default since 1.35
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           resources:
-            limits: {cpu: 8, memory: 8Gi}  # an evaluator for each core
+            limits: {cpu: 7, memory: 8Gi}  # an evaluator for each core; a node of 8 keeps part of one for itself
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: run, mountPath: /project/run.toml, subPath: run.toml}

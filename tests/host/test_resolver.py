@@ -24,7 +24,7 @@ class World:
         self.lookups += 1
         if self.ip is None:
             raise socket.gaierror
-        return [(0, 0, 0, "", (self.ip, 0))]
+        return [(0, 0, 0, "", (ip, 0)) for ip in self.ip.split()]
 
     async def talk(self, seconds, heard=None):
         """Send once a second, and get replies from the process `heard` at the first address."""
@@ -72,3 +72,12 @@ async def test_the_last_answer_outlasts_the_name_server():
     await world.talk(1)
     world.ip = None
     assert await world.talk(2 * resolver.LONGEST_S) == "192.0.2.1"
+
+
+@on_uvloop
+async def test_a_fleet_s_addresses_are_tried_in_turn_until_one_answers():
+    world = World()
+    world.ip = "192.0.2.7 192.0.2.1 192.0.2.9"
+    assert await world.talk(1) == "192.0.2.7"
+    assert await world.talk(8, b"alive") == "192.0.2.1"
+    assert {await world.talk(1, b"alive") for _ in range(700)} == {"192.0.2.1"}

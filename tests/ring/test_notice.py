@@ -3,15 +3,18 @@
 import json
 import os
 import re
+import select
 import signal
 import subprocess
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
 
 from evoring.cli.exiting import USUAL_EXIT
+from evoring.host.zone import zone_label
 from evoring.launch.folder import RingFolder
 from evoring.launch.supervisor import KILLED_WITHIN_S
 from tests.ring.harness import Launcher, argv, ask, evoring, until, write_search
@@ -23,6 +26,15 @@ KILL_WAIT_S = 30  # Slurm's default
 POLL_S = 1 + 2 * 2  # the script's pause, and two slow requests
 PRINTS_ITS_OPTIONS = ("sh", "-c", 'trap "exit 7" TERM; echo "$@"; while :; do sleep 0.05; done', "sh")
 
+AWS, AZURE, GCP = "/latest/meta-data/", "/metadata/instance/compute/", "/computeMetadata/v1/instance/"
+LABELS = {
+    "aws": {"placement/availability-zone-id": "use1-az4", "instance-type": "c7i.8xlarge"},
+    "azure": {"location": "westeurope", "zone": "2", "vmSize": "Standard_F8s_v2", "platformFaultDomain": "0"},
+    "gcp": {"zone": "projects/7/zones/us-central1-a", "machine-type": "projects/7/machineTypes/c3-highcpu-8"},
+}
+ZONES = {"aws": "use1-az4/c7i.8xlarge", "azure": "westeurope-2/Standard_F8s_v2-0", "gcp": "us-central1-a/c3-highcpu-8"}
+GKE_NOTICE_S = 15
+
 
 class Metadata(BaseHTTPRequestHandler):
     def do_PUT(self):
@@ -32,15 +44,23 @@ class Metadata(BaseHTTPRequestHandler):
     def do_GET(self):
         path, notice = self.path.partition("?")[0], self.server.notice
         events = [{"EventType": "Preempt", "Resources": ["vm_10"]}, {"EventType": "Freeze", "Resources": ["vm_1"]}]
-        events += [{"EventType": "Preempt", "Resources": ["vm_1"]}] * notice
+        events += [{"EventType": self.server.kind, "Resources": ["vm_1"]}] * notice
+        action = json.dumps({"action": self.server.kind}) if notice else ""
+        if path == "/metadata/scheduledevents" and not self.server.has_events:
+            time.sleep(2.5)
+            self.server.has_events = not select.select([self.connection], [], [], 0)[0]  # unless the caller has gone
         header, value, code, body = {
-            "/latest/meta-data/spot/instance-action": ("X-aws-ec2-metadata-token", "t0ken", 200 if notice else 404, ""),
+            **{AWS + key: ("X-aws-ec2-metadata-token", "t0ken", 200, each) for key, each in LABELS["aws"].items()},
+            **{AZURE + key: ("Metadata", "true", 200, each) for key, each in LABELS["azure"].items()},
+            **{GCP + key: ("Metadata-Flavor", "Google", 200, each) for key, each in LABELS["gcp"].items()},
+            AWS + "placement/partition-number": ("X-aws-ec2-metadata-token", "t0ken", 404, "Not Found"),
+            AWS + "spot/instance-action": ("X-aws-ec2-metadata-token", "t0ken", 200 if notice else 404, action),
             "/computeMetadata/v1/instance/preempted": ("Metadata-Flavor", "Google", 200, str(notice).upper()),
             "/metadata/instance/compute/name": ("Metadata", "true", 200, "vm_1"),
             "/metadata/scheduledevents": ("Metadata", "true", 200, json.dumps({"Events": events}, indent=1)),
         }[path]
         self._answer(*((code, body) if self.headers[header] == value else (401, "")))
-        self.server.polls += not path.endswith("/name")
+        self.server.polls += path.endswith(("/instance-action", "/preempted", "/scheduledevents"))
 
     def _answer(self, code, body):
         self.send_response(503 if self.server.is_away else code)
@@ -55,6 +75,7 @@ class Metadata(BaseHTTPRequestHandler):
 def cloud():
     with ThreadingHTTPServer(("127.0.0.1", 0), Metadata) as server:
         server.notice, server.is_away, server.polls = False, False, 0
+        server.kind, server.has_events = "Preempt", True
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         yield server
@@ -78,6 +99,31 @@ def test_a_cloud_s_notice_becomes_sigterm_with_a_grace_that_fits(tmp_path, cloud
     assert grace_s + KILLED_WITHIN_S < number("evoring.service", r"TimeoutStopSec=(\d+)")
 
 
+@pytest.mark.parametrize(("name", "given"), [*((name, "") for name in ZONES), ("aws", "mine/r1")])
+def test_the_cloud_tells_the_zone_unless_the_user_has(cloud, name, given):
+    command = [DEPLOY / "spot.sh", name, cloud.url, "sh", "-c", 'echo "$EVORING_ZONE"']
+    said = subprocess.check_output(command, env={**os.environ, "EVORING_ZONE": given}, text=True, timeout=60).strip()
+    assert zone_label(None, {"EVORING_ZONE": said}) == (given or ZONES[name])
+
+
+@pytest.mark.parametrize(
+    ("name", "harmless", "final"),
+    [("aws", "hibernate", "stop"), ("azure", "Reboot", "Redeploy"), ("azure", "Freeze", "Terminate")],
+)
+def test_only_events_that_take_the_machine_are_notice_and_azure_s_first_answer_is_awaited(
+    tmp_path, cloud, name, harmless, final
+):
+    cloud.notice, cloud.kind, cloud.has_events = True, harmless, False
+    task = Launcher([DEPLOY / "spot.sh", name, cloud.url, *PRINTS_ITS_OPTIONS], RingFolder(tmp_path), tmp_path / "out")
+    try:
+        until(lambda: cloud.polls >= 2, "polls")
+        assert task.process.poll() is None
+        cloud.kind = final
+        assert "would be missed" not in task.wait(code=7)
+    finally:
+        task.kill()
+
+
 def number(file, pattern):
     return float(re.search(pattern, (DEPLOY / file).read_text())[1])
 
@@ -86,6 +132,7 @@ def test_the_graces_fit_the_files():
     usual_s = USUAL_EXIT.grace_s + KILLED_WITHIN_S
     assert usual_s < min(KILL_WAIT_S, number("evoring.sbatch", r"--signal=B:USR1@(\d+)"))
     pod_s = number("kubernetes.yaml", r"--grace-s=(\d+)") + KILLED_WITHIN_S
+    assert pod_s <= GKE_NOTICE_S
     assert pod_s < number("kubernetes.yaml", r"terminationGracePeriodSeconds: (\d+)")
 
 

@@ -18,6 +18,7 @@ from evoring.cli.init import warn_of_edits
 from evoring.cli.words import named
 from evoring.evaluate.hashing import require_hashes
 from evoring.host.resources import allowed_cores
+from evoring.host.zone import zone_label
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
 from evoring.launch.addresses import reserve
@@ -47,6 +48,7 @@ def launch(
     *,
     dir: Path,
     host: str,
+    zone: str | None = None,
     machine: int | None = None,
     machines: int | None = None,
     ids: str | None = None,
@@ -70,6 +72,9 @@ def launch(
         The folder for this machine's peers. Machines that share one need no --join.
     host
         The name or address at which other machines reach this one.
+    zone
+        Where this machine is, as ZONE or ZONE/RACK. Copies span zones, so that one may be lost.
+        Default: EVORING_ZONE, or else Slurm's topology, or else none.
     machine
         This machine's number, from 0. With --machines, it takes an even share of the run file's ids.
         By itself it says which peer of a shared folder to run; by default one that nobody runs, or a new one.
@@ -91,6 +96,7 @@ def launch(
         How long to keep trying while nothing can be started; inf for ever. Default: 10 for peers that refuse to run,
         and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
     """
+    label = zone_label(zone)
 
     def prepare(held: ExitStack) -> tuple[Run, Plan]:
         run, cores = _peers_run(run_file), allowed_cores()
@@ -103,6 +109,7 @@ def launch(
         share = share or [_pick(folder, spell_address(address, port), held)]
         each = evaluators or max(1, most // len(share))
         options = (*exiting.passed_on(), "--machine", host[:MACHINE_CHARACTERS])
+        options += ("--zone", label) if label else ()
         ending = exiting.exit_when_finished, exiting.grace_s, patience, options
         plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, *ending)
         held.enter_context(folder.claim(share))

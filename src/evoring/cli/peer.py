@@ -11,6 +11,7 @@ from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting
 from evoring.cli.narration import Narrator
 from evoring.host.folder import GIVEN, id_in
 from evoring.host.process import PeerOptions, run_peer
+from evoring.host.zone import zone_label
 from evoring.model.errors import EvoringError, NotLeft, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
@@ -32,6 +33,7 @@ def peer(
     evaluators: int = 1,
     first_slot: int = 0,
     machine: str | None = None,
+    zone: str | None = None,
     old: Annotated[Path | None, Parameter(name="--from")] = None,
     exiting: Exiting = USUAL_EXIT,
     local: Annotated[bool, Parameter(show=False)] = False,  # given by `run` and `minimize`
@@ -68,6 +70,9 @@ def peer(
         With several peers on a machine: the number there of its first evaluator, which decides their GPUs.
     machine
         A name shared by peers that can fail together, so that copies go elsewhere. By default, the advertised host.
+    zone
+        Where this machine is, as ZONE or ZONE/RACK. Copies span zones, so that one may be lost.
+        Default: EVORING_ZONE, or else Slurm's topology, or else none.
     old
         For a fork: the old run's folder to import.
     """
@@ -83,6 +88,7 @@ def peer(
         evaluators=evaluators,
         first_slot=first_slot,
         machine=machine,
+        zone=zone_label(zone),
         is_local=local,
     )
     _run_and_exit(load_run(run_file), exiting.applied_to(options), old, left_status)

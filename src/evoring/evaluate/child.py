@@ -14,7 +14,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from evoring.evaluate import protocol, workspace
-from evoring.evaluate.devices import VISIBLE
+from evoring.evaluate.devices import VARIABLES
 from evoring.evaluate.server import STATUS
 from evoring.evaluate.spawn import ForkServer, socket_pair
 from evoring.model import limits
@@ -217,12 +217,12 @@ def start_workers(
 
     Those with private folders never do, because a loaded problem holds paths into the folder in which it was loaded.
     """
-    servers: defaultdict[str | None, ForkServer] = defaultdict(ForkServer)
+    servers: defaultdict[tuple[str | None, ...], ForkServer] = defaultdict(ForkServer)
     workers: list[WorkerProcess] = []
     held.callback(close_all, workers)
     for environment in environments:
         is_private = settings.has_project and workspace.VARIABLE in environment
-        server = ForkServer() if is_private else servers[environment.get(VISIBLE)]
+        server = ForkServer() if is_private else servers[tuple(map(environment.get, VARIABLES))]
         workers.append(WorkerProcess(settings, environment, output, server))
     return workers
 

@@ -43,6 +43,7 @@ VOLATILE = frozenset((  # these differ from one launch to the next
     "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "PBS_JOBID", "LSB_JOBID", "SLURM_JOBID", "SLURM_JOB_ID",
     "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID", workspace.VARIABLE,
     "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS",
+    "EVORING_ZONE", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK",
 ))  # fmt: skip
 BUILT_IN_HASH = digest([], 8).hex()  # of a problem that has no code or data outside its snapshot
 _MACHINES = ("/etc/", "/usr/", "/lib/", "/bin/", "/run/", os.path.join(sys.prefix, "bin", ""))

@@ -94,6 +94,9 @@ class WorkerPool:
         """That of the first slot's present worker."""
         return self._slots[0].pid
 
+    def pids(self) -> set[int]:
+        return {slot.pid for slot in self._slots if slot.is_ready}
+
     def submit(self, jobs: Sequence[Job]) -> None:
         if self.first_random and (job := next((j for j in jobs if isinstance(j, Breed) and not j.parents), None)):
             self._emit(Bred(job.job, self.first_random.id, self.first_random.open().structure))

@@ -19,6 +19,7 @@ from evoring.evaluate.culprits import Attempts, Culprits
 from evoring.evaluate.memory import Memory, recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
+from evoring.host import oom
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
@@ -30,6 +31,7 @@ from evoring.host.network.handshake import Handshake, Refused
 from evoring.host.network.transport import SocketNetwork, open_network
 from evoring.host.owner import owned, source_of
 from evoring.host.project import follow_project
+from evoring.host.resources import cgroups_that_die_whole
 from evoring.host.setup import LINGER_S, PeerOptions, Setup
 from evoring.host.sweeper import Sweeper
 from evoring.host.upkeep import collect_garbage, compact_heap, watch_for_spinning
@@ -118,6 +120,7 @@ class Lifetime:
                 ports,
                 monotonic=time.monotonic,
                 is_local=self._options.is_local,
+                zone=self._options.zone,
                 history=history,
                 http=served_at,
                 in_flight=pool.in_flight,
@@ -202,6 +205,7 @@ class Lifetime:
                 self._share_word_of_the_finish(peer),
                 follow_project(self._run, self._setup, pool, self._log),
                 sweeper.run(),
+                oom.guard(cgroups, pool.pids, self._log) if (cgroups := cgroups_that_die_whole()) else _forever(),
             )
             if self._told_to_exit.is_set():
                 await _first_of(asyncio.wait([running]), self._pass_notice_on(peer, pool))

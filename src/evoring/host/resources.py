@@ -1,7 +1,9 @@
 """The cores and memory that this process may use: the least that the machine, its cgroups and Slurm allow."""
 
+import contextlib
 import os
-from collections.abc import Iterator, Mapping
+from collections import Counter
+from collections.abc import Container, Iterator, Mapping
 from pathlib import Path
 
 MIB = 1024 * 1024
@@ -33,9 +35,35 @@ def allowed_memory(proc: Path = PROC, environment: Mapping[str, str] = os.enviro
 
 def peak_memory(pid: int) -> int:
     """The most bytes that a process has held, less the files that it shares with others. 0 once it has ended."""
+    return _own_memory(pid, "VmHWM:")
+
+
+def cgroups_that_die_whole(proc: Path = PROC) -> list[tuple[Path, int]]:
+    """Those whose limit, which comes with each, would have the kernel kill this process along with any other."""
+    groups = (group for group in _cgroups("memory", proc) if _numbers(group / "memory.oom.group"))
+    return [(group, size) for group in groups for size in _numbers(group / "memory.max")]
+
+
+def pinned_memory(cgroup: Path) -> int:
+    """The bytes that the kernel cannot take back by dropping its cache of files, or by swapping."""
+    sizes = dict(line.split() for line in _text(cgroup / "memory.stat").splitlines())
+    swap_bytes = sum(_numbers(cgroup / "memory.swap.max")) - sum(_numbers(cgroup / "memory.swap.current"))
+    return sum(int(sizes.get(kind, 0)) for kind in ("anon", "shmem", "pagetables")) - max(0, swap_bytes)
+
+
+def memory_by_process_group(cgroup: Path, leaders: Container[int]) -> Counter[int]:
+    sizes = Counter[int]()
+    for pid in _numbers(*cgroup.rglob("cgroup.procs")):
+        with contextlib.suppress(ProcessLookupError):
+            if (leader := os.getpgid(pid)) in leaders:
+                sizes[leader] += _own_memory(pid, "VmRSS:")
+    return sizes
+
+
+def _own_memory(pid: int, field: str) -> int:
     lines = (line.split() for line in _text(PROC / f"{pid}/status").splitlines())
     sizes = {words[0]: 1024 * int(words[1]) for words in lines if words[-1:] == ["kB"]}
-    return sizes.get("VmHWM:", 0) - sizes.get("RssFile:", 0)
+    return sizes.get(field, 0) - sizes.get("RssFile:", 0)
 
 
 def _slurm_cores(environment: Mapping[str, str]) -> list[int]:

@@ -37,6 +37,7 @@ class PeerOptions:
     evaluators: int = 1
     first_slot: int = 0
     machine: str | None = None
+    zone: str = ""  # as `zone_label` gives it
     is_local: bool = False  # see `Ports`
     exit_when_finished: bool = False
     linger_s: float = LINGER_S

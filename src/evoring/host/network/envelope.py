@@ -176,6 +176,9 @@ class Postmaster:
             return self._envelopes.seal(_UNBOUND[kind], payload)
         return self._envelopes.seal(kind, payload, address.encode())
 
+    def is_own(self, envelope: bytes) -> bool:
+        return self._envelopes.is_own(envelope)
+
     def open(self, envelope: bytes, kind: Kind = Kind.DATAGRAM) -> bytes | None:
         if len(envelope) < OVERHEAD_BYTES or envelope[1] not in (kind, _UNBOUND[kind]):
             return None

@@ -2,6 +2,7 @@
 
 A name is looked up once for all its ports, and again after REFRESH_S unless a process that has long been at its IP
 address is still heard from there. A host that moves falls silent at the old address, so it is followed within seconds.
+A name that follows a fleet has many addresses, some dead and one perhaps our own. They are tried in turn.
 """
 
 import asyncio
@@ -35,6 +36,7 @@ class _Host:
     answered_at: float = 0.0
     refresh_at: float = 0.0  # infinite during a look-up
     is_still_there: bool = False
+    is_heard: bool = False  # since the last look-up
     first_heard: dict[bytes, float] = field(default_factory=dict)  # by process, at `ip`
     waiters: deque[tuple[int, Callable[[Target], None]]] = field(default_factory=lambda: deque(maxlen=WAITERS_PER_HOST))
 
@@ -67,6 +69,7 @@ class Resolver:
             if len(host.first_heard) >= PROCESSES_PER_HOST:
                 host.first_heard.clear()
             since = host.first_heard.setdefault(process, self._loop.time())
+            host.is_heard = True
             host.is_still_there |= since + STALE_ANSWER_S <= host.answered_at
 
     def close(self) -> None:
@@ -110,13 +113,22 @@ class Resolver:
             host.refresh_at = self._loop.time() + RETRY_S
             host.waiters.clear()
             return
-        if (ip := str(found[0][4][0])) != host.ip:
+        ips = [str(each[4][0]) for each in found]
+        is_searching = len(set(ips)) > 1 and not (host.is_heard and host.ip in ips)
+        if (ip := _choice(ips, host.ip, is_searching)) != host.ip:
             if self._hosts_by_ip.get(host.ip or "") is host:
                 del self._hosts_by_ip[host.ip or ""]
             host.ip, host.first_heard, host.is_still_there = ip, {}, False
         self._hosts_by_ip[ip] = host
-        host.answered_at = self._loop.time()
-        host.refresh_at = host.answered_at + REFRESH_S
+        host.answered_at, host.is_heard = self._loop.time(), False
+        host.refresh_at = host.answered_at + (RETRY_S if is_searching else REFRESH_S)
         while host.waiters:
             port, use = host.waiters.popleft()
             use((ip, port))
+
+
+def _choice(ips: list[str], last: str | None, moves_on: bool) -> str:
+    """In sorted order after the first, since a name server may shuffle its answers."""
+    if last not in ips:
+        return ips[0]
+    return min((ip for ip in ips if ip > last), default=min(ips)) if moves_on else last

@@ -69,7 +69,8 @@ class SocketNetwork(asyncio.DatagramProtocol):
             if (reply := self.handshake.receive(data)) is not None:
                 self._transmit(reply, addr)
         elif (payload := self._postmaster.open(data)) is not None:
-            self._resolver.heard(addr[0], data[SALT])
+            if not self._postmaster.is_own(data):
+                self._resolver.heard(addr[0], data[SALT])
             self.handshake.last_caller = addr
             self._deliver(payload)
         elif (payload := self._postmaster.open(data, Kind.RELIABLE)) is not None:
