@@ -73,8 +73,7 @@ def launch(
     host
         The name or address at which other machines reach this one.
     zone
-        Where this machine is, as ZONE or ZONE/RACK. Copies span zones, so that one may be lost.
-        Default: EVORING_ZONE, or else Slurm's topology, or else none.
+        Where this machine is, as ZONE or ZONE/RACK. Copies span zones. Default: EVORING_ZONE, or Slurm's topology.
     machine
         This machine's number, from 0. With --machines, it takes an even share of the run file's ids.
         By itself it says which peer of a shared folder to run; by default one that nobody runs, or a new one.
@@ -96,28 +95,32 @@ def launch(
         How long to keep trying while nothing can be started; inf for ever. Default: 10 for peers that refuse to run,
         and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
     """
-    label = zone_label(zone)
+    options = _for_the_peers(exiting, host, zone_label(zone))
 
     def prepare(held: ExitStack) -> tuple[Run, Plan]:
-        run, cores = _peers_run(run_file), allowed_cores()
-        patience = PATIENCE_S if patience_s is None else patience_s
+        run, patience = _peers_run(run_file), PATIENCE_S if patience_s is None else patience_s
         share = _share(run.peers, machine, machines, ids, most := evaluators_here(run))
-        if port and http_port and abs(port - http_port) < (count := len(share) or 1):
-            raise InvalidInput(f"--port and --http-port must be at least {count} apart, for {count} peers")
+        _check_ports(port, http_port, len(share) or 1)
         folder, address = RingFolder(dir), _address(host)
         _install(run_file, folder, old)
         share = share or [_pick(folder, spell_address(address, port), held)]
-        each = evaluators or max(1, most // len(share))
-        options = (*exiting.passed_on(), "--machine", host[:MACHINE_CHARACTERS])
-        options += ("--zone", label) if label else ()
-        ending = exiting.exit_when_finished, exiting.grace_s, patience, options
-        plan = Plan(folder, run.run_id, share, address, port, http_port, join, each, *ending)
+        rest = evaluators or max(1, most // len(share)), exiting.exit_when_finished, exiting.grace_s, patience, options
+        plan = Plan(folder, run.run_id, share, address, port, http_port, join, *rest)
         held.enter_context(folder.claim(share))
-        _announce(run, plan, cores)
+        _announce(run, plan, allowed_cores())
         return run, plan
 
     with ExitStack() as held:
         _supervise(*_retrying(prepare, held, patience_s or 0.0), exiting)
+
+
+def _for_the_peers(exiting: Exiting, host: str, zone: str) -> tuple[str, ...]:
+    return *exiting.passed_on(), "--machine", host[:MACHINE_CHARACTERS], *(("--zone", zone) if zone else ())
+
+
+def _check_ports(port: int, http_port: int, peers: int) -> None:
+    if port and http_port and abs(port - http_port) < peers:
+        raise InvalidInput(f"--port and --http-port must be at least {peers} apart, for {peers} peers")
 
 
 def _peers_run(run_file: Path) -> Run:

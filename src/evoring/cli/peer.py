@@ -2,6 +2,7 @@
 
 import sys
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -71,26 +72,14 @@ def peer(
     machine
         A name shared by peers that can fail together, so that copies go elsewhere. By default, the advertised host.
     zone
-        Where this machine is, as ZONE or ZONE/RACK. Copies span zones, so that one may be lost.
-        Default: EVORING_ZONE, or else Slurm's topology, or else none.
+        Where this machine is, as ZONE or ZONE/RACK. Copies span zones. Default: EVORING_ZONE, or Slurm's topology.
     old
         For a fork: the old run's folder to import.
     """
-    options = PeerOptions(
-        id=id,
-        data=data,
-        listen=listen,
-        http=http,
-        join=join,
-        last_seen=tuple(address for each in last_seen for address in each.split(",")),
-        advertise=advertise,
-        events=events,
-        evaluators=evaluators,
-        first_slot=first_slot,
-        machine=machine,
-        zone=zone_label(zone),
-        is_local=local,
-    )
+    seen = tuple(address for each in last_seen for address in each.split(","))
+    options = PeerOptions(id=id, data=data, events=events, listen=listen, http=http, advertise=advertise)
+    options = replace(options, join=join, last_seen=seen, machine=machine, zone=zone_label(zone), is_local=local)
+    options = replace(options, evaluators=evaluators, first_slot=first_slot)
     _run_and_exit(load_run(run_file), exiting.applied_to(options), old, left_status)
 
 

@@ -17,7 +17,7 @@ from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.archive.writes import Writer
-from evoring.peer.change import standing_order
+from evoring.peer.change import lost_zones
 from evoring.peer.change.joining import Joining
 from evoring.peer.change.operator import Operator
 from evoring.peer.change.wishes import Wishes
@@ -543,7 +543,7 @@ def letting_the_voters_alone_retire_the_rest(patch):
 
 @bug("departures", "standing-order", "with only peers")
 def following_the_standing_order_with_a_bare_majority(patch):
-    patch(standing_order, "WIDE_MARGIN", 0.5)
+    patch(lost_zones, "WIDE_MARGIN", 0.5)
 
 
 @bug("members", "last-id-leaves", "had been used before")

@@ -13,6 +13,8 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Mapping
 
+from msgspec.structs import replace
+
 from evoring.model.errors import Unsure
 from evoring.peer.change.next_config import Application, Seen, next_config
 from evoring.peer.context import Context
@@ -98,6 +100,21 @@ class Coordinator:
             self._asking.add(application)
             await self._call_a_hub(application)
             self._asking.remove(application)
+
+    async def retire(self, peers: PeerSet, allowed: Callable[[Committed], PeerSet]) -> None:
+        """Removes those of the peers that the agreed state allows, in one step. Raises Unsure."""
+
+        def propose(committed: Committed) -> Config:
+            retired = peerset.pack(peerset.unpack(committed.run_state.retired) | allowed(committed) & peers)
+            return self._propose(
+                Committed(replace(committed.run_state, retired=retired), committed.config, committed.votes)
+            )
+
+        async with self._turn:
+            await self._await_a_lull()
+            if peers & self._ctx.config.everyone:
+                await self.fetch_totals(peers | self._removable())
+                await self._reconfigurer.change(propose)
 
     async def fetch_totals(self, peers: PeerSet) -> None:
         """Call this before proposing to remove these peers, since in a large ring only their groups have their rows."""

@@ -4,12 +4,13 @@ A wish stays in its peer's row until it is met, and an applicant keeps applying.
 this, or how often, and one call grants all that can be granted.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from evoring.model import limits
+from evoring.peer.change import lost_zones
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Member, Newcomer
 from evoring.peer.membership.members import Wish
@@ -86,6 +87,7 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
         following = config.with_members([changed(member) for member in config.members])
     if removed:
         following = removing(following, list(removed), list(removed & retired), seen.totals)
+    following = lost_zones.forgotten_if_replaced(following)
     passed_over = peerset.unpack(config.passed_over)
     if (wanted := next_passed_over(voters, passed_over, voters - seen.up, seen.long_down)) != passed_over:
         following = replace(following, passed_over=peerset.pack(wanted))
@@ -93,8 +95,9 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     return _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
 
 
-def removing(config: Config, peers: Sequence[int], retired: Iterable[int], totals: Mapping[int, Account]) -> Config:
-    return replace(config.without(set(peers)).with_retired(retired), former=config.former.credited(totals, peers))
+def removing(config: Config, peers: Sequence[int], retired: Sequence[int], totals: Mapping[int, Account]) -> Config:
+    former, lost_zone = config.former.credited(totals, peers), lost_zones.after_retiring(config, peerset.of(retired))
+    return replace(config.without(set(peers)).with_retired(retired), former=former, lost_zone=lost_zone)
 
 
 def _is_fresh(application: Application, config: Config) -> bool:

@@ -118,7 +118,8 @@ class Operator:
     async def configure(self, command: Command, settings: dict[str, Any]) -> None:
         def propose(committed: Committed) -> Config:
             check_settings(self._ctx.run_file, merged := committed.config.settings | settings)
-            return replace(committed.config, settings=merged)
+            lost_zone = None if "members.retire_after_s" in settings else committed.config.lost_zone  # a new order
+            return replace(committed.config, settings=merged, lost_zone=lost_zone)
 
         await self._revise(command, propose)
 

@@ -3,22 +3,26 @@
 That time is in their rows. Every peer that reaches a majority adds to it, and the larger of two accounts holds, so it
 outlasts any one peer and a requeue. The first few live peers act on it as an operator would, through the run state.
 So the order also ends the wait for a peer that did not come back from a power cut.
+
+`lost_zones` says whom it may retire. What is in the run state merges with what another side has put there, and two
+such orders could add up to two zones. So a ring with zones agrees on the removal itself, unless it has yet to recover.
 """
 
 import asyncio
 import contextlib
+import functools
 import itertools
 
 from evoring.model.errors import Unsure
 from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.change.lost_zones import is_wide, may_retire
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import Config
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.members import MemberState
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.register import Register
+from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.waiting import now, within
 
@@ -26,11 +30,6 @@ COUNT_EVERY_S = 1.0
 PROBE_S = 1.0  # the least that a probe takes to fail
 FRESH_S = 4.0  # older answers do not show who is there
 ACTORS = 3  # since machines often die together
-WIDE_MARGIN = 3 / 4  # of the voters must be up, so that neither side of a split retires the other
-
-
-def is_wide(up: PeerSet, config: Config) -> bool:
-    return len(up & config.voters) >= WIDE_MARGIN * len(config.voters) and config.is_larger_side(up)
 
 
 class StandingOrder:
@@ -61,23 +60,42 @@ class StandingOrder:
 
     async def _act(self, after_s: float) -> None:
         ctx, register, members = self._ctx, self._register, self._ctx.members
-        if not is_wide(members.up, ctx.config):
+        if not self._allowed(members.up, register.unretired - members.up):
             return
         rows = [members.rows.get(peer) or MemberState(peer, 0, 0, "", "") for peer in register.unretired - members.up]
         for row in [row for row in rows if row.up]:
             ctx.spawn(self._declare_down(row))
         due = [row.peer for row in rows if not row.up and row.down_s + PROBE_S >= after_s]
+        due = list(self._allowed(members.up, peerset.of(due)))
         reached = await asyncio.gather(*map(self._detector.anyone_reaches, due))
         overdue = peerset.of(due) - peerset.of(itertools.compress(due, reached))
         if not (overdue and (replies := await within(FRESH_S, register.quorum_round(thorough=True)))):
             return
         overdue = overdue & register.unretired - replies.answered - members.up
-        if overdue and is_wide(replies.answered, ctx.config):
-            for peer in overdue:
-                ctx.log("retired", peer=peer, by="standing order")
-            with contextlib.suppress(Unsure):
+        if not (overdue := self._allowed(replies.answered, overdue)):
+            return
+        with contextlib.suppress(Unsure):
+            if len(ctx.config.zones) > 1 and members.is_majority(replies.answer.voters(caught_up=True)):
+                await self._coordinator.retire(
+                    overdue, functools.partial(self._by_agreement, replies.answered, overdue)
+                )
+            elif is_wide(replies.answered, ctx.config.voters):
+                self._log(overdue)
                 await register.decide(RunState(retired=peerset.pack(overdue)))
                 ctx.spawn(self._coordinator.ask())
+
+    def _allowed(self, up: PeerSet, overdue: PeerSet) -> PeerSet:
+        return may_retire(self._ctx.config, up, overdue, peerset.unpack(self._register.run_state.retired))
+
+    def _by_agreement(self, answered: PeerSet, overdue: PeerSet, committed: Committed) -> PeerSet:
+        config, up, retired = committed.config, self._ctx.members.up, peerset.unpack(committed.run_state.retired)
+        overdue = overdue & config.everyone - up - peerset.unpack(committed.votes.agreed)
+        self._log(allowed := may_retire(config, answered & up, overdue, retired))
+        return allowed
+
+    def _log(self, retired: PeerSet) -> None:
+        for peer in retired:
+            self._ctx.log("retired", peer=peer, by="standing order")
 
     async def _declare_down(self, row: MemberState) -> None:
         """A row that is missing, or was never declared down, would count no time."""

@@ -69,6 +69,14 @@ class Newcomer(NamedTuple):
     place: Place = NOWHERE
 
 
+class LostZone(msgspec.Struct, array_like=True, frozen=True):
+    """Most of it has been retired. The counts are from just before; see `change.lost_zones`."""
+
+    name: str
+    members: int
+    ring_members: int
+
+
 class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     members: tuple[Member, ...]  # clockwise, from the lowest key
     next_id: int
@@ -97,6 +105,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     origins: tuple[tuple[int, int], ...] = ()  # the latest generations that led here, each with its last epoch that did
     passed_over: bytes = b""  # voters that are kept out of the committee; see `quorum.committee`
     previously_passed_over: bytes = b""
+    lost_zone: LostZone | None = None
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":

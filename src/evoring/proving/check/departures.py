@@ -1,6 +1,6 @@
 """Machines that are taken away: with notice they leave the ring, and without it the standing order retires them."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from itertools import zip_longest
 from math import inf
 
@@ -87,6 +87,12 @@ def _order_s(facts: Facts, config: Config) -> float:
     return float(config.settings.get("members.retire_after_s", facts.setup.retire_after_s))
 
 
+def _fallen(config: Config, absent: Set[int]) -> list[str]:
+    """The zones of which most members are absent, in a ring that has several."""
+    zones = config.zones if len(config.zones) > 1 else {}
+    return [name for name, ids in zones.items() if len(ids & absent) > len(ids - absent)]
+
+
 def _too_soon(facts: Facts, event: Event) -> Iterator[Breach]:
     """It takes a wide majority, and a peer that has not been in plain sight of all for the whole time."""
     time, process = event.time, facts.machines.that_logged(event.peer, event.pid, event.time)
@@ -95,7 +101,11 @@ def _too_soon(facts: Facts, event: Event) -> Iterator[Breach]:
     peer, heard = facts.ids.place_of(id, time), set(in_reach_of(facts, event.peer, time))
     if not (after_s := min(filter(None, (_order_s(facts, config) for config in configs)), default=0.0)):
         yield facts.breach(time, peer, "was retired by a standing order that nobody had given")
-    voters = (facts.places(config.voters, time) for config in configs)
+    voters = [facts.places(config.voters, time) for config in configs]
+    for config in configs:  # one zone that has fallen need not be counted
+        absent = {member for member in config.by_id if facts.ids.place_of(member, time) not in heard}
+        for zone in _fallen(config, absent):
+            voters.append(facts.places([each for each in config.voters if config.zone_of(each) != zone], time))
     if all(len(heard.intersection(each)) < WIDE_MARGIN * len(each) for each in voters):
         yield facts.breach(time, peer, f"was retired by the standing order with only peers {sorted(heard)} in reach")
     for life in (each for each in facts.machines.of_peer[peer] if each.id == id):
@@ -139,11 +149,19 @@ def _could_act(facts: Facts, id: int, begin: float, end: float) -> bool:
         or any(begin < continued and finished < end for finished, continued in facts.finishes)
     ):
         return False
+    ever_up: set[int] = set()  # a zone is due only when most of it has been down for the whole time
     for time in (begin, *(time + 0.001 for time in facts.changes if begin < time < end)):
         config = facts.epochs.at(time)
-        lives = filter(None, (facts.serving(peer, time, time) for peer in facts.places(config.everyone, time)))
-        up = {each.id for each in lives if each.first("boot") <= time - BOOT_S}
-        voting = sum(member.voter and member.id in up for member in config.members)
-        if voting < WIDE_MARGIN * len(config.voters) or 2 * len(up) <= len(config.members):
+        lives = [life for peer in facts.places(config.everyone, time) if (life := facts.serving(peer, time, time))]
+        up = {each.id for each in lives if each.id is not None and each.first("boot") <= time - BOOT_S}
+        ever_up |= {each.id for each in lives if each.id is not None}
+        voters = set(config.voters)
+        if (zone := config.zone_of(id)) in (fallen := _fallen(config, config.by_id.keys() - up)):
+            if fallen != [zone] or (config.lost_zone and config.lost_zone.name != zone):
+                return False
+            voters -= config.zones[zone]
+            if zone not in _fallen(config, config.zones[zone] - ever_up):
+                return False
+        if len(voters & up) < WIDE_MARGIN * len(voters) or 2 * len(up) <= len(config.members):
             return False
     return can_vote(facts, end)

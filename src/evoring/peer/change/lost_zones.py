@@ -1,0 +1,60 @@
+"""Whom the standing order may retire, and when a zone counts as lost or as replaced. These are pure functions.
+
+The order needs three quarters of the voters, so that neither side of a split retires the other. A zone has *fallen*
+if most of its members are absent. One fallen zone is left out of that count, and is retired once most of it is overdue.
+
+A zone that is cut off looks the same as one that is lost. If the order could do this again and again, a series of
+splits would shrink the ring to one zone, where the copies of all the others are no longer waited for. So the config
+that removes most of a zone also names it, and while it does, nobody is retired from another zone that has fallen.
+"""
+
+from msgspec.structs import replace
+
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, LostZone
+from evoring.peer.membership.peerset import NOBODY, PeerSet
+
+WIDE_MARGIN = 3 / 4
+
+
+def is_wide(up: PeerSet, voters: PeerSet) -> bool:
+    return len(up & voters) >= WIDE_MARGIN * len(voters)
+
+
+def fallen(config: Config, absent: PeerSet) -> list[str]:
+    """The largest first."""
+    ids, zones = set(absent), config.zones if len(config.zones) > 1 else {}
+    return sorted(
+        (name for name in zones if 2 * len(zones[name] & ids) > len(zones[name])), key=lambda name: -len(zones[name])
+    )
+
+
+def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet = NOBODY) -> PeerSet:
+    """Those of the overdue that the order may give up. The `retired` have been given up, but are still members."""
+    absent = fallen(config, config.everyone - up)
+    if config.lost_zone:
+        given_up = [config.lost_zone.name]
+    else:
+        given_up = (fallen(config, retired) or fallen(config, overdue | retired))[:1]
+    counted, held = config.voters, NOBODY
+    for name in absent:
+        if name in given_up:
+            counted -= peerset.of(config.zones[name])
+        else:
+            held |= peerset.of(config.zones[name])
+    return overdue - held if is_wide(up, counted) and config.is_larger_side(up) else NOBODY
+
+
+def after_retiring(config: Config, retired: PeerSet) -> LostZone | None:
+    """For the config that removes them."""
+    lost = (LostZone(name, len(config.zones[name]), len(config.staying)) for name in fallen(config, retired))
+    return config.lost_zone or next(lost, None)
+
+
+def forgotten_if_replaced(config: Config) -> Config:
+    """It is once most of its former number vote there again, or the ring has its former size."""
+    if (lost := config.lost_zone) is None:
+        return config
+    voters = config.voters & config.staying
+    is_back = 2 * len(voters & peerset.of(config.zones.get(lost.name, ()))) > lost.members
+    return replace(config, lost_zone=None) if is_back or len(voters) >= lost.ring_members else config

@@ -1,0 +1,148 @@
+"""The standing order retires one zone, and no second until the first is replaced or an operator agrees."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.search import MemberSettings
+from evoring.peer.change.lost_zones import may_retire
+from evoring.peer.change.next_config import Seen, next_config
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, LostZone, Member
+from evoring.peer.membership.place import Place
+from evoring.peer.quorum.run_state import RunState
+from evoring.proving.faults import Configure, Join, Leave, Partition, PowerLoss, Stop, Terminate
+from tests.peer.test_standing_order import retired_at
+from tests.peer.watched import calm, events, evolving, watch
+
+
+def config_of(sizes, lost=None):
+    zones = [str(zone) for zone, size in enumerate(sizes) for _ in range(size)]
+    members = [Member(id, 0, voter=True, place=Place(zone)) for id, zone in enumerate(zones)]
+    return replace(Config.of_members(members, len(members)), lost_zone=lost)
+
+
+def following(config, up, retired=peerset.NOBODY):
+    return next_config(config, RunState(retired=peerset.pack(retired)), Seen({}, up, up, up, peerset.NOBODY))
+
+
+def splits(config):
+    """Every count of absent members in each zone, with every count of overdue ones among them."""
+    ways = (
+        [(ids[:absent], ids[:overdue]) for absent in range(len(ids) + 1) for overdue in range(absent + 1)]
+        for ids in map(sorted, config.zones.values())
+    )
+    for way in itertools.product(*ways):
+        absent, overdue = (peerset.of(itertools.chain(*each)) for each in zip(*way, strict=True))
+        yield config.everyone - absent, overdue
+
+
+@pytest.mark.parametrize("first", [(3, 3, 3), (4, 3, 1), (4, 2), (2, 2, 2, 1), (1, 1, 1, 1, 1, 1)])
+def test_no_series_of_splits_takes_a_second_zone(first):
+    """Every state that the order can reach, by the size of each zone."""
+    seen, waiting = set(), [(first, None)]
+    while waiting:
+        if (state := waiting.pop()) in seen:
+            continue
+        seen.add(state)
+        config = config_of(*state)
+        for up, overdue in splits(config):
+            if retired := may_retire(config, up, overdue):
+                assert 2 * len(up) > len(config.members) and not retired - overdue
+                after = following(config, up, retired)
+                sizes = tuple(len(after.zones.get(str(zone), ())) for zone in range(len(first)))
+                taken = {str(zone) for zone, size in enumerate(sizes) if 2 * size < state[0][zone]}
+                assert sizes.count(0) <= 1 and taken <= {after.lost_zone and after.lost_zone.name}
+                assert config.lost_zone in (None, after.lost_zone)
+                waiting.append((sizes, after.lost_zone))
+    config = config_of(first)
+    for zone in map(peerset.of, config.zones.values()):
+        assert (may_retire(config, config.everyone - zone, zone) == zone) == (2 * len(zone) < sum(first))
+
+
+@pytest.mark.parametrize(
+    ("sizes", "is_forgotten"), [((2, 4, 4), False), ((3, 4, 4), True), ((0, 5, 6), False), ((0, 6, 6), True)]
+)
+def test_a_lost_zone_is_forgotten_once_it_is_back_or_replaced(sizes, is_forgotten):
+    config = config_of(sizes, LostZone("0", 4, 12))
+    assert (following(config, config.everyone).lost_zone is None) == is_forgotten
+
+
+def zoned(peers, zones, *faults, **changes):
+    """Consecutive places share a zone. The order is for 8 s."""
+    scenario = calm(peers, faults=faults, **changes)
+    search = replace(scenario.search, members=MemberSettings(retire_after_s=8))
+    return replace(scenario, search=search, ring=replace(scenario.ring, sites=zones, zones=True))
+
+
+def followed(scenario):
+    """The run, and the configs that any peer has had, in order."""
+    configs = {}
+
+    def look(stage, machines):
+        configs.update({node.ctx.config.version: node.ctx.config for node in evolving(machines).values()})
+
+    return watch(scenario, look, every_s=0.25), [config for _, config in sorted(configs.items())]
+
+
+def test_a_lost_third_is_retired_on_time_amid_other_crashes():
+    faults = Leave(at_s=1, victims=(0, 1, 2, 3)), PowerLoss(at_s=7, for_s=7, victims=(5,)), Leave(at_s=9, victims=(9,))
+    run, configs = followed(zoned(12, 3, *faults, duration_s=30))
+    times = retired_at(run)
+    assert sorted(times) == [0, 1, 2, 3, 9] and all(9 < times[peer] < 19 for peer in range(4))
+    assert configs[-1].lost_zone == LostZone("zone0", 4, 12)
+
+
+def test_a_zone_that_was_cut_off_rejoins_with_its_results_and_another_may_then_go():
+    best = {}
+
+    def look(stage, machines):
+        for place, node in evolving(machines).items():
+            if place < 3 and node.ctx.members.margin < 0:
+                best.update((entry[1], entry[0]) for entry in node.archive.ranking[-1:])
+
+    faults = Partition(at_s=1, for_s=22, victims=(0, 1, 2)), Leave(at_s=45, victims=(3, 4, 5))
+    run = watch(zoned(9, 3, *faults, duration_s=66), look)
+    assert sorted(retired_at(run)) == [0, 1, 2, 3, 4, 5]
+    assert all(23 < events(run, "joined", place)[-1].time - run.zero_s < 35 for place in range(3))
+    assert best and run.passed, "the checker looks for what they acknowledged, and for their leaders"
+
+
+def test_a_second_zone_waits_until_the_order_is_given_again():
+    faults = Leave(at_s=1, victims=(0, 1)), Leave(at_s=18, victims=(2, 3))
+    again = Configure(at_s=45, to={"members.retire_after_s": 8})
+    times = retired_at(watch(zoned(10, 5, *faults, again, duration_s=55)))
+    assert max(times[0], times[1]) < 18 and 45 < times[2] == times[3] < 52
+
+
+def test_machines_in_other_zones_can_replace_the_first():
+    faults = Leave(at_s=1, victims=(0, 1)), Leave(at_s=18, victims=(2, 3)), Join(at_s=40, victims=(8, 9))
+    times = retired_at(watch(zoned(8, (2, 2, 2, 4), *faults, spare=2, duration_s=60)))
+    assert 40 < times[2] == times[3] < 55
+
+
+def test_a_small_zone_that_misses_a_requeue_is_still_retired():
+    faults = Leave(at_s=1, victims=(0, 1)), Terminate(at_s=6, for_s=5, victims=tuple(range(2, 10)))
+    run, configs = followed(zoned(10, 5, *faults, duration_s=35))
+    assert sorted(retired_at(run)) == [0, 1] and configs[-1].lost_zone == LostZone("zone0", 2, 10)
+
+
+def moving_split(first, second, at_s, heals):
+    """One zone is cut off, and then another, around when the first is retired. Each side is asked to stop."""
+    zone = lambda number: (2 * number, 2 * number + 1)  # noqa: E731
+    cuts = (
+        Partition(at_s=1, for_s=at_s - 1 if heals else 40, victims=zone(first)),
+        Partition(at_s=at_s, for_s=25, victims=zone(second)),
+    )
+    run, configs = followed(zoned(10, 5, *cuts, Stop(at_s=at_s + 1), duration_s=42))
+    assert min(len(config.zones) for config in configs) >= 4
+    assert len({config.epoch for config in configs}) == len(configs)
+    assert sum(event.fields["declared"] for event in events(run, "finished")) == 1
+    return run
+
+
+@pytest.mark.parametrize("heals", [False, True])
+@pytest.mark.parametrize("at_s", [11.0, 12.0, 13.0])
+def test_a_split_that_moves_retires_one_zone_and_finishes_once(at_s, heals):
+    assert events(moving_split(4, 0, at_s, heals), "finished")
