@@ -202,12 +202,3 @@ Each failed once, on Python 3.14 with far more work than cores, and passed alone
 
 - `test_a_search_that_only_failed_begins_anew_once_the_cause_is_mended`: the first call stopped after 2 of its 4 evaluations, and the second resumed it with those failures. `sameness._has_ended` asks whether the budget is spent, and fast failures no longer spend it.
 - `test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights`: the winner of the repeats was 0, where 3 is right. Find out whether 3 was among the leaders at all. If it was, this is a wrong answer.
-
-## Leads without a test
-
-- A fork carries neither the gap nor the floor of its old run.
-- After two disks are lost or retired, one member that is down makes a backup incomplete. A paused peer delays a backup by 30 s.
-
-## A backup whose peers are killed
-
-`test_it_outlasts_the_peers_that_it_reads_and_needs_to_reach_only_one` failed once, on Python 3.14. The backup reported that one member of an island had no intact copy in reach. The likely cause, not yet confirmed, is that a killed owner had listed a member which no holder had yet, and that the member stays due on every retry.

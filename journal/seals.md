@@ -13,13 +13,39 @@ An *inventory* is what one database holds, without the weights (`peer/inventory.
 | Copy each peer's database, with SQLite's backup API | Entries come three times and islands four, nothing is incremental, and a restore needs as many peers |
 | Page through the archive, and fetch weights one by one | A request and a lookup for each entry, no islands, and everything passes through one peer |
 | **Merge inventories at the client, and fetch batches from every peer** | Built. Any peer relays for one that the client cannot reach |
-| Also write a seal at the finish | Not built. Most runs are forked after a signal and not after a finish, so the merge is needed anyway. With local disks no machine could write the whole seal without first gathering it, and a `continue` would outdate it |
+| Also write a seal at the finish | Not built; see below |
+
+### No seal at the finish
+
+The first design had one. It would be worth building if it made the code smaller or closed a way to a wrong answer.
+
+- **It would replace nothing.** A run that a signal or a power cut ended has no such seal, and neither has any folder of a release. Every line of the merge stays for those.
+- **What it would say is on the disks already.** The finish is a config, which names the members, and every disk has the index of the leaders. What a seal adds is the list of the other archived entries. But the reader needs their records too, and it counts the members that it has not read.
+- **It would be a new way to be wrong.** After a `continue`, or on a folder that was away at the finish, an old seal would look like the last word. A reader would have to ask which is later, the seal or the databases, and that question is what the merge removed.
+- **The finish would wait for it.** With local disks one peer would have to gather every inventory and copy the sum to a majority.
+
+It would gain one thing: a count of the entries missing from a finished run whose folders were deleted later. Today such a reader is told only that some may be missing. `evoring backup` after the finish gives the exact list, with the records.
 
 ## The backup
 
 A live ring does not stand still, so it is read in at least two rounds; `results/backup/taking.py` has the argument. Two first rules were too strict, and a test that killed two of five peers under a backup showed both. It demanded the history from every peer that had ever answered, and every result in the outbox of a peer that had since died. Neither had been acknowledged, and it waited for both until its time was up.
 
 A third rule was [too lax](bugs/backup-passes-for-whole.md).
+
+A fourth [waited for a member that no longer existed](bugs/backup-waits-for-a-member-that-died-with-its-peer.md).
+
+**Old losses.** While a member is unread, every lost disk and retired member counts with it. At first they counted for ever, so after two of them any member that was down made every backup incomplete.
+
+| Evidence that repair has run since | Verdict |
+|---|---|
+| The time of the loss, against the unread member's last saved state | It compares two machines' clocks, and a skew would call a backup whole |
+| The members' tallies | They lack what a cut-off side has acknowledged |
+| A poll in which every member vouches for its segments, under one digest of all incarnations | Sound without any timing, but a new protocol for the token's holder |
+| **Each peer notes on its disk when every member has been up for 20 s with no copy missing** | Built, in `peer/healing.py`. It reads what `status` reads, and sends nothing. It trusts that a member which is up and reporting hears of a restart within that time |
+
+A member that has been down since before the losses still makes a backup incomplete, until it is started or retired.
+
+**A paused peer** cost 30 s for each request that met it: a real backup took 60 and 91 s in two tests. A short timeout would fail on slow disks. So the client now asks on the side whether the peer is alive, as it does for commands, and gives up on a silent one after 5 s for the rest of the round.
 
 An incomplete backup gets its own seal beside the last whole one. Otherwise an hourly job would replace a good backup with a bad one in the very outage that it is for.
 
@@ -55,12 +81,12 @@ With local disks no process sees every folder, so there is a seal for each old i
 - **A folder has a name, and not a time.** An earlier fix had rejected names because they have no order. They need none: the other peers' copies say in which folder the id last ran, and the version vector says whether a folder has taken over from that start. A copy that is started alone gets a new name and convinces nobody.
 - **The budget keeps room for each folder that is still owed,** however late it comes. An import that needs more than the whole budget is still made, and the command says so beforehand. Cutting it short would lose acknowledged entries.
 
+A fork that keeps the old scores [takes over the old floor](bugs/fork-forgets-the-old-floor.md).
+
 Three guesses were wrong. One of 160 random simulated forks called too few ranks exact, because a reader counted a score as overdue that another peer had only just made. Old tests caught the other two. A result that was a member on two old peers went to only one heir. And a result's new owner took it as a migrant onto its open island while the verdict was being synced, so it could no longer enter its own island.
 
 ## What is left
 
-- After a run has lost or retired a few disks, one member that stays down makes every backup incomplete. Evidence that repair has run since would end that, but the members' tallies lack what a cut-off side has acknowledged.
 - Each peer scores an equal share of the ids, so the narrowest machine sets the pace of a fork.
-- A peer that is paused as a backup begins holds it up for 30 s.
 - A restored run's plot of progress begins at the restore.
 - The simulator runs the importer, for forks and restores. Taking a backup is tested only on real processes.

@@ -47,6 +47,7 @@ PEER_PARTS = [
     "restart",
     "termination",
     "change",
+    "healing",
     "inventory",
     "node",
     "copies.courier",

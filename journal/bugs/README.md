@@ -144,6 +144,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The export of a fork whose import had not ended called its ranks exact](export-of-a-half-imported-fork-says-nothing.md)
 - [An export took an abandoned folder for its member's disk](export-takes-an-abandoned-folder-for-its-members.md)
 - [Backups, and what went on from them, passed for whole](backup-passes-for-whole.md)
+- [A backup waited for a member that had died with its peer](backup-waits-for-a-member-that-died-with-its-peer.md)
+- [A fork called ranks exact that its old run had dropped](fork-forgets-the-old-floor.md)
 - [A fork judged the old run by a former member's folder](fork-trusts-a-former-members-folder.md)
 - [A live export dropped an entry that `top` lacked](live-export-drops-an-entry-that-top-lacks.md)
 - [After a restore, new failures were hidden by the copies of an older table](failures-hidden-after-a-restore.md)

@@ -2,11 +2,14 @@
 
 import csv
 import shutil
+import signal
+import time
 
 import pytest
 from msgspec.structs import replace
 
 from evoring.client import Client
+from evoring.model.record import REF_BYTES
 from evoring.results.backup import taking
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.writer import writing
@@ -47,6 +50,43 @@ def test_it_outlasts_the_peers_that_it_reads_and_needs_to_reach_only_one(ring, t
             contents = writer.commit(*taking.from_ring(ring.clients[0], writer, 30, print))
         assert contents.lacks == [] and {each.owner for each in contents.seal.islands} == set(ring.ids)
         assert ring.submitted.items() <= weights_in(ring, tmp_path / name).items()
+
+
+def test_islands_with_a_member_that_died_with_its_peer_give_way_to_their_copy(ring, tmp_path, monkeypatch):
+    inventory = taking._Peer.inventory
+
+    def with_a_last_result(peer):
+        if (found := inventory(peer)) and peer.id == 0:
+            ring.kill(0)
+            own = dict(found.states)[0]
+            vector = replace(own.head.stamp.vector, current=replace(own.version, step=10**6, evaluations=10**6))
+            later = own.changed(replace(own.head, stamp=replace(own.head.stamp, vector=vector)), {0: b"x" * REF_BYTES})
+            return replace(found, states=[(0, later)])
+        return found
+
+    ring.await_evaluations(0, 60)  # so that its islands have been copied
+    monkeypatch.setattr(taking._Peer, "inventory", with_a_last_result)
+    with writing(tmp_path / "backup", ring.run) as writer:
+        seal, lacks = taking.from_ring(ring.clients[1], writer, 20, print)
+        (islands,) = (each for each in seal.islands if each.owner == 0)
+        assert lacks == [] and islands.members[0] and all(ref in writer for ref in islands.members[0])
+
+
+@pytest.mark.parametrize("step", ["inventory", "history_files"])
+def test_it_gives_up_on_a_paused_peer_before_it_would_on_a_slow_one(ring, tmp_path, monkeypatch, step):
+    plain = getattr(taking._Peer, step)
+
+    def pause_first(peer, *arguments):
+        ring.processes[0].send_signal(signal.SIGSTOP)
+        return plain(peer, *arguments)
+
+    ring.await_evaluations(0, 60)
+    monkeypatch.setattr(taking._Peer, step, pause_first)
+    with writing(tmp_path / "backup", ring.run) as writer:
+        began = time.monotonic()
+        contents = writer.commit(*taking.from_ring(ring.clients[0], writer, 30, print))
+    assert time.monotonic() - began < 29 and contents.lacks == [] and contents.seal.unread == [0]
+    assert ring.submitted.items() <= weights_in(ring, tmp_path / "backup").items()
 
 
 def test_it_has_the_history_and_says_when_too_many_peers_are_down(ring, tmp_path):

@@ -120,6 +120,15 @@ def test_nor_is_one_below_the_old_floor_though_there_is_more_room_now(old, tmp_p
     assert found.exact_to == 10 and len(found.candidates) > len(old[1])
 
 
+@pytest.mark.parametrize(("flags", "exact_to"), [((), 10), (("--rescore",), 500), (("--drop-peer", 9), 500)])
+def test_nor_in_a_fork_that_keeps_the_old_ranking(old, tmp_path, flags, exact_to):
+    search = write_search(tmp_path / "project", evaluations=1, code=PROBLEM + SOME_FAIL)
+    search.write_text(search.read_text().replace("\nsize = 10\n", "\nsize = 500\n"))
+    evoring("fork", old[0], "--search", search, "--out", tmp_path / "new.toml", "--peers", 1, *flags)
+    evoring("run", tmp_path / "new.toml", "--from", old[0], "--dir", (new := RingFolder(tmp_path / "ring")).path)
+    assert from_disks(new.load_run(), new.all_data(), 1).exact_to == exact_to
+
+
 def test_a_fork_of_it_keeps_pruned_and_failed_trials_and_no_old_score(old, tmp_path):
     search, new = write_search(tmp_path / "project", slope=2), RingFolder(tmp_path / "ring")
     said = evoring("run", search, "--from", old[0], "--dir", new.path, "--peers", 2).stdout

@@ -13,6 +13,7 @@ import msgspec
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
+from evoring.peer import healing
 from evoring.peer.archive import best_copy
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config
@@ -43,6 +44,7 @@ class Inventory(Message, frozen=True):
     held: Sequence[Held] = ()
     states: Sequence[tuple[int, Manifest]] = ()  # each version of a peer's islands, with that peer
     is_sound: bool = True  # False if it is damaged or catching up, so that it may lack some of what it once held
+    healed: healing.Healed = healing.Healed()
 
 
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
@@ -58,7 +60,8 @@ def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     except (msgspec.ValidationError, KeyError):
         raise sqlite3.DatabaseError("a column has a value of another type") from None
     states = [(owner, each) for owner, versions in read_everything(connection)[0].items() for each in versions.values()]
-    return Inventory(peer, *stored.read(connection), leaders.read(connection), held, states)
+    index, healed = leaders.read(connection), healing.read(connection)
+    return Inventory(peer, *stored.read(connection), index, held, states, healed=healed)
 
 
 def read_records(connection: sqlite3.Connection, refs: Iterable[bytes]) -> Iterator[Record]:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from evoring.peer.archive.best_copy import keep_the_best
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
+from evoring.peer.healing import note_healing
 from evoring.peer.membership import peerset
 from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.node import Node
@@ -318,5 +319,6 @@ class Lifecycle:
             ctx.spawn(node.migration.refill())
         for part in (node.replicator, node.migration, node.breeder, node.progress_reporter):
             ctx.spawn(part.run())
+        ctx.spawn(note_healing(ctx, node.register, node.progress, lambda: node.state.losses))
         ctx.on_evolving(node)
         await node.termination.run()

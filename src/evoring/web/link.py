@@ -26,7 +26,7 @@ from evoring.web.access import PEER_NAME, is_loopback, proof_at
 
 _CONNECT_TIMEOUT_S = 3.0
 _LONGEST_QUIET_S = 30
-_COMMAND_TIMEOUTS = 8
+_SLOW_TIMEOUTS = 8
 
 
 class Request(NamedTuple):
@@ -35,6 +35,7 @@ class Request(NamedTuple):
     body: bytes | None = None
     evaluates: bool = False
     commands: bool = False  # it is sent with the run's revision
+    is_slow: bool = False  # like a command, it may wait for disks
 
 
 class Dropped(Unsure):
@@ -153,7 +154,7 @@ class Link:
             connection.request(request.method, request.path, request.body, self._headers)
             if request.evaluates:
                 self._wait_while_alive(connection.sock)
-            elif request.commands:
+            elif request.commands or request.is_slow:
                 self._wait_for_slow_disks(connection.sock)
             response = connection.getresponse()
             body = response.read()
@@ -174,7 +175,7 @@ class Link:
 
     def _wait_for_slow_disks(self, sock: socket.socket) -> None:
         """A command takes several syncs, one after another. A frozen peer still gets no more than the timeout."""
-        half_s, ends = self._timeout_s / 2, time.monotonic() + _COMMAND_TIMEOUTS * self._timeout_s
+        half_s, ends = self._timeout_s / 2, time.monotonic() + _SLOW_TIMEOUTS * self._timeout_s
         with closing(Link(self._run, self.endpoint, half_s)) as aside:
             while not _can_be_read(sock, half_s):
                 try:

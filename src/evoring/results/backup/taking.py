@@ -4,7 +4,8 @@ A live ring is read in rounds. Each round merges every member's inventory into t
 that the backup lacks from whoever listed them. The ring never waits for a backup, so:
 
 - An entry may be moving between holders, and be in neither's inventory of one round. There are always two rounds.
-- A peer may die. Its last inventory still counts, and the next round fetches from the other holders.
+- A peer may die. Its last inventory still counts, and the next round fetches from the other holders. Islands with
+  members that only it had give way to their copies.
 - An island's member may be displaced before it is fetched. The next round no longer lists it.
 
 The backup is whole once it has the archive, and every leader and member that the last two rounds both listed. One that
@@ -15,7 +16,7 @@ import itertools
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
@@ -41,7 +42,7 @@ from evoring.web.link import Request
 PEERS_AT_ONCE = 16
 BATCH_RECORDS = 2000  # whose refs fit the body of a request
 OTHER_WAYS = 3  # peers that are asked to fetch from one that the client cannot reach itself
-ANSWER_S = 30.0
+ANSWER_S = 5.0  # for a frozen peer; one that answers on the side gets eight times as long
 PAUSE_S = 1.0
 STALE_COUNTS_S = 60.0  # a killed peer's saved counts may be a third of this old
 NAMED = 12
@@ -59,7 +60,7 @@ def from_ring(
 ) -> tuple[Seal, list[str]]:
     """It tries for `patience_s` to get what it lacks. Raises Unsure if no peer answers at first."""
     ring, merge, deadline, told = _Ring(client), Merge(client.run), None, list[str]()
-    listed: set[bytes] = set()
+    listed, heard = set[bytes](), set[int]()
     for turn in itertools.count():
         with ExitStack() as held, ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
             peers = [held.enter_context(each) for each in ring.peers()]
@@ -68,9 +69,11 @@ def from_ring(
                 if inventory:
                     merge.add(f"peer {peer.id}", inventory)
                     offers[peer] = [each.ref for each in inventory.held if each.ref not in writer]
+            merge.pass_over(heard - (answering := {peer.id for peer in offers}), writer)
+            heard |= answering
             seal = _with_earlier(merge.seal(), writer)
             list(threads.map(_Fetch(seal, writer).all_from, offers, offers.values()))
-            ring.look()  # before the history is read, so that each evaluation which is counted has its row
+            ring.look(offers)  # before the history is read, so that each evaluation which is counted has its row
             files = writer.add_history(found := catalogue([peer.history_files() for peer in offers]))
             if turn:
                 seal = replace(seal, progress=ring.progress)
@@ -80,7 +83,7 @@ def from_ring(
                     lacks.append(f"the ring has lost every copy of {lost:,} acknowledged entries")
                 deadline = deadline or time.monotonic() + patience_s
                 if not lacks or time.monotonic() >= deadline:
-                    unread = set(seal.members).difference(peer.id for peer in offers).union(seal.unread)
+                    unread = set(seal.members).difference(answering).union(seal.unread)
                     return replace(seal, unread=sorted(unread)), lacks
                 if told != (told := lacks):
                     report(f"still trying: {'; '.join(lacks)}")
@@ -89,11 +92,28 @@ def from_ring(
     raise AssertionError("the rounds do not end")
 
 
-class _Peer(Client):
+class _Reader(Client):
+    """For one round. It waits long only for a peer that is alive, and only once for any other."""
+
+    def __init__(self, run: Run, addresses: list[str]) -> None:
+        super().__init__(run, list(dict.fromkeys(addresses)), timeout_s=ANSWER_S)
+        self.silence: Unsure | None = None
+
+    def _call(self, request: Request) -> bytes:
+        if self.silence:
+            raise self.silence
+        try:
+            return super()._call(request._replace(is_slow=True))
+        except Unsure as error:
+            self.silence = error
+            raise
+
+
+class _Peer(_Reader):
     """One member's disk. Any of the addresses will do, since every peer fetches from the others."""
 
     def __init__(self, run: Run, id: int, addresses: list[str]) -> None:
-        super().__init__(run, list(dict.fromkeys(addresses)), timeout_s=ANSWER_S)
+        super().__init__(run, addresses)
         self.id = id
 
     def inventory(self) -> Inventory | None:
@@ -118,9 +138,10 @@ class _Ring:
         self._run = client.run
         self._ask(client)
 
-    def look(self) -> None:
-        addresses = [self._address, *(each.http for each in self._members if each.up and each.http)]
-        with suppress(Unsure), Client(self._run, addresses) as client:
+    def look(self, first: Iterable[_Peer]) -> None:
+        answering = (peer.address for peer in first if not peer.silence)
+        addresses = [*answering, self._address, *(each.http for each in self._members if each.up and each.http)]
+        with suppress(Unsure), _Reader(self._run, addresses) as client:
             self._ask(client)
 
     def peers(self) -> list[_Peer]:

@@ -87,7 +87,7 @@ class Writer:
             if contents := read_contents(path / name) or read_contents(path / (name + COPY)):
                 self._reuse(Backup(path, contents))
 
-    def __contains__(self, ref: bytes) -> bool:
+    def __contains__(self, ref: object) -> bool:
         return ref in self._snapshots
 
     def add(self, records: Iterable[Record]) -> None:

@@ -21,7 +21,7 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.leaders import Coverage
 from evoring.peer.waiting import until
-from evoring.results.seal.seal import Seal
+from evoring.results.seal.seal import Board, Seal
 
 LOOK_S = 0.1
 RETRY_S = 2.0
@@ -128,14 +128,18 @@ class Intake:
             return archive_bytes / len(ctx.config.spans) / budget_of(ctx).segment_bytes
 
         if self.run.fork.restores:
-            score, id = seal.board.floor  # the old ring dropped what was below it, though this one may have more room
-            gap = max(seal.board.gap, (score, id[:-1]))
-            index.coverage = index.coverage.merge(Coverage(gap=gap, most_segments=len(seal.members)))
+            index.coverage = index.coverage.merge(Coverage(most_segments=len(seal.members)))
         elif budgets() > OLD_ARCHIVE_SHARE:
             self.needs_disk_mb = needs_mb = math.ceil(2 * budgets() * ctx.run.archive.disk_mb)  # as much for the new
             self.log("import_waits", error=f"the old archive needs `evoring configure archive.disk_mb={needs_mb}`")
             await until(self._node.register.listeners, lambda: budgets() <= OLD_ARCHIVE_SHARE)
             self.needs_disk_mb = 0
+
+    def inherit_the_gap(self, board: Board) -> None:
+        """The old ring dropped what was below its floor, though this one may have room for it."""
+        (score, id), index = board.floor, self._node.index
+        index.coverage = index.coverage.merge(Coverage(gap=max(board.gap, (score, id[:-1]))))
+        index.save_soon()
 
     def note_known(self, ids: Iterable[bytes]) -> None:
         """So that no peer is granted them by this one."""

@@ -46,6 +46,8 @@ class Reader:
         left = left - 1 if of_digest == digest else len(part.items)  # the old run may have gone on since
         intake.progress[name], self._counts = (left + 1, digest), Counter()
         intake.note(Imports(keeps=bool(left) and self._may_keep(part)))
+        if self._keeps_the_ranking(part):
+            intake.inherit_the_gap(part.seal.board)
         intake.log("importing", folder=where, results=left, rescoring=not self._may_keep(part))
         largest = max((each.size_bytes for each in part.seal.results.values()), default=1)
         to_feed = 2 * intake.slots * len(intake.members) // max(1, readers)  # its share of the ring's evaluators
@@ -64,6 +66,11 @@ class Reader:
 
     def _may_keep(self, part: Part) -> bool:
         return bool(self._run.fork.restores) or (self.needs_samples and self._codes.get(part.id) is not None)
+
+    def _keeps_the_ranking(self, part: Part) -> bool:
+        """A bad machine's scores may have set the old floor, and then no true result would ever pass it."""
+        fork = self._run.fork
+        return self._may_keep(part) and fork.sign == self._run.problem.sign and not (fork.drop_peers or fork.drop_code)
 
     async def _probe(self, part: Part) -> str | None:
         """A probe that differs speaks for the other parts too, if it had all its parents and the same code."""

@@ -6,7 +6,7 @@ can add results but never hide any.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from msgspec.structs import replace
 
@@ -19,7 +19,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Version
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
-from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Stamp, Trace
+from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Session, Stamp, Trace
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.seal.seal import Board, Islands, Listed, Seal
@@ -30,8 +30,8 @@ class Merge:
         self.held: dict[bytes, Listed] = {}  # by ref; with the displaced, and with parents that are kept for a child
         self.latest: dict[int, Trace] = {}  # of each peer, the latest start that another peer's disk knows of
         self._run = run
-        self._disks: dict[str, Inventory] = {}  # by name, with only their own peer's islands
-        self._versions: dict[int, list[Manifest]] = defaultdict(list)
+        self._disks: dict[str, Inventory] = {}  # by name, without their results
+        self._passed_over: set[tuple[str, int, Session]] = set()  # versions, with their disk and their owner
         self._configs: dict[Version, Config] = {}
         self._agreed: dict[Version | None, RunState] = {}  # the floor and the retired members, under each config
         self._coverage, self._imports = Coverage(), Imports()
@@ -64,18 +64,31 @@ class Merge:
             if (known := self.held.get(ref)) is None or (retention or 0) > (known.retention or 0):
                 self.held[ref] = Listed(fitness, size_bytes, retention)
         for owner, manifest in disk.states:
-            self._add_version(owner, manifest)
             if owner != disk.peer:
                 self.latest[owner] = max(trace := manifest.head.stamp.trace, self.latest.get(owner, trace))
-        own = [(owner, replace(each, slots=b"")) for owner, each in disk.states if owner == disk.peer]
-        self._disks[name] = Inventory(disk.peer, config=config, states=own, is_sound=disk.is_sound)
+        self._disks[name] = replace(disk, run_state=RunState(), config=config, index=(Coverage(), []), held=())
+
+    def pass_over(self, silent: Container[int], fetched: Container[bytes]) -> None:
+        """Leaves out the islands on these peers' disks that were not fetched whole, if another disk keeps a copy.
+
+        A version may name members that never left its disk. The copy is what would have been read, had that peer been
+        down from the start.
+        """
+        kept = {(owner, d.peer) for d in self._disks.values() if d.peer not in silent for owner, _ in d.states}
+
+        def is_needed(owner: int, manifest: Manifest) -> bool:
+            has_a_copy = any((owner, peer) in kept for peer in (owner, *manifest.head.stamp.holders))
+            return not has_a_copy or all(ref in fetched for ref in manifest.members() if ref != EMPTY_SLOT)
+
+        states = ((name, *state) for name, d in self._disks.items() if d.peer in silent for state in d.states)
+        self._passed_over = {(name, owner, each.version) for name, owner, each in states if not is_needed(owner, each)}
 
     def add_doubted(self, record: Record) -> None:
         self.held.setdefault(record.ref, Listed(record.fitness, len(record.body), is_doubted=True))
 
     def own_stamps(self) -> list[Stamp]:
         """Of the islands of each disk's own peer."""
-        return [manifest.head.stamp for disk in self._disks.values() for _, manifest in disk.states]
+        return [stamp for disk in self._disks.values() for stamp in _own_stamps(disk)]
 
     def share_of_keys(self) -> float:
         """Of the segments in which these disks hold entries. Ids are hashes, so those are a fair sample."""
@@ -89,8 +102,8 @@ class Merge:
             name
             for name, disk in self._disks.items()
             if disk.peer in self.latest
-            and disk.states
-            and not any(manifest.head.stamp.stands_for(self.latest[owner]) for owner, manifest in disk.states)
+            and (stamps := _own_stamps(disk))
+            and not any(stamp.stands_for(self.latest[disk.peer]) for stamp in stamps)
         ]
 
     def seal(self) -> Seal:
@@ -100,7 +113,7 @@ class Merge:
         members = [each.id for each in config.members if each.id not in retired]
         line = (at for at in self._agreed if at is None or config.descends_from(self._configs[at]) is not False)
         floor = max((self._floor_under(version, config, run) for version in line), default=Floor())
-        versions = [(owner, each) for owner in sorted(self._versions) for each in self._versions[owner]]
+        versions = self._versions()
         islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
         leaders = sorted(each for each in self._leaders if each >= floor.rank or each.is_archived)
         read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
@@ -128,10 +141,16 @@ class Merge:
         floor = self._agreed[version].floor
         return floor.under(run.archive) if version and self._configs[version].settings != config.settings else floor
 
-    def _add_version(self, owner: int, new: Manifest) -> None:
-        versions = self._versions[owner]
-        if not any(each.dominates(new.version) for each in versions):
-            versions[:] = [*(each for each in versions if not new.dominates(each.version)), new]
+    def _versions(self) -> list[tuple[int, Manifest]]:
+        """Those that no other covers, each with its owner."""
+        found: dict[int, list[Manifest]] = defaultdict(list)
+        for name, disk in self._disks.items():
+            for owner, new in disk.states:
+                if (name, owner, new.version) in self._passed_over:
+                    continue
+                if not any(each.dominates(new.version) for each in found[owner]):
+                    found[owner] = [*(each for each in found[owner] if not new.dominates(each.version)), new]
+        return [(owner, each) for owner in sorted(found) for each in found[owner]]
 
     def _results(
         self, islands: list[Islands], leaders: list[Label], floor: Floor, unsent: Iterable[bytes]
@@ -151,14 +170,16 @@ class Merge:
         return results
 
     def _emptied(self, members: list[int], unread: list[int]) -> int:
-        """How many other peers have ever lost a disk. Each may have had a copy of an entry that only the unread hold.
+        """How many other peers have lost a disk or been retired, and the ring is not known to have made up for it.
 
-        No number on a disk says whether repair has run since, so a loss counts however long ago it was.
+        Each may have had a copy of an entry that only the unread hold.
         """
-        stamps = ((owner, each.head.stamp) for owner, versions in self._versions.items() for each in versions)
-        lossy = {owner for owner, stamp in stamps if stamp.losses.recovered or stamp.losses.lost}
-        lossy |= self._versions.keys() - {disk.peer for disk in self._disks.values() if disk.states}
-        retired = len(self.config.retired) + len(self.config.members) - len(members)
+        config, disks = self.config, self._disks.values()
+        healed = {disk.peer: disk.healed.losses for disk in disks if _own_stamps(disk)}
+        stamps = ((owner, each.head.stamp) for disk in disks for owner, each in disk.states)
+        lossy = {id for id, stamp in stamps if id not in healed or healed[id].merge(stamp.losses) != healed[id]}
+        notes = (disk.healed.retired for disk in disks if disk.config and disk.config.generation == config.generation)
+        retired = len(set(config.retired).difference(*notes)) + len(config.members) - len(members)
         return len(lossy.intersection(members).difference(unread)) + retired
 
     def _unread(self, members: list[int], copies: int) -> tuple[int, list[int], bool]:
@@ -177,6 +198,10 @@ class Merge:
         may_be_old = 2 * read < len(members)  # the others may have gone on
         may_lack = may_be_old or count >= copies  # any peers may hold an entry's copies, as on the small side of a cut
         return read, unread if count > 0 else [], may_lack
+
+
+def _own_stamps(disk: Inventory) -> list[Stamp]:
+    return [manifest.head.stamp for owner, manifest in disk.states if owner == disk.peer]
 
 
 def _islands(owner: int, manifest: Manifest, usual_population: int) -> Islands:

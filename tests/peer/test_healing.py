@@ -1,0 +1,42 @@
+"""Lost disks and retired members count against a seal only until the ring has made up for them."""
+
+import pytest
+
+from evoring.model.search import Run
+from evoring.peer import inventory
+from evoring.proving.faults import Kill, Retire
+from evoring.results.seal.merge import Merge
+from tests.peer.watched import calm, watch
+
+EMPTIED = tuple(Kill(at_s=2 + 3 * peer, for_s=1, victims=(peer,), disk="empty") for peer in (0, 1))
+RETIRED = Kill(at_s=2, for_s=999, victims=(0, 1)), Retire(at_s=5, victims=(0, 1))
+
+
+def may_lack_entries_without_peer_5(faults, duration_s):
+    found = []
+
+    def look(stage, machines):
+        if not found and stage.loop.time() > duration_s:
+            merge = Merge(Run(run_id="old", api_token="t", peers=6))
+            for machine in machines[:5]:
+                if machine.processes:
+                    merge.add(str(machine.id), inventory.take(machine.medium.connection, machine.id))
+            found.append(merge.seal().may_lack_entries)
+
+    watch(calm(faults=faults, duration_s=duration_s + 2), look)
+    return found[0]
+
+
+@pytest.mark.parametrize("faults", [EMPTIED, RETIRED], ids=["emptied", "retired"])
+def test_one_member_may_be_down_once_the_copies_are_back(faults):
+    assert may_lack_entries_without_peer_5(faults, 20)
+    assert not may_lack_entries_without_peer_5(faults, 60)
+
+
+def test_but_not_one_that_has_been_down_since_before():
+    assert may_lack_entries_without_peer_5((Kill(at_s=1, for_s=999, victims=(5,)), *EMPTIED), 60)
+
+
+def test_nor_after_the_same_peers_have_lost_their_disks_again():
+    again = tuple(Kill(at_s=50 + 3 * peer, for_s=1, victims=(peer,), disk="empty") for peer in (0, 1))
+    assert may_lack_entries_without_peer_5((*EMPTIED, *again), 65)
