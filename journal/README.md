@@ -92,6 +92,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [Founding once](found-once.md), [the next members](next-config.md) | Applicants and a ticket; wishes and downtime in gossip rows |
+| | [The catalogue of acknowledged entries](catalogue.md) | Every key on every peer, so that losses are counted and not inferred |
 | | [Recovering a ring](recover.md), [starting once, and notice](start-and-notice.md) | Stand-ins that are only counted; numbered ticket files; SIGTERM as the one channel |
 | | [Generations](generations.md), [one migrator](migrator.md) | Follow only a majority, and overtake a dead disk; one transaction in place |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |

@@ -84,7 +84,7 @@ In the simulator, giving up 360 of 600 peers takes 1.3 s (`python -m tests.peer.
 | | What it can know |
 |---|---|
 | Leaders | Exactly, since every peer has their list. `top` goes on listing one whose weights are lost, and `exact_to` ends above it. A finder that still has it in an island brings it back. |
-| Acknowledged entries | About. Each member's last count of its own segment is compared with what the rest hold of that. The count is a few seconds old. A member with none is named. |
+| Acknowledged entries | Exactly, by [the catalogue](catalogue.md), which replaced the counts above. If every peer that is left has restarted since the majority went, only a least number. |
 | The best | It can fall, but only if its news had reached no peer that remains: the members given up count as [lost disks](../docs/guarantees.md#p4-the-best-never-goes-down). |
 | Anything else that they had not passed on | Nothing. |
 

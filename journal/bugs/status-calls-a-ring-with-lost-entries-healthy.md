@@ -4,7 +4,9 @@
 
 **Cause.** Each peer counted the copies that its own entries lacked. An entry with no holder was counted by nobody, and only `recover` looked for such entries.
 
-**Fix.** Each peer's row has a tally of its segment: the number of archived entries, and four of their ids. When the peer restarts, is removed or gets another segment, the ring is polled for that tally until its entries have all their copies again. What no member has is `lost_entries`. Every peer saves the tallies in doubt, so the count outlasts restarts, and it falls if a disk comes back (`peer/archive/losses.py`).
+**Fix.** [A catalogue of keys](../catalogue.md), which replaced the first fix. The rest of this entry is about that one.
+
+**First fix.** Each peer's row has a tally of its segment: the number of archived entries, and four of their ids. When the peer restarts, is removed or gets another segment, the ring is polled for that tally until its entries have all their copies again. What no member has is `lost_entries`. Every peer saves the tallies in doubt, so the count outlasts restarts, and it falls if a disk comes back (`peer/archive/losses.py`).
 
 **Test.** `tests/peer/test_true_status.py`.
 
@@ -21,4 +23,4 @@
 | Keep every id on a few more peers | Under churn those lists need a repair of their own |
 | One sample of 256 ids for the whole ring | It misses the loss of one segment in 2,000 |
 
-**What is left.** The count is exact if a segment is lost as a whole, for as long as its lost leaders stay on the leaderboard. In a young ring they soon drop off: 18 real peers gave 33 for 110. The count is too high only if a loss of part of a segment takes all four ids. A loss that spares all four can be hidden by other entries of the segment. Entries that were acknowledged after their owner's last row, up to 4 s before it went, are in no tally. Neither are those that were written while the owner was down, until the segment has an owner again.
+**What it left.** The count is exact if a segment is lost as a whole, for as long as its lost leaders stay on the leaderboard. In a young ring they soon drop off: 18 real peers gave 33 for 110. The count is too high only if a loss of part of a segment takes all four ids. A loss that spares all four can be hidden by other entries of the segment. Entries that were acknowledged after their owner's last row, up to 4 s before it went, are in no tally. Neither are those that were written while the owner was down, until the segment has an owner again.

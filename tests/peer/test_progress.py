@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -95,7 +96,7 @@ def test_neither_a_stale_clock_nor_a_stale_best_gets_into_the_history():
     async def restart():
         members, store = SimpleNamespace(by_peer=dict), SimpleNamespace(get=saved)
         ctx = SimpleNamespace(me=0, config=Config.of_roster(3), members=members, store=store)
-        table = ProgressTable(ctx, lambda: None, lambda: None)
+        table = ProgressTable(ctx, Mock(news=lambda: None), lambda: None, lambda: None)
         await table.load()
         table.record_sample(100, 3.0)
         table.merge(ProgressSnapshot([], 50.0, [Sample(30.0, 300, 2.0), Sample(50.0, 500, 3.0)]))

@@ -1,4 +1,4 @@
-"""`recover` says so when the absent may hold more acknowledged entries than it can count."""
+"""`recover` counts the acknowledged entries that only the absent hold, or says that it cannot."""
 
 import asyncio
 
@@ -6,37 +6,47 @@ from evoring.cli.members import _account
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.repair import Repair
 from evoring.peer.membership.placement import ring_order
-from evoring.proving.faults import Drain, Leave
+from evoring.proving.faults import Drain, Kill, Leave
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
-from tests.peer.test_recover import insist
-from tests.peer.watched import calm
+from tests.peer.test_recover import held, insist
+from tests.peer.watched import calm, events
 
 ORDER = ring_order(9)
 
 
 def plan(*faults):
+    """With the number of acknowledged entries that no peer holds."""
+
     async def script(stage, machines):
         await asyncio.sleep(42)
-        return await insist(machines[ORDER[8]], "recover", False)
+        return await insist(machines[ORDER[8]], "recover", False), await held(machines[ORDER[8]])
 
     times = {"warm_up": 0, "duration_s": 50, "settle_s": 1, "finish_within_s": 1}
     islands, workload = IslandSettings(count=1, population=5), Shape(cost_s=0.5, weights_bytes=100, trend=5)
-    return follow(calm(9, islands, ArchiveSettings(size=20), faults=faults, workload=workload, **times), script)[1]
+    scenario = calm(9, islands, ArchiveSettings(size=20), faults=faults, workload=workload, **times)
+    run, (recovery, kept) = follow(scenario, script)
+    return recovery, len({each.fields["id"] for each in events(run, "archived") if each.time < run.zero_s + 42} - kept)
 
 
 def test_members_that_went_together_are_counted():
-    recovery = plan(Leave(at_s=35, victims=tuple(ORDER[:5])))
-    assert recovery.lost.acknowledged and not recovery.lost.uncounted and "unknown" not in _account(recovery)
+    recovery, lost = plan(Leave(at_s=35, victims=tuple(ORDER[:5])))
+    assert recovery.lost.acknowledged == lost > 0 and not recovery.lost.uncounted
+    assert "unknown" not in _account(recovery)
 
 
-def test_members_without_whom_the_ring_went_on_archiving_are_named():
-    recovery = plan(Leave(at_s=12, victims=tuple(ORDER[:4])), Leave(at_s=35, victims=(ORDER[6],)))
-    assert recovery.lost.uncounted == sorted(ORDER[:4])
-    assert "an unknown number of acknowledged entries" in _account(recovery)
+def test_members_without_whom_the_ring_went_on_archiving_are_counted():
+    recovery, lost = plan(Leave(at_s=12, victims=tuple(ORDER[:4])), Leave(at_s=35, victims=(ORDER[6],)))
+    assert recovery.lost.acknowledged == lost > 0 and not recovery.lost.uncounted
 
 
-def test_members_that_went_before_they_had_handed_over_are_named(monkeypatch):
+def test_members_that_went_before_they_had_handed_over_are_counted(monkeypatch):
     monkeypatch.setattr(Repair, "_is_due", lambda *_: False)
-    recovery = plan(Drain(at_s=30, victims=tuple(ORDER[:5])), Leave(at_s=35, victims=tuple(ORDER[:5])))
-    assert recovery.lost.uncounted == sorted(ORDER[:5])
+    recovery, lost = plan(Drain(at_s=30, victims=tuple(ORDER[:5])), Leave(at_s=35, victims=tuple(ORDER[:5])))
+    assert recovery.lost.acknowledged == lost > 0 and not recovery.lost.uncounted
+
+
+def test_peers_that_were_down_while_the_majority_went_on_name_the_absent():
+    recovery, lost = plan(Kill(at_s=12, for_s=25, victims=tuple(ORDER[5:])), Leave(at_s=35, victims=tuple(ORDER[:5])))
+    assert recovery.lost.acknowledged < lost and recovery.lost.uncounted == sorted(ORDER[:5])
+    assert "an unknown number of acknowledged entries" in _account(recovery)

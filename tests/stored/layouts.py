@@ -4,6 +4,7 @@ import msgspec
 
 from evoring.host.owner import Owner
 from evoring.model.record import Body, Record
+from evoring.peer.archive.catalogue import Verdict
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
 from evoring.peer.quorum.run_state import RunState
@@ -13,6 +14,7 @@ from evoring.peer.termination.progress import ProgressSnapshot
 
 META_TYPES = {
     "best": Record,
+    "catalogue/": list[int],
     "config": Config,
     "format": int,
     "grant": int,
@@ -22,6 +24,7 @@ META_TYPES = {
     "known": tuple[dict[int, int], dict[int, bytes], bool],
     "known/": bytes,
     "ledger": ProgressSnapshot,
+    "lost": Verdict,
     "mark": str,
     "members": list[MemberState],
     "owner": Owner,

@@ -132,9 +132,9 @@ def _account(recovery: Recovery) -> str:
             "Nothing has changed. If the members are gone for good, repeat this with --confirm."
         )
     counts = f"{len(given_up)} of {len(given_up) + len(recovery.members)} members"
-    entries = f"about {lost.acknowledged:,} acknowledged entries"
+    entries = f"{lost.acknowledged:,} acknowledged entries"
     if lost.uncounted:
-        entries = "an unknown number of acknowledged entries" + f", about {lost.acknowledged:,} or more" * bool(
+        entries = "an unknown number of acknowledged entries" + f", {lost.acknowledged:,} or more" * bool(
             lost.acknowledged
         )
     lines = [

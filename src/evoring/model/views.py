@@ -290,8 +290,8 @@ class Lost(View, frozen=True):
 
     leaders: int = 0  # whose weights are gone; `top` still lists them
     first_rank: int | None = None  # of the best of those, from 1
-    acknowledged: int = 0  # archived entries, as their owners last counted them, seconds before they went
-    uncounted: list[int] = []  # members that may have held more: they were leaving, moving entries or down early
+    acknowledged: int = 0  # archived entries
+    uncounted: list[int] = []  # members that may have held more, since every peer here has restarted without them
 
 
 class Recovery(View, frozen=True):

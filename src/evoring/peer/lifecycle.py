@@ -228,7 +228,7 @@ class Lifecycle:
         if not await until_readable(lambda: node.detector.load(self._is_newcomer)):
             self.give_way()
             return False
-        for part in (node.archive, node.index, node.progress, node.claims, node.recent):
+        for part in (node.catalogue, node.archive, node.index, node.progress, node.claims, node.recent):
             if not (part is node.progress and self._admitted and self._admitted.crosses_from):  # the disk may be full
                 await until_readable(part.load)
         if self._admitted and self._admitted.stands_in and not node.index.coverage.is_built:

@@ -7,12 +7,13 @@ from msgspec.structs import replace
 
 from evoring.model.search import Run
 from evoring.model.views import Obstacle
+from evoring.peer.archive.catalogue import Catalogue
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.index_heirs import IndexHeirs
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
-from evoring.peer.archive.losses import LossCounter, Tally
+from evoring.peer.archive.losses import Cells, LossCounter
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.promotion import Promoter
@@ -64,6 +65,7 @@ from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.reporter import ProgressReporter
 from evoring.peer.termination.shares import Shares
+from evoring.peer.termination.sums import Flag
 from evoring.peer.termination.token import TokenRing
 from evoring.peer.termination.watchdog import Watchdog
 from evoring.peer.waiting import AutoResetEvent, now
@@ -116,7 +118,7 @@ class Node:
         self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
         parts = self.archive, self.index, self.leader_poll, scatter
-        self.losses = LossCounter(ctx, self.register, *parts, self.progress.doubts, self._tallies_of)
+        self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._cells_held_by)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
         self.inventories = Inventories(ctx, self.register)
@@ -131,10 +133,12 @@ class Node:
     def _wire_the_archive(self, scatter: ScatterGather) -> None:
         ctx = self.ctx
         self.archive = ArchiveStore(ctx, self.register)
+        self.catalogue = Catalogue(ctx, self.archive)
         self.index = Index(ctx, self.register, scatter)
         self.index_heirs = IndexHeirs(ctx, self.index, self.offers)
         self.outbox = Outbox(ctx, self.register, self.index)
         self.writer = Writer(ctx, self.archive, self.index, self.register, self.transfer)
+        self.writer.on_archived = self.catalogue.acknowledge
         self.repair = Repair(ctx, self.archive, self.register, self.writer, self.offers, self.transfer)
         self.state = State(ctx, self.outbox)
         self.lineages = Lineages(ctx, self.state.islands, scatter)
@@ -161,7 +165,7 @@ class Node:
     def _wire_the_progress(self) -> None:
         ctx = self.ctx
         self.progress: ProgressTable = ProgressTable(
-            ctx, lambda: self.progress_reporter.own_row(), self._on_progress_merged
+            ctx, self.catalogue, lambda: self.progress_reporter.own_row(), self._on_progress_merged
         )
         self.promoter = Promoter(
             ctx,
@@ -259,9 +263,8 @@ class Node:
         self.state.adopt(snapshot)
         self.evaluates_until = max(self.evaluates_until, now())
 
-    async def _tallies_of(self, peers: PeerSet) -> dict[int, tuple[Tally, int]]:
-        rows = (await self.census.rows_of(peers)).rows
-        return {row.peer: (row.archived, row.missing_copies) for row in rows if row.archived}
+    async def _cells_held_by(self, peers: PeerSet) -> dict[int, tuple[Cells, ...]]:
+        return {row.peer: row.cells_held for row in (await self.census.rows_of(peers)).rows}
 
     def _on_progress_merged(self) -> None:
         self.ctx.members.failing_disks = self.progress.failing_disks() - peerset.of([self.ctx.me])
@@ -283,7 +286,8 @@ class Node:
         self.ctx.spawn(self.coordinator.on_heartbeat())
 
     async def _take_stock(self, polled: list[bytes] | None = None) -> None:
-        await self.losses.check(await self.census.take(polled))
+        await self.census.take(polled)
+        await self.losses.check(self.progress.flagged(Flag.DOUBTS_ITS_SEGMENT))
 
     def _heirs(self) -> PeerSet:
         """Those that stay. A peer with notice goes in any case, so it waits only a while for any that cannot store."""

@@ -111,7 +111,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         former_lost=former.lost,
         in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
-        lost_entries=node.progress.doubts.lost_entries,
+        lost_entries=len(node.catalogue.lost),
         restarts=views.Restarts(
             {OUTCOMES[outcome]: count for outcome, count in signs.outcomes.items()},
             total.recovered,
@@ -284,8 +284,8 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
 
 
 def _lost_entries(node: Node) -> Iterator[views.Obstacle]:
-    if lost := node.progress.doubts.lost_entries:
-        message = f"No member has a copy of about {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
+    if lost := len(node.catalogue.lost):
+        message = f"No member has a copy of {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
         remedy = "Start a peer on any folder that held them. If all are gone, submit them again, or restore a backup."
         yield views.Obstacle("lost_entries", message, [], remedy)
 

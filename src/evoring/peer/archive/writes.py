@@ -89,6 +89,7 @@ class Writer:
         self, ctx: Context, archive: ArchiveStore, index: Index, register: Register, transfer: Transfer
     ) -> None:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
+        self.on_archived: Callable[[list[bytes], Sequence[int]], None] = lambda ids, holders: None
         self._ctx = ctx
         self._archive = archive
         self._index = index
@@ -141,6 +142,8 @@ class Writer:
         self, ranks: list[Rank], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
         """The holders that have synced each entry with it."""
+        if retention == Retention.ARCHIVED:
+            self.on_archived([id for _, id in ranks], peers)
         calls = {peer: self._ctx.rpc.call(peer, Promote(ranks, retention), timeout_s / 2, tries=2) for peer in peers}
         if calls:
             await asyncio.wait(calls.values())

@@ -20,7 +20,6 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from evoring.model.errors import Unsure
-from evoring.peer.archive.losses import Tally
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
@@ -47,7 +46,6 @@ RIDING_BYTES = 600
 SPACING_S = 0.05
 CATCH_UP_S = 1.0
 OUT_OF_TOUCH_S = 4.5
-DOUBTS_TOLD = 4
 GROUPS_SETTLED = 4  # a census tells every peer how far the claims of so many groups are settled
 
 
@@ -65,7 +63,6 @@ class GroupCount(Message, frozen=True):
     as_of: float
     summary: Summary
     table: ProgressSnapshot  # without rows
-    doubts: list[Tally]  # a few that only this group may know of
 
 
 class CountGroup(Request[GroupCount], frozen=True):
@@ -142,8 +139,8 @@ class Census:
         self._ctx.rpc.tell([heartbeat.holder], Publish(None, table))
         return []
 
-    async def take(self, polled: list[bytes] | None = None) -> list[Tally]:
-        """`polled` are the answers to `request_for_the_poll`. Gives some tallies that the groups have in doubt."""
+    async def take(self, polled: list[bytes] | None = None) -> None:
+        """`polled` are the answers to `request_for_the_poll`."""
         ctx, progress = self._ctx, self._progress
         config, era, began = ctx.config, ctx.rpc.clock.era, ctx.ring_time()
         groups, number = groups_of(config.everyone), progress.summary.number + 1
@@ -167,13 +164,13 @@ class Census:
         settled = {peer: claims for count in answers for peer, claims in count.summary.settled_claims.items()}
         stall = StallSum.sum([count.summary.stall for count in answers])
         summary = Summary(number, Signs.sum(signs), stall, settled) if len(groups) > 1 else None
+        acknowledged = progress.catalogue.publish()
         for group, count in zip(groups, counts, strict=True):
             if count:
-                table = replace(progress.heading(count.table.notes), sums=sums)
+                table = replace(progress.heading(count.table.notes), sums=sums, acknowledged=acknowledged)
                 if count.relay == ctx.me:
                     self._on_publish(Publish(summary, table, peerset.pack(group)), ctx.me)
                 ctx.rpc.tell([count.relay], Publish(summary, table, peerset.pack(group)))
-        return [tally for count in answers for tally in count.doubts]
 
     def _add_up(self, groups: tuple[PeerSet, ...], counts: list[GroupCount | None], former: Totals, sums: Sums) -> Sums:
         members, last = self._ctx.members, self._progress.sums
@@ -349,7 +346,6 @@ class Census:
             await self._collect(group)
         rows = progress.snapshot(group, progress.notes_digest).rows
         times = sorted(row.reported for row in current(ctx, rows) if ctx.members.is_alive(row.peer))
-        doubts = [tally for tally, lost in progress.doubts.lost.items() if not lost and sender != ctx.me]
         return GroupCount(
             relay=ctx.me,
             totals=Totals.sum(row.totals for row in rows),
@@ -357,7 +353,6 @@ class Census:
             as_of=times[len(times) // 10] if times else math.inf,
             summary=self._summary_of(group, request) if request.groups > 1 else Summary(),
             table=progress.heading(request.notes),
-            doubts=ctx.rng.sample(doubts, min(len(doubts), DOUBTS_TOLD)),
         )
 
     def _summary_of(self, group: PeerSet, request: CountGroup) -> Summary:
@@ -375,7 +370,8 @@ class Census:
         progress = self._progress
         progress.merge(result.table, summary=result.summary)
         if result.onward:
-            table = replace(progress.snapshot(notes=self._groups_notes), sums=result.table.sums)
+            table = progress.snapshot(notes=self._groups_notes)
+            table = replace(table, sums=result.table.sums, acknowledged=result.table.acknowledged)
             self._ctx.rpc.tell(peerset.unpack(result.onward) & self._ctx.members.up, Publish(result.summary, table))
 
     async def _on_ask_census(self, request: AskCensus, sender: int) -> Publish:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from evoring.model.causes import HEADLINE_CHARACTERS, latest
 from evoring.model.views import Cause
 from evoring.model.vitals import Build
-from evoring.peer.archive.losses import Doubts, Tally
+from evoring.peer.archive.catalogue import Catalogue, CatalogueNews
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
@@ -68,7 +68,7 @@ class ProgressSnapshot(Message, frozen=True):
     counts_from_s: float = 0.0  # `elapsed_s` does; see `clock`
     sums: Sums | None = None
     notes: int = 0  # the sender's `notes_digest`
-    doubts: tuple[tuple[Tally, int], ...] = ()
+    acknowledged: CatalogueNews | None = None
 
 
 class Summary(Message, frozen=True):
@@ -85,7 +85,9 @@ def former_total(config: Config, known: Mapping[int, Account]) -> Totals:
 
 
 class ProgressTable:
-    def __init__(self, ctx: Context, own_row: Callable[[], Row | None], on_merged: Callable[[], None]) -> None:
+    def __init__(
+        self, ctx: Context, catalogue: Catalogue, own_row: Callable[[], Row | None], on_merged: Callable[[], None]
+    ) -> None:
         self.rows: dict[int, Row] = {}
         self.history: list[Sample] = []
         self.sums = Sums()
@@ -93,7 +95,7 @@ class ProgressTable:
         self.others_evaluations = 0
         self.clock = RunClock()
         self.stall = Stall()
-        self.doubts = Doubts()
+        self.catalogue = catalogue
         self.sharing = 0  # the highest number of one; see `shares`
         self.causes: tuple[Cause, ...] = ()  # of the latest failures, newest first
         self.builds: dict[int, Build] = {}
@@ -229,6 +231,7 @@ class ProgressTable:
             sharing=self.sharing,
             counts_from_s=self.clock.counts_from_s,
             notes=self.notes_digest,
+            acknowledged=self.catalogue.news(),
         )
 
     def snapshot(self, peers: Iterable[int] | None = None, notes: int | None = None) -> ProgressSnapshot:
@@ -243,17 +246,11 @@ class ProgressTable:
         displaced = tuple(row for sessions in self._displaced.values() for row in sessions.values())
         table = replace(self.snapshot(), history=list(self.history), displaced=displaced, sums=self.sums)
         self.builds = table.builds
-        return replace(table, doubts=tuple(self.doubts.lost.items()))
+        return table
 
     def _write_own_row(self) -> None:
         if row := self._own_row():
-            self._put(row)
-
-    def _put(self, row: Row) -> None:
-        known, self.rows[row.peer] = self.rows.get(row.peer), row
-        if known and (tally := known.archived):
-            is_continued = row.session == known.session and row.archived and row.archived.span == tally.span
-            self.doubts.add(None if is_continued else tally)
+            self.rows[row.peer] = row
 
     def merge(self, *tables: ProgressSnapshot, summary: Summary | None = None) -> None:
         """A `summary` belongs to the census whose sums the table has."""
@@ -263,8 +260,6 @@ class ProgressTable:
             self._write_own_row()
         rows, config = self.rows, self._ctx.config
         gone = [peer for peer in rows if peer not in config.by_id and config.is_former(peer)]
-        for peer in gone:
-            self.doubts.add(rows[peer].archived)
         accounts = [(peer, Account(rows.pop(peer).totals)) for peer in gone]
         accounts += (each for table in tables for each in table.former.items())
         if accounts or config is not self._merged_under:
@@ -309,7 +304,7 @@ class ProgressTable:
                 or row.incarnation > known.incarnation
                 or (row.incarnation == known.incarnation and row.tick > known.tick)
             ):
-                self._put(row)
+                rows[row.peer] = row
                 if known is not None and row.session != known.session:
                     self._displace(known)
                 elif row.peer in self._displaced and self._has_reported(row.peer):
@@ -318,13 +313,13 @@ class ProgressTable:
                 self._displace(row)
         for row in snapshot.displaced:
             self._displace(row)
-        for tally, lost in snapshot.doubts:
-            self.doubts.add(tally, lost)
 
     def _merge_heading(self, snapshot: ProgressSnapshot) -> None:
         self.clock.merge(snapshot.counts_from_s, snapshot.elapsed_s)
         self.stall.merge(snapshot.improvement)
         self.sharing = max(self.sharing, snapshot.sharing)
+        if snapshot.acknowledged:
+            self.catalogue.hear(snapshot.acknowledged)
         if snapshot.causes and snapshot.causes != self.causes:
             self._merge_causes(snapshot.causes)
         if snapshot.history:

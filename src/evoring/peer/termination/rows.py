@@ -4,7 +4,7 @@ import typing
 
 from evoring.model.views import InFlight, Outcome
 from evoring.model.vitals import Vitals
-from evoring.peer.archive.losses import Tally
+from evoring.peer.archive.losses import Cells
 from evoring.peer.membership.totals import Totals
 from evoring.peer.rpc.calls import Message
 from evoring.peer.saved.manifest import Losses
@@ -54,7 +54,8 @@ class Row(Message, frozen=True, gc=False):
     lacks: int = 0  # see `watchdog`
     missing_files: int = 0  # of the history
     reported: float = 0.0  # when, by the ring's clock
-    archived: Tally | None = None  # in its own segment
+    cells_held: tuple[Cells, ...] = ()  # for this and the next, see `archive.losses`
+    doubts_its_segment: bool = False
 
     @property
     def totals(self) -> Totals:

@@ -47,6 +47,7 @@ class Flag(enum.IntEnum):
     AT_ITS_LIMIT = 20  # of evaluations
     HAS_LAST_COUNTS = 21
     UNHEARD = 22  # it is up, but its row does not change
+    DOUBTS_ITS_SEGMENT = 23
 
 
 LACKS = (Flag.NO_ACTIVITY, Flag.NO_WORK, Flag.NO_COPIES, Flag.NO_DELIVERIES)
@@ -136,6 +137,8 @@ def flagged(ctx: Context, rows: Iterable[Row], flag: Flag) -> PeerSet:
             rows = current(ctx, [row for row in rows if row.disk_fails])
         case Flag.WAITS:
             rows = current(ctx, [row for row in rows if row.waits])
+        case Flag.DOUBTS_ITS_SEGMENT:
+            rows = current(ctx, [row for row in rows if row.doubts_its_segment])
         case Flag.FORGETS_IDS:
             rows = [row for row in rows if row.forgets_ids]
         case Flag.STUCK:

@@ -1,0 +1,39 @@
+# The catalogue of acknowledged entries
+
+## The problem
+
+`lost_entries` was [inferred from a tally](bugs/status-calls-a-ring-with-lost-entries-healthy.md) of each segment: a count and four ids. On real peers it said 33 for 110, and 138 for 97.
+It said 0 if later entries made up the number, or if the entry was newer than its owner's last row. `status` then called the ring healthy.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Grow-only counts of acknowledgements, against the distinct entries held | Not built. Two peers can acknowledge one entry: a submit that is retried across a partition, or a holder that steps in for the owner. Only the id shows that they are the same, so the alarm would never end |
+| A sketch that gives the difference of two sets, such as an invertible Bloom filter | Not built. Adding a key twice corrupts it, so it has the same fault |
+| A sample of the ids, which does merge | Not built. It misses small losses |
+| Each segment's ids on a few more peers | Not built. Those lists need placement and repair of their own, and a wave that takes a third of the ring takes some of them |
+| **Every key on every peer** | Chosen |
+
+We had [rejected the last](recover.md#counting-what-was-lost) for its size: 800,000 ids after three weeks. That was a wrong guess. The first 8 bytes of an id tell it apart, so those take 6.4 MB in a sorted array.
+Each leader already goes to every peer, with a label of 40 bytes. The keys ride on the census, so they add no message. Only the two witnesses cost one each, for a submit or a batch of promotions.
+
+With the keys the question is plain: which of these does nobody hold? A member asks it of its own segment, from memory, and the ring is polled only while the answer is not the known one. So a loss that has been counted costs no more polls, where the tally cost two every 5 s for ever.
+
+Two things came up while building it.
+
+- **A member that is down.** To wait for every member would hide all losses in a fleet where one is always down. To wait only for the usual holders raises a false alarm if a stand-in has the last copy. So each row names the parts of the ring in which its peer has entries, and only those wait.
+- **A lost leader that comes back from an island** came back as a plain leader, and was dropped again once the floor passed it. A holder now pins any entry that is in the catalogue.
+
+## What cannot be counted
+
+A loss shows only if some survivor knows that the entry existed. Take two runs that differ in one submit, and stop every peer that has heard of it. The survivors are in the same state in both runs, so they give the same count, and one is wrong.
+More witnesses only move that line, unless an acknowledgement waits for every peer. At the acknowledgement the holders know, and two random other peers are told. After the next census all live peers know, and 2 s later their disks do.
+
+A member that is down may have taken a copy as a stand-in in the seconds since its last row. If all other copies are then lost, that entry is counted until the member returns.
+
+Two ids with the same first 8 bytes count as one. Among 800,000 entries that has a chance of 2 in 100 million.
+
+## Checks
+
+`tests/peer/test_lost_entries.py` and `test_uncounted_losses.py` compare the count with the `archived` events and the disks, in the simulator. In those runs the tally said 38 for 53, 60 for 65, and three times 0 for 1.

@@ -1,0 +1,216 @@
+"""The key of every acknowledged entry, which every peer keeps, so that an entry's loss leaves a trace (see `losses`).
+
+A key is *fresh* at first. Its holders know it, and so do two *witnesses* that hold no copy. Fresh keys go up with the
+next census, which *publishes* them to all, with the fingerprint of all that were published. A peer that has missed some
+then sees that its own differs, and reconciles with another: they divide each span in which they differ, until it is
+small enough to list. Keys merge in any order, and one that is acknowledged twice counts once.
+
+The latest verdict on which keys are lost travels in the same way.
+"""
+
+import itertools
+import sqlite3
+from collections.abc import Collection, Iterable
+
+from evoring.peer.archive.keyset import Fingerprint, KeySet, fingerprint, key_of
+from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.context import Context
+from evoring.peer.membership.config import KEYS, Span
+from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
+from evoring.peer.storage import meta
+from evoring.peer.storage.archive import Retention
+
+PREFIX = "catalogue/"
+VERDICT_KEY = "lost"
+WITNESSES = 2
+KEYS_PER_CENSUS = 4096
+KEYS_PER_PART = 400  # on disk, where only the last part is written again
+KEYS_PER_REPLY = 1 << 15
+SPANS_PER_REQUEST = 256
+BRANCHES = 16
+LISTED = 64  # a span with so few keys is not divided
+DIFFERENCES_BORNE = 1  # two censuses at once make one that soon passes
+PEERS_COMPARED = 3  # after a wave of lost disks, one may know no more
+COMMIT_DELAY_S = 2.0
+EVERYWHERE: Span = (0, 0)
+
+
+class Verdict(Request[None], frozen=True, order=True):
+    number: int = 0  # one more than that of the verdict before
+    lost: tuple[int, ...] = ()
+
+
+class Edition(Message, frozen=True):
+    """Peers that have the same one know the same."""
+
+    published: Fingerprint
+    verdict: tuple[int, Fingerprint]
+
+
+class CatalogueNews(Message, frozen=True):
+    keys: list[int]
+    edition: Edition | None = None  # the sender's, if these keys are hereby published
+
+
+class Witness(Request[None], frozen=True):
+    keys: list[int]
+
+
+class Compared(Message, frozen=True):
+    keys: list[int]
+    unsettled: list[Span]
+    verdict: Verdict | None  # if it is not the asker's
+
+
+class CompareKeys(Request[Compared], frozen=True):
+    spans: list[tuple[Span, Fingerprint]]
+    verdict: tuple[int, Fingerprint]
+    is_mutual: bool  # the receiver is to take what it lacks, too
+
+
+class Catalogue:
+    def __init__(self, ctx: Context, archive: ArchiveStore) -> None:
+        self.published = KeySet()
+        self.fresh: dict[int, None] = {}
+        self.lost = KeySet()
+        self.is_current = False  # since its start, this peer has had all that a census in a majority published
+        self._ctx = ctx
+        self._archive = archive
+        self._verdict = self._saved_verdict = Verdict()
+        self._unsaved: list[int] = []
+        self._last_part: list[int] = []
+        self._full_parts = 0
+        self._differences = 0
+        self._is_saving = self._is_reconciling = False
+        archive.listeners.append(self._on_entry)
+        ctx.rpc.serve(Witness, lambda witness, _: self._note(witness.keys))
+        ctx.rpc.serve(CompareKeys, self._on_compare)
+
+    @property
+    def edition(self) -> Edition:
+        return Edition(self.published.fingerprint, (self._verdict.number, self.lost.fingerprint))
+
+    def acknowledge(self, ids: Iterable[bytes], holders: Collection[int]) -> None:
+        """The witnesses leave a trace even if all the holders fail before the next census."""
+        if keys := [key for key in map(key_of, ids) if key not in self.published]:
+            self._note(keys)
+            others = (peer for peer in self._ctx.members.others(WITNESSES + len(holders)) if peer not in holders)
+            self._ctx.rpc.tell(list(itertools.islice(others, WITNESSES)), Witness(keys))
+
+    def news(self) -> CatalogueNews | None:
+        return CatalogueNews(list(itertools.islice(self.fresh, KEYS_PER_CENSUS))) if self.fresh else None
+
+    def publish(self) -> CatalogueNews:
+        """For the peer that takes a census."""
+        self.add(keys := list(itertools.islice(self.fresh, KEYS_PER_CENSUS)))
+        return CatalogueNews(keys, self.edition)
+
+    def hear(self, news: CatalogueNews) -> None:
+        if news.edition is None:
+            self._note(news.keys)
+            return
+        self.add(news.keys)
+        self._differences = 0 if news.edition == self.edition else self._differences + 1
+        self.is_current |= not self._differences and self._ctx.members.margin >= 0
+        if self._differences > DIFFERENCES_BORNE * self.is_current:
+            self._reconcile_soon(self._ctx.members.others(PEERS_COMPARED), is_mutual=True)
+
+    def add(self, keys: list[int]) -> None:
+        """As published. Peers that lack them get them by reconciling."""
+        for key in keys:
+            self.fresh.pop(key, None)
+        self._unsaved += self.published.add(keys)
+        self._save_soon()
+
+    def judge(self, lost: Iterable[int]) -> Verdict:
+        self.accept(Verdict(self._verdict.number + 1, tuple(sorted(lost))))
+        return self._verdict
+
+    def accept(self, verdict: Verdict) -> None:
+        if verdict > self._verdict:
+            self._verdict, self.lost = verdict, KeySet(verdict.lost)
+            self._save_soon()
+
+    async def pull(self, peer: int, is_mutual: bool = False) -> bool:
+        """Whether this peer now has all that the other had published."""
+        spans, timeout_s = [EVERYWHERE], transfer_timeout_s(8 * KEYS_PER_REPLY)
+        while spans:
+            asked = [(span, fingerprint(self.published.within(span))) for span in spans[:SPANS_PER_REQUEST]]
+            request, is_mutual = CompareKeys(asked, self.edition.verdict, is_mutual), False
+            if (reply := await self._ctx.rpc.call(peer, request, timeout_s / 2, tries=2)) is None:
+                return False
+            self.add(reply.keys)
+            self.accept(reply.verdict or self._verdict)
+            spans[:SPANS_PER_REQUEST] = reply.unsettled
+        return True
+
+    async def load(self) -> None:
+        """Before the archive, whose acknowledged entries are fresh if they are not in here."""
+        store = self._ctx.store
+        parts = await store.read(lambda connection: meta.items(connection, PREFIX, list[int])) or {}
+        self.published.add(itertools.chain(*parts.values()))
+        self._full_parts = max((int(name.removeprefix(PREFIX)) for name in parts), default=0)
+        self._last_part = parts.get(f"{PREFIX}{self._full_parts}", [])
+        self._saved_verdict = await store.get(VERDICT_KEY, Verdict) or Verdict()
+        self.accept(self._saved_verdict)
+
+    def _on_entry(self, id: bytes) -> None:
+        """An acknowledged leader that was lost may come back from an island, and must then outlast the floor."""
+        if (label := self._archive.label(id)) and label.is_archived:
+            self._note([key_of(id)])
+        elif label and label.retention == Retention.LEADER and key_of(id) in self.published:
+            self._ctx.spawn(self._archive.promote([id], Retention.PINNED, COMMIT_DELAY_S))
+
+    def _note(self, keys: Iterable[int]) -> None:
+        self.fresh.update((key, None) for key in keys if key not in self.published)
+
+    def _reconcile_soon(self, peers: list[int], is_mutual: bool) -> None:
+        async def reconcile() -> None:
+            for peer in peers:
+                await self.pull(peer, is_mutual)
+            self._is_reconciling = False
+
+        if not self._is_reconciling:
+            self._is_reconciling = True
+            self._ctx.spawn(reconcile())
+
+    def _on_compare(self, request: CompareKeys, sender: int) -> Compared:
+        reply = Compared([], [], self._verdict if request.verdict != self.edition.verdict else None)
+        for span, theirs in request.spans:
+            if fingerprint(keys := self.published.within(span)) == theirs:
+                continue
+            if len(reply.keys) >= KEYS_PER_REPLY:
+                reply.unsettled.append(span)
+            elif len(keys) <= LISTED or (not theirs[0] and len(keys) <= KEYS_PER_REPLY):
+                reply.keys.extend(keys)
+            else:
+                width = (span[1] - span[0] - 1) % KEYS + 1
+                cuts = ((span[0] + width * at // BRANCHES) % KEYS for at in range(BRANCHES + 1))
+                reply.unsettled.extend(itertools.pairwise(cuts))
+        if request.is_mutual and Edition(request.spans[0][1], request.verdict) != self.edition:
+            self._reconcile_soon([sender], is_mutual=False)
+        return reply
+
+    def _save_soon(self) -> None:
+        if not self._is_saving and (self._unsaved or self._verdict is not self._saved_verdict):
+            self._is_saving = True
+            self._ctx.spawn(self._save())
+
+    async def _save(self) -> None:
+        """What fails is tried again with the next census."""
+        count, keys, verdict = len(self._unsaved), self._last_part + self._unsaved, self._verdict
+        parts = [keys[first : first + KEYS_PER_PART] for first in range(0, len(keys), KEYS_PER_PART)] or [[]]
+        values: dict[str, object] = {f"{PREFIX}{number}": part for number, part in enumerate(parts, self._full_parts)}
+        if verdict is not self._saved_verdict:
+            values[VERDICT_KEY] = verdict
+
+        def write(connection: sqlite3.Connection) -> bool:
+            for name, value in values.items():
+                meta.put(connection, name, value)
+            return True
+
+        if await self._ctx.store.write(write, COMMIT_DELAY_S):
+            del self._unsaved[:count]
+            self._full_parts += len(parts) - 1
+            self._last_part, self._saved_verdict = parts[-1], verdict
+        self._is_saving = False

@@ -1,0 +1,140 @@
+"""`lost_entries` is the number of acknowledged entries that no member holds, however they were lost."""
+
+import asyncio
+import random
+
+import pytest
+
+from evoring.model.search import ArchiveSettings
+from evoring.peer.archive.promotion import Promoter
+from evoring.peer.termination import groups
+from evoring.proving.faults import Kill
+from evoring.proving.sim.disk import Medium
+from evoring.proving.workload import Shape
+from tests.peer.test_census import ask
+from tests.peer.test_configure import follow
+from tests.peer.test_submits import ISLANDS, Inheriting, poor, submit_all
+from tests.peer.test_true_status import as_known
+from tests.peer.watched import calm, events, evolving
+
+PEERS = 12
+
+
+def ring(*faults, size=5, duration_s=60):
+    times = {"warm_up": 0, "duration_s": duration_s, "settle_s": 1, "finish_within_s": 1}
+    return calm(PEERS, ISLANDS, ArchiveSettings(size=size), workload=Shape(cost_s=0.5), faults=faults, **times)
+
+
+def holders_of(machines, id):
+    return [peer for peer, node in evolving(machines).items() if node.archive.label(id)]
+
+
+async def said(stage, machines):
+    return {(await ask(stage, machines[peer], as_known)).lost_entries for peer in evolving(machines)}
+
+
+async def wipe(machines, peers):
+    for peer in peers:
+        machines[peer].take_down("kill")
+    await asyncio.sleep(0.5)
+    for peer in peers:
+        machines[peer].medium = Medium()
+        machines[peer].launch([each.address for each in machines], "empty")
+
+
+async def an_entry(machines):
+    return bytes.fromhex((await machines[0].request("submit", poor(61)[-1])).id)
+
+
+@pytest.mark.parametrize("group_peers", [32, 5])
+def test_the_count_is_exact_in_a_young_ring_whose_lost_leaders_are_soon_passed(monkeypatch, group_peers):
+    monkeypatch.setattr(groups, "GROUP_PEERS", group_peers)
+
+    async def script(stage, machines):
+        await asyncio.sleep(20)
+        ids = sorted(label.id for node in evolving(machines).values() for label in node.archive.ranking)
+        await wipe(machines, {*holders_of(machines, ids[0]), *holders_of(machines, ids[len(ids) // 2])})
+        await asyncio.sleep(20)
+        held = {label.id.hex() for node in evolving(machines).values() for label in node.archive.ranking}
+        return held, stage.now(), await said(stage, machines)
+
+    run, (held, time, counts) = follow(ring(size=30), script, Inheriting(rise=0.1))
+    archived = {each.fields["id"] for each in events(run, "archived") if each.time < time}
+    assert len(archived - held) > 5 and counts == {len(archived - held)}
+
+
+def test_an_entry_whose_holders_are_wiped_as_it_is_acknowledged_is_counted(monkeypatch):
+    monkeypatch.setattr(Promoter, "run", lambda _: asyncio.sleep(0))
+
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        id = await an_entry(machines)
+        await wipe(machines, {0, *holders_of(machines, id)})
+        await asyncio.sleep(20)
+        return holders_of(machines, id), await said(stage, machines)
+
+    assert follow(ring(size=1), script, Inheriting())[1] == ([], {1})
+
+
+@pytest.mark.parametrize("one_is_down", [False, True])
+def test_one_lost_entry_is_counted_though_later_ones_outnumber_it(one_is_down):
+    """A member that is down holds the count back only where it may have a copy."""
+
+    async def script(stage, machines):
+        await submit_all(machines, poor(60))
+        id = await an_entry(machines)
+        await asyncio.sleep(15 - stage.now())
+        holders, nodes = holders_of(machines, id), evolving(machines)
+        for peer in holders:
+            await ask(stage, machines[peer], lambda api: api.node.archive.drop([api.node.archive.label(id)]))
+        owner = nodes[0].ctx.members.owner_of(id)
+        if one_is_down:
+            spans = set(nodes[owner].archive.segments)
+            machines[next(peer for peer in nodes if spans.isdisjoint(nodes[peer].archive.segments))].take_down("kill")
+        await submit_all([machines[owner]], poor(120)[61:])
+        await asyncio.sleep(20)
+        return holders_of(machines, id), await said(stage, machines)
+
+    assert follow(ring(size=1), script, Inheriting())[1] == ([], {1})
+
+
+def test_nothing_is_called_lost_while_the_member_with_the_last_copy_is_down():
+    """It took its copy as a stand-in, and is no usual holder."""
+
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        id = await an_entry(machines)
+        usual = holders_of(machines, id)
+        far = next(peer for peer in reversed(list(evolving(machines)[0].writer.nearest(id, 5))))
+        (record,) = await ask(stage, machines[usual[0]], lambda api: api.node.archive.get([id]))
+        retention = evolving(machines)[usual[0]].archive.label(id).retention
+        await ask(stage, machines[far], lambda api: api.node.archive.put([record], {id: retention}))
+        await asyncio.sleep(5)
+        machines[far].take_down("kill")
+        for peer in usual:
+            await ask(stage, machines[peer], lambda api: api.node.archive.drop([api.node.archive.label(id)]))
+        await asyncio.sleep(20)
+        return holders_of(machines, id), await said(stage, machines)
+
+    assert follow(ring(size=1), script, Inheriting())[1] == ([], {0})
+
+
+def test_peers_that_have_missed_different_keys_all_get_them_and_keep_them_over_a_power_cut():
+    keys = [random.Random(peer).sample(range(1 << 62), 1000) for peer in range(3)]
+
+    async def add(api):
+        api.node.catalogue.add([key * 4 for key in keys[api.node.ctx.me]])
+
+    def lacking(machines):
+        nodes = evolving(machines).values()
+        return [sum(key * 4 not in node.catalogue.published for some in keys for key in some) for node in nodes]
+
+    async def script(stage, machines):
+        await asyncio.sleep(5)
+        for peer in range(3):
+            await ask(stage, machines[peer], add)
+        await asyncio.sleep(50 - stage.now())
+        return lacking(machines)
+
+    faults = (Kill(at_s=34, for_s=1, victims=tuple(range(PEERS))),)
+    assert follow(ring(*faults, duration_s=55), script, Inheriting())[1] == [0] * PEERS
