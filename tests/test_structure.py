@@ -60,8 +60,8 @@ PEER_PARTS = [
 
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.
 PURE_MODULES = {
-    "bisect", "collections", "contextlib", "dataclasses", "enum", "functools", "hashlib", "heapq", "itertools", "math",
-    "msgspec", "statistics", "struct", "typing", "zlib", "evoring.model", "evoring.peer",
+    "array", "bisect", "collections", "contextlib", "dataclasses", "enum", "functools", "hashlib", "heapq", "itertools",
+    "math", "msgspec", "statistics", "struct", "typing", "zlib", "evoring.model", "evoring.peer",
 }  # fmt: skip
 PURE_NAMES = {
     "asyncio": {
