@@ -92,6 +92,34 @@ def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch, mb_s, lea
     assert age_s < 15 and made > least_made
 
 
+def greatest_age_and_evaluations(mb_s, evaluators, cost_s, duration_s):
+    async def script(ask, machines):
+        ages = []
+        await asyncio.sleep(5)
+        for _ in range(duration_s - 7):
+            await asyncio.sleep(1)
+            nodes = evolving(machines)
+            copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
+            ages.append(nodes[0].ctx.wall_clock() - max(copies))
+        return max(ages), nodes[0].state.evaluations
+
+    islands, workload = IslandSettings(population=2, founders=2), replace(BUSY, cost_s=cost_s, fill_cost_s=cost_s)
+    scenario = busy_ring(islands, ArchiveSettings(size=12), duration_s=duration_s, mb_s=mb_s)
+    ring = replace(scenario.ring, evaluators=evaluators)
+    return play(replace(scenario, ring=ring, workload=workload, settle_s=1), script, must_pass=False)[1]
+
+
+def test_the_newest_copy_stays_current_though_each_result_fills_the_link_for_a_second():
+    age_s, made = greatest_age_and_evaluations(mb_s=0.4, evaluators=3, cost_s=1, duration_s=52)
+    assert age_s < 15 and made > 7
+
+
+def test_long_evaluations_keep_more_evaluators_busy_than_the_link_could_serve_at_once():
+    """Three copies of sixteen results take over six seconds, and are needed only twice a minute."""
+    age_s, made = greatest_age_and_evaluations(mb_s=3, evaluators=16, cost_s=30, duration_s=115)
+    assert age_s < 15 and made > 40
+
+
 def test_a_backlog_of_large_leaders_does_not_hold_up_the_finish():
     islands, archive = IslandSettings(count=1, population=2, founders=2), ArchiveSettings(disk_mb=5000)
     run = watch(busy_ring(islands, archive, Stop(at_s=40), duration_s=41), must_pass=False)

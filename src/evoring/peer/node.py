@@ -108,6 +108,7 @@ class Node:
             self.state.snapshot,
             self.restart.take_from,
             self.offers,
+            self.transfer.uplink,
             self.history.is_falling_behind,
         )
         self.replica = SavedStateReplica(

@@ -25,7 +25,7 @@ from evoring.model.record import Record
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore, Rank
 from evoring.peer.context import Context
-from evoring.peer.copies.credit import UNASKED_BYTES, Priority
+from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.records import first_that_fit, pull_one
 from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership.placement import FALLBACKS
@@ -160,7 +160,7 @@ class Writer:
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
         """A large record goes without its body, which the receiver pulls within its credit."""
         rpc, record, timeout_s = self._ctx.rpc, request.record, self._timeout_s(request.record)
-        if len(record.body) <= UNASKED_BYTES or peer == self._ctx.me:
+        if len(record.body) <= self._transfer.uplink.unasked_bytes or peer == self._ctx.me:
             return rpc.call(peer, request, timeout_s)
         self._lent.append(request)
         headed = replace(request, record=replace(record, body=b""))

@@ -2,10 +2,14 @@
 
 Each batch takes one of a few slots, in the order of asking, so every transfer gets its turn and none starves. Priority
 decides how large that turn is, as in deficit round robin: while the link is full, a transfer that is less urgent than
-another gets a sixteenth of a slot. On a link with room to spare, all get whole slots.
+another gets a sixteenth of a slot, or half if it is the first copy of an island's change. On a link with room to spare,
+all get whole slots.
 
 A slot shrinks when batches take long, so that the queue on a narrow link stays at about a second. The sender measures
 each receiver apart, since the narrow link may be that receiver's own.
+
+A new result or change that the link carries in a moment is sent without credit, which saves a round trip. Anything
+larger would overtake more urgent copies, and make their slots shrink.
 """
 
 import asyncio
@@ -19,15 +23,20 @@ from dataclasses import dataclass
 from evoring.peer.waiting import now
 
 BATCH_BYTES = 1_000_000  # the largest slot
-UNASKED_BYTES = 500_000  # a new result or change up to this size is sent without credit, which saves a round trip
+UNASKED_BYTES = 500_000  # the most that is sent without credit
+UNASKED_S = 0.1
 LEAST_BATCH_BYTES = 32_000
 SLOTS_PER_PEER = 2  # so that one peer that has stalled cannot take them all
 YIELDING_SHARE = 16
+FIRST_COPY_SHARE = 2  # it has a deadline of its own, and admission keeps it small
 FULL_LINK_S = 0.3  # a batch that takes longer has waited for the link
 FULL_FOR_S = 3.0
 MEASURED_FOR_S = 10.0
 QUEUE_S = 1.0
 BETWEEN_BATCHES_S = 1.0  # a transfer counts as active for this long after a batch
+FIRST_GUESS = 100_000, 0.1  # bytes and seconds, which count as a batch of islands
+HALF_LIFE_BYTES = 2_000_000  # a batch's weight in the measured speed halves after so many more, or after so long in use
+HALF_LIFE_S = 3.0
 
 
 class Priority(enum.IntEnum):
@@ -36,9 +45,10 @@ class Priority(enum.IntEnum):
     LAST_COPY = 0  # acknowledged entries that no other holder has confirmed
     ENTRIES = 1  # other acknowledged entries
     FIRST_COPY = 2  # of a change to a peer's islands, or the islands of a peer that is restarting
-    LEADERS = 3
-    FURTHER_COPIES = 4  # of islands, and of the best
-    HISTORY = 5
+    LATE_COPIES = 3  # further copies of islands, which have yielded for long enough
+    LEADERS = 4
+    FURTHER_COPIES = 5  # of islands, and of the best
+    HISTORY = 6
 
 
 class Credit:
@@ -78,15 +88,26 @@ class Uplink:
         self._active: Counter[Priority] = Counter()
         self._active_until = dict.fromkeys(Priority, -math.inf)
         self._last_full = Path()  # it stands for the paths that have not been measured lately
+        self._carried: tuple[float, float] = FIRST_GUESS
+        self._carried_at = -math.inf
+
+    @property
+    def bytes_per_s(self) -> float:
+        """What the copies of islands have got lately, to all receivers together, while any was on its way."""
+        return self._carried[0] / self._carried[1]
+
+    @property
+    def unasked_bytes(self) -> float:
+        return min(max(UNASKED_S * self.bytes_per_s, LEAST_BATCH_BYTES), UNASKED_BYTES)
 
     def room_bytes(self, priority: Priority, receiver: int) -> int:
         return self._room_bytes(priority, self._path_to(receiver))
 
     def _path_to(self, receiver: int) -> Path:
-        path = self._paths.get(receiver)
-        return (
-            path if path and now() - path.measured_at < MEASURED_FOR_S else Path(full_until=self._last_full.full_until)
-        )
+        if (path := self._paths.get(receiver)) and now() - path.measured_at < MEASURED_FOR_S:
+            return path
+        slot_bytes = max(int(QUEUE_S * self.bytes_per_s / 4), LEAST_BATCH_BYTES)
+        return Path(min(slot_bytes, Path.slot_bytes), self._last_full.full_until)
 
     def delay_s(self, size_bytes: int, priority: Priority) -> float:
         """About how long a blob may take because a link is full."""
@@ -96,7 +117,8 @@ class Uplink:
     def _room_bytes(self, priority: Priority, path: Path) -> int:
         more_urgent = (each for each in Priority if each < priority)
         yields = now() < path.full_until and any(self._active[p] or now() < self._active_until[p] for p in more_urgent)
-        return path.slot_bytes // (YIELDING_SHARE if yields else 1)
+        share = FIRST_COPY_SHARE if priority == Priority.FIRST_COPY else YIELDING_SHARE
+        return path.slot_bytes // (share if yields else 1)
 
     @contextlib.contextmanager
     def used_by(self, priority: Priority) -> Iterator[None]:
@@ -105,8 +127,12 @@ class Uplink:
         self._active[priority] -= 1
         self._active_until[priority] = now() + BETWEEN_BATCHES_S
 
-    def note_batch(self, receiver: int, size_bytes: int, took_s: float) -> None:
+    def note_batch(self, receiver: int, size_bytes: int, took_s: float, priority: Priority) -> None:
         """Takes the time from sending a batch until its receiver reported it. A small batch says little of the link."""
+        if priority in (Priority.FIRST_COPY, Priority.LATE_COPIES, Priority.FURTHER_COPIES):
+            used_s, self._carried_at = max(min(took_s, now() - self._carried_at), 1e-6), now()
+            kept = 0.5 ** (size_bytes / HALF_LIFE_BYTES + used_s / HALF_LIFE_S)
+            self._carried = kept * self._carried[0] + size_bytes, kept * self._carried[1] + used_s
         path = self._paths[receiver] = self._path_to(receiver)
         path.measured_at = now()
         if took_s > FULL_LINK_S:

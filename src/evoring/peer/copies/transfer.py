@@ -207,7 +207,7 @@ class Transfer:
                 await held.enter_async_context(self._out.slot(receiver))
             resolve(reply, batch)
             if is_large := _size_of(batch) > SMALL_BATCH_BYTES:
-                await self._until_reported(reported, receiver, _size_of(batch))
+                await self._until_reported(reported, receiver, _size_of(batch), priority)
         if is_large:
             del batch, reply
             await asyncio.sleep(LONGEST_REPEAT_S)  # a repeat of the pull may still be on its way
@@ -227,12 +227,14 @@ class Transfer:
                 return Batch(chunks, is_cut=True)
         return Batch(chunks)
 
-    async def _until_reported(self, reported: asyncio.Future[None], receiver: int, size_bytes: int) -> None:
+    async def _until_reported(
+        self, reported: asyncio.Future[None], receiver: int, size_bytes: int, priority: Priority
+    ) -> None:
         sent = now()
         while not (await asyncio.wait([reported], timeout=LONGEST_REPEAT_S / 2))[0] and now() < sent + PULL_S:
             if receiver != ANYONE and not self._ctx.members.is_alive(receiver):
                 return
-        self.uplink.note_batch(receiver, size_bytes, now() - sent)
+        self.uplink.note_batch(receiver, size_bytes, now() - sent, priority)
 
 
 def _size_of(batch: Batch) -> int:

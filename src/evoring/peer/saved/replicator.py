@@ -15,26 +15,29 @@ It is then kept current until the new one has its copy.
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
 say so afterwards, so the peer evaluates only while saving keeps up.
 
-It also breeds nothing while a change is late for its first copy, or while any copy or the history is about to be 15 s
-behind. That lasts for as long as the holder is healthy: up, answering, and with a disk that is neither failing nor very
-slow. A side without a majority waits only for the first copy, and a peer that is cut off for none (P7).
+It also begins no more evaluations than the link can copy in time (`admission.py`), and none while any copy or the
+history is about to be 15 s behind. That lasts for as long as the holder is healthy: up, answering, and with a disk that
+is neither failing nor very slow. A side without a majority waits only for the first copy, and a peer that is cut off
+for none (P7).
 """
 
 import asyncio
 import itertools
+import math
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from evoring.peer.context import Context
-from evoring.peer.copies.credit import UNASKED_BYTES, Priority
+from evoring.peer.copies.credit import Priority, Uplink
 from evoring.peer.copies.offers import Offers, Stored
 from evoring.peer.copies.records import first_that_fit
 from evoring.peer.copies.transfer import Blob, Wanted
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.saved import witness
+from evoring.peer.saved.admission import Admission
 from evoring.peer.saved.manifest import Manifest, SavedState, Session
 from evoring.peer.saved.messages import Delta, Holding, Whole
 from evoring.peer.saved.store import SavedStateStore
@@ -53,8 +56,6 @@ COMMIT_EVERY_S = 1.0
 COMMIT_WAIT_S = 0.5
 LAGGING_S = 6.0
 UNSAVED_S = 10.0
-OUTRUN_S = 1.5
-OUTRUN_BYTES = 1_000_000
 FALLING_BEHIND_S = 10.0
 OUTDATED_S = 5.0
 
@@ -80,21 +81,26 @@ class Replicator:
         take_snapshot: Callable[[tuple[int, ...]], SavedState],
         take_from: Callable[[int, Session | None], Awaitable[bool]],
         offers: Offers,
+        uplink: Uplink,
         is_history_behind: Callable[[], bool],
     ) -> None:
         """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
         self.is_running = False
         self.hurry = AutoResetEvent()
+        self.on_room: Callable[[], None] = lambda: None  # it has run out, or has changed since it did
         self.settled_claims = 0  # as in the newest version that is safe on another peer
         self._ctx = ctx
         self._snapshots = snapshots
         self._take_snapshot = take_snapshot
         self._take_from = take_from
         self._offers = offers
+        self._uplink = uplink
+        self._admission = Admission(uplink)
+        self._last_room = 0, math.inf  # what `room` was last asked, and gave
         self._is_history_behind = is_history_behind
         self._committed: _Taken | None = None
         self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
-        self._batches = self._saved_batches = self._copied_batches = 0
+        self._batches = self._saved_batches = 0
         self._saved_at = float("-inf")  # when the newest saved version was last the present one
         self._saved = asyncio.Event()
         self._committing: asyncio.Future[bool] | None = None
@@ -106,8 +112,6 @@ class Replicator:
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
-        self._copied_at = float("-inf")  # when the newest confirmed copy was taken
-        self._has_sent_much = False  # since a copy was last confirmed in good time, or with every result
         self._ailing: dict[int, Stored | None] = ctx.members.by_peer()  # holders that are silent or slow, or refuse
         self._redirected: dict[int, None] = ctx.members.by_peer()  # to a newer version, since they last confirmed one
         self._keeps_holders_until = float("-inf")
@@ -127,14 +131,24 @@ class Replicator:
         """Whether more work may be begun."""
         return now() - self._saved_at < UNSAVED_S
 
-    @property
-    def is_outrun(self) -> bool:
-        """Whether results come faster than the link carries their copies. Migrants come whatever this peer does."""
-        awaits_the_first = self._copied_batches < self._batches and self._has_sent_much and self._is_late
-        if awaits_the_first and any(map(self._is_healthy, (*self._confirmed, *self._sending))):
-            return True
+    def room(self, admitted: int) -> float:
+        """How many more evaluations may be under way, or under 0 if too many are.
+
+        `admitted` counts those that are, from their breeding on, and those that this session has made.
+        """
+        copies = {peer: taken.snapshot.manifest for peer, (taken, _) in self._sending.items()}  # a new holder's base
+        copies |= {peer: each.manifest for peer, each in self._confirmed.items()}
+        healthy = sorted(filter(self._is_healthy, copies), key=lambda peer: copies[peer].version.step)
+        awaited = healthy if self._ctx.members.margin >= 0 else healthy[-1:]
+        room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited})
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
-        return is_behind and self._ctx.members.margin >= 0
+        self._last_room = admitted, min(room, 0) if is_behind and self._ctx.members.margin >= 0 else room
+        return self._last_room[1]
+
+    def _review_the_room(self) -> None:
+        admitted, before = self._last_room
+        if min(before, after := self.room(admitted)) <= 0 and after != before:
+            self.on_room()
 
     def _is_healthy(self, holder: int) -> bool:
         return self._ctx.members.is_alive(holder) and holder not in self._ailing
@@ -145,11 +159,6 @@ class Replicator:
             return False
         since = confirmed.taken_at if confirmed else self._sending[holder][0].time
         return now() - since > FALLING_BEHIND_S and self._is_healthy(holder)
-
-    @property
-    def _is_late(self) -> bool:
-        """The newest copy. Slow disks must not pass for a full link."""
-        return now() - self._copied_at > OUTRUN_S + 2 * self._ctx.store.write_s
 
     async def until(self, condition: Callable[[], bool]) -> None:
         """For a condition that a save makes true."""
@@ -193,12 +202,15 @@ class Replicator:
         return first_that_fit(wanted.names, alive if may_move_on else offered.snapshot.records, room_bytes)
 
     def priority_of(self, holder: int) -> Priority:
-        """The first copy of a change goes to the healthy holder that lacks the least."""
+        """The first copy of a change, be it only a migrant, goes to the healthy holder that lacks the least."""
         taken_at = {peer: each.taken_at for peer, each in self._confirmed.items()}
-        uncopied = (peer for peer, (taken, _) in self._sending.items() if taken.batches > self._copied_batches)
+        newest = max(taken_at.values(), default=float("-inf"))
+        uncopied = (peer for peer, (taken, _) in self._sending.items() if taken.time > newest)
         healthy = filter(self._is_healthy, uncopied)
         first = max(healthy, key=lambda peer: taken_at.get(peer, float("-inf")), default=None)
-        return Priority.FIRST_COPY if holder == first else Priority.FURTHER_COPIES
+        if holder == first:
+            return Priority.FIRST_COPY
+        return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
 
     async def run(self) -> None:
         self.is_running = True
@@ -260,7 +272,9 @@ class Replicator:
         return holders + list(itertools.islice(displaced, empty))
 
     def _take(self, holders: list[int]) -> _Taken:
-        return _Taken(self._take_snapshot(tuple(holders)), now(), self._batches)
+        self._admission.note_version(snapshot := self._take_snapshot(tuple(holders)))
+        self._review_the_room()
+        return _Taken(snapshot, now(), self._batches)
 
     def _note_saved(self, taken: _Taken) -> None:
         self._saved_batches = max(self._saved_batches, taken.batches)
@@ -341,13 +355,11 @@ class Replicator:
         else:
             await self._take_from(holder, None)
         if stored == Stored.LACKS_THE_BASE:
-            self._has_sent_much |= sum(len(record.body) for record in snapshot.records.values()) > OUTRUN_BYTES
             stored = await self._offers.make(holder, Whole(self._ctx.me, snapshot.manifest), note)
         note(stored)
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
-            self._note_copied(taken)
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.pop(holder, None)
             self._overdue.pop(holder, None)
@@ -357,11 +369,11 @@ class Replicator:
         elif stored == Stored.CANNOT or (members.is_alive(holder) and not members.stays(members.me)):
             self._refusing[holder] = None  # a leaver waits for all its copies, so it also replaces a silent holder
         del self._sending[holder]
+        self._review_the_room()
 
     async def _offer_delta(self, holder: int, delta: Delta, note: Callable[[Stored], None]) -> Stored | None:
         ctx, size_bytes, once_within_s = self._ctx, sum(len(record.body) for record in delta.records), 0.0
-        self._has_sent_much |= size_bytes > OUTRUN_BYTES
-        if size_bytes > UNASKED_BYTES or holder in self._overdue or ctx.health.loss_s:
+        if size_bytes > self._uplink.unasked_bytes or holder in self._overdue or ctx.health.loss_s:
             delta = replace(delta, records=[])
         elif size_bytes:
             once_within_s = transfer_timeout_s(size_bytes)
@@ -376,11 +388,6 @@ class Replicator:
         if stored is None and size_bytes:
             self._overdue[holder] = None
         return stored
-
-    def _note_copied(self, taken: _Taken) -> None:
-        self._copied_at = max(self._copied_at, taken.time)
-        self._copied_batches = max(self._copied_batches, taken.batches)
-        self._has_sent_much &= self._is_late and self._copied_batches < self._batches
 
 
 def _delta(base: Manifest, snapshot: SavedState) -> Delta:

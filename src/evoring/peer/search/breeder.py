@@ -93,6 +93,7 @@ class Breeder:
         self._structure_bytes = 1  # the largest so far
         self._paused = self._is_running = self._is_passing_on = self._others_may_work = False
         self._all_started_by = now() + STARTING_S
+        replicator.on_room = wake.set
         ctx.rpc.serve(TakeOver, self._on_take_over)
 
     @property
@@ -238,13 +239,17 @@ class Breeder:
         for id in self._claimant.collect():
             self._take(id, Verdict.GRANTED, has_room=len(self._evaluating) < allowance)
         state.inherited.sort(key=lambda child: (child is not self._blamed, not child.waiting.has_advanced))
-        while state.inherited and self._claimed < min(allowance, self.failures.room):
+        under_way = len(self._breeding) + self._claimed
+        copyable = under_way + self._replicator.room(state.made + under_way)
+        if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
+            self._withdraw_children()
+        while state.inherited and self._claimed < min(allowance, self.failures.room, copyable - len(self._breeding)):
             if state.inherited[0] is not self._blamed and self._is_held_back():
                 break
             self._claim(state.inherited.pop(0))
-        is_held_back = self._is_held_back() or self._migration.is_behind or self._replicator.is_outrun
+        is_held_back = self._is_held_back() or self._migration.is_behind
         held = self._evaluator.held_failures()
-        room = 0 if is_held_back else min(self._ahead(self._cost_s) + held, allowance, self.failures.room)
+        room = 0 if is_held_back else min(self._ahead(self._cost_s) + held, allowance, self.failures.room, copyable)
         if room > 0 and self._repeats.stuck and not self._evaluating:
             self.failures.retry(self._evaluator.works)
         while self.failures.due and self._claimed < room:
