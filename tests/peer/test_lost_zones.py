@@ -122,10 +122,10 @@ def test_machines_in_other_zones_can_replace_the_first():
     assert 40 < times[2] == times[3] < 55
 
 
-def test_a_small_zone_that_misses_a_requeue_is_still_retired():
-    faults = Leave(at_s=1, victims=(0, 1)), Terminate(at_s=6, for_s=5, victims=tuple(range(2, 10)))
-    run, configs = followed(zoned(10, 5, *faults, duration_s=35))
-    assert sorted(retired_at(run)) == [0, 1] and configs[-1].lost_zone == LostZone("zone0", 2, 10)
+def test_a_zone_that_misses_a_requeue_is_retired_though_no_config_can_be_agreed_before():
+    faults = Leave(at_s=1, victims=(0, 1)), Terminate(at_s=6, for_s=5, victims=(2, 3, 4, 5))
+    run, configs = followed(zoned(6, 3, *faults, duration_s=35))
+    assert sorted(retired_at(run)) == [0, 1] and configs[-1].lost_zone == LostZone("zone0", 2, 6)
 
 
 def moving_split(first, second, at_s, heals):

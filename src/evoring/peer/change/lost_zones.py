@@ -17,10 +17,6 @@ from evoring.peer.membership.peerset import NOBODY, PeerSet
 WIDE_MARGIN = 3 / 4
 
 
-def is_wide(up: PeerSet, voters: PeerSet) -> bool:
-    return len(up & voters) >= WIDE_MARGIN * len(voters)
-
-
 def fallen(config: Config, absent: PeerSet) -> list[str]:
     """The largest first."""
     ids, zones = set(absent), config.zones if len(config.zones) > 1 else {}
@@ -42,7 +38,8 @@ def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet =
             counted -= peerset.of(config.zones[name])
         else:
             held |= peerset.of(config.zones[name])
-    return overdue - held if is_wide(up, counted) and config.is_larger_side(up) else NOBODY
+    is_wide = len(up & counted) >= WIDE_MARGIN * len(counted) and config.is_larger_side(up)
+    return overdue - held if is_wide else NOBODY
 
 
 def after_retiring(config: Config, retired: PeerSet) -> LostZone | None:

@@ -15,7 +15,7 @@ import itertools
 
 from evoring.model.errors import Unsure
 from evoring.peer.change.coordinator import Coordinator
-from evoring.peer.change.lost_zones import is_wide, may_retire
+from evoring.peer.change.lost_zones import may_retire
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.failure_detector import FailureDetector
@@ -79,7 +79,7 @@ class StandingOrder:
                 await self._coordinator.retire(
                     overdue, functools.partial(self._by_agreement, replies.answered, overdue)
                 )
-            elif is_wide(replies.answered, ctx.config.voters):
+            else:
                 self._log(overdue)
                 await register.decide(RunState(retired=peerset.pack(overdue)))
                 ctx.spawn(self._coordinator.ask())
