@@ -72,6 +72,21 @@ The tests plant each, and require a breach.
 | Catching up from any majority | Revival | 12 | 343 |
 | Voting in a superseded epoch | Revival | 8 | 67 |
 
+## Skipping the write-back of a best
+
+A change of config that has no use for the best does not write a newer one back, except in a joint round (`RunState.due_without_scores`). That came after the model, whose proposers always wrote back. Now they call the real rule,
+and may do either. One that skips also forgets the best, which allows more than the peers do.
+
+The rule is sound. A best that a read has returned is on a majority already, so only a change of voters needs to move it, and the joint round does. With that exception taken out, the best falls, and that stays as a planted bug.
+The scenes above that have both a change and a best were counted before this. These were run again, or are new:
+
+| Peers | Scene | Lost disks | States |
+|---|---|---|---|
+| 4 | A voter is replaced while a best is written | 0 | 19,441 |
+| 3 | A founder is joined by two, and a best | 1 | 22,703 |
+| 5 | Two voters are replaced, and a best | 0 | 36,438 |
+| 3 | A change of a setting, and a best | 2 | 203,659 |
+
 ## Founding, and the choice of the next config
 
 Two smaller models stand beside the register's. They take it as given that a config is agreed.

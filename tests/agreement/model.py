@@ -7,6 +7,7 @@ the model allows more than the peers do, and leaves out what cannot help an adve
 - Gossip can bring an asker any state that was ever written. So a peer holds only what it has synced for a vote, and an
   old disk is an empty one that gossip fills again. A round without a quorum is gossip too.
 - A read quorum of the committee may answer a read of any state that is not joint, whether or not that was committed.
+- A proposer that may skip the write-back of a best may also make it, as the finish does. If it skips, it forgets it.
 - A restart that loses nothing only keeps a peer from voting, as does a message that is lost.
 - Crash vectors only make peers abstain. A peer abstains from a round if it has restarted since the round began, or has
   registered the restart of one who had voted in it. Nobody inherits a vector.
@@ -182,19 +183,25 @@ class Model:
         if not has_quorum:
             yield world._replace(askers=(*world.askers, asker))
         elif asker.role != Role.RECOVERY:
-            yield self._go_on(world, asker)
+            yield from self._go_on(world, asker)
 
     def meets(self, votes: int, committees: tuple[tuple[int, int], ...]) -> bool:
         return all((committee & ~votes).bit_count() < needed for committee, needed in committees)
 
-    def _go_on(self, world: World, asker: Asker) -> World:
+    def _go_on(self, world: World, asker: Asker) -> Iterator[World]:
         """After a round with a quorum, as `Register.read_with_writeback` and `Reconfigurer.change` do."""
         states, view = self.states, self.states.views[asker.known]
         world = world._replace(committed=(max(world.committed[0], view.epoch), world.committed[1] or view.has_best))
         if asker.role == Role.WRITER:
-            return world
+            yield world
+            return
         if not asker.writes_back and asker.read != asker.known:
-            return world._replace(askers=(*world.askers, Asker(asker.role, asker.count, asker.read, asker.read, True)))
+            yield world._replace(askers=(*world.askers, Asker(asker.role, asker.count, asker.read, asker.read, True)))
+        if asker.writes_back or states.may_skip_the_write_back(asker.known, asker.read):
+            yield self._advance(world, asker)
+
+    def _advance(self, world: World, asker: Asker) -> World:
+        states = self.states
         following = states.advance(asker.known, asker.count, self.scene.changes[asker.count - 1])
         if following is None:
             return world

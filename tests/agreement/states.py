@@ -57,6 +57,7 @@ class States:
         self._numbers: dict[bytes, int] = {}
         self.merge = functools.cache(self._merge)
         self.advance = functools.cache(self._advance)
+        self.may_skip_the_write_back = functools.cache(self._may_skip_the_write_back)
         self.choices = functools.cache(self._choices)
         self.empty = self.number(RunState())
         self.best = self.number(RunState(best=Best(1.0, b"best", b"")))
@@ -81,6 +82,9 @@ class States:
 
     def _merge(self, one: int, other: int) -> int:
         return self.number(self.real[one].merge(self.real[other]))
+
+    def _may_skip_the_write_back(self, written: int, read: int) -> bool:
+        return self.real[written].dominates(self.real[written].due_without_scores(self.real[read]))
 
     def promise(self, known: int, count: int) -> int:
         agreement = replace(self.real[known].agreement, promised=(count, 0))

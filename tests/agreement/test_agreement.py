@@ -29,6 +29,10 @@ def ignoring_higher_promises(self, number, config, propose):
     return ADVANCE(replace(self, promised=min(self.promised, number)), number, config, propose)
 
 
+def never_writing_back_the_best(self, read):
+    return replace(read, best=self.best, floor=self.floor)
+
+
 def hearing_a_majority(self, config):
     return peerset.of(id - 1 for id in config.voters if id)
 
@@ -44,6 +48,7 @@ LOST_DISK = Scene(3, best=True, restarts=1)
 BUGS = {
     "no joint quorum": (Agreement, "electorates", lambda self, config: (config.voters,), REPLACEMENT),
     "transferred at once": (Agreement, "on", classmethod(lambda cls, config: cls(config.version)), REPLACEMENT),
+    "a joint round skips the best": (RunState, "due_without_scores", never_writing_back_the_best, REPLACEMENT),
     "the accepted proposal is ignored": (Agreement, "advance", ignoring_the_accepted, SHORT["two proposers"]),
     "a higher promise is ignored": (Agreement, "advance", ignoring_higher_promises, SHORT["two proposers"]),
     "no crash vector": (Model, "register", lambda self, world, peer, restarted: world, LOST_DISK),
@@ -65,6 +70,7 @@ BUGS = {
     ),
 }
 BREACHES = {
+    "a joint round skips the best": {BEST_FELL},
     "the accepted proposal is ignored": {TWO_CONFIGS},
     "a higher promise is ignored": {TWO_CONFIGS},
     "no crash vector": {BEST_FELL},
@@ -81,6 +87,14 @@ def test_a_planted_bug_is_found(name, monkeypatch):
     outcome = explore(Model(scene))
     print(f"{name}: {outcome.states:,} states, {len(outcome.trace) - 1} steps", *outcome.trace, sep="\n    ")
     assert outcome.breach in BREACHES.get(name, {BEST_FELL, REVIVED})
+
+
+def test_the_scenes_have_proposers_that_skip_the_write_back_of_a_best():
+    model = Model(REPLACEMENT)
+    asked, answers = model.states.may_skip_the_write_back, set()
+    model.states.may_skip_the_write_back = lambda *states: answers.add((states, asked(*states))) or asked(*states)
+    explore(model)
+    assert {may for (written, read), may in answers if written != read} == {True, False}
 
 
 def test_the_known_limit_takes_four_snapshots_during_one_recovery():

@@ -318,7 +318,6 @@ class Register:
         `thorough` also waits for the rest of the live peers. `caught_up` counts only caught-up voters. With `present`,
         all of those peers must agree, the votes of the others are taken as given, and lost disks count again.
         Without `with_scores`, a newer best or floor is not written back, which would take a second round of syncs.
-        The round that brings the state across to new voters always writes them back.
         """
         deadline = now() + READ_S
         read: RunState | None = None
@@ -340,11 +339,7 @@ class Register:
             elif self.has_quorum(replies, caught_up):
                 if read is None or read.agreement.version != config.version:
                     read = written.merge_across_epochs(replies.answer.run_state or written)
-                due = (
-                    read
-                    if with_scores or not written.agreement.transferred
-                    else replace(read, best=written.best, floor=written.floor)
-                )
+                due = read if with_scores else written.due_without_scores(read)
                 if written.dominates(self._trimmed(due)):
                     if self.has_quorum(replies, caught_up=True):
                         self.last_committed = self._trimmed(self.last_committed.merge_across_epochs(written))
