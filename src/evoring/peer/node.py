@@ -227,7 +227,7 @@ class Node:
     def _wire_the_changes(self, seeds: Sequence[str], ports: Ports) -> None:
         ctx, register, reconfigurer = self.ctx, self.register, self.reconfigurer
         coordinator = self.coordinator = Coordinator(
-            ctx, register, reconfigurer, self.progress.accounts, self.census.accounts_of
+            ctx, register, reconfigurer, self.progress.accounts, self.census.accounts_of, lambda: self.progress.is_whole
         )
         self.joining = Joining(ctx, register, coordinator, self.repair.intake, seeds, ports.seat, ports.unnamed_seat)
         self.generations = Generations(ctx, register, reconfigurer)

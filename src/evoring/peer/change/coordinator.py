@@ -63,12 +63,14 @@ class Coordinator:
         reconfigurer: Reconfigurer,
         accounts: Callable[[], Mapping[int, Account]],
         fetch_accounts: Callable[[PeerSet], Awaitable[Mapping[int, Account]]],
+        has_all_rows: Callable[[], bool],
     ) -> None:
         self._ctx = ctx
         self._register = register
         self._reconfigurer = reconfigurer
         self._accounts = accounts
         self._fetch_accounts = fetch_accounts
+        self._has_all_rows = has_all_rows
         self._fetched: dict[int, Account] = ctx.members.by_peer()
         self._applications: list[Application] = []  # whose askers are waiting
         self._places: dict[int, Place] = {}  # likewise
@@ -207,7 +209,8 @@ class Coordinator:
         totals = self.totals()
         if any(peer not in totals for peer in committed.config.everyone & peerset.unpack(committed.run_state.retired)):
             return committed.config
-        wishes = {peer: wish for peer, wish in self._wishes().items() if wish != Wish.GO or peer in totals}
+        final = totals if self._has_all_rows() else self._fetched  # a leaver sends its last row only to its group
+        wishes = {peer: wish for peer, wish in self._wishes().items() if wish != Wish.GO or peer in final}
         seen = Seen(
             wishes,
             self._ctx.members.up,
