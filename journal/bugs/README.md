@@ -193,6 +193,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A leaver took the last index of the leaders with it, and ranks were then called exact without some](leaver-takes-the-index-with-it.md)
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
+- [A newcomer made the ring forget the counts of a group that was down](newcomer-hides-a-group-that-is-down.md)
+- [A leaver was credited from an old row](leaver-is-credited-from-an-old-row.md)
 - [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)
 - [The hash left out modules in packages, and mapped data](machine-with-other-model-package-passes.md)
 - [The hash left out the training script, late imports and much data](machine-with-other-training-script-passes.md)

@@ -96,6 +96,32 @@ def test_a_group_that_is_down_as_a_whole_stays_counted():
     )
 
 
+def group_with_a_newcomer():
+    return group(groups.index_of(PEERS, 4))
+
+
+@pytest.mark.parametrize("group_peers", [6, 5], ids=["the groups stay", "the groups split"])
+@pytest.mark.parametrize("ending", ["they return", "they are retired"])
+def test_a_group_that_is_down_stays_counted_when_a_newcomer_joins(monkeypatch, group_peers, ending):
+    monkeypatch.setattr(groups, "GROUP_PEERS", group_peers)
+    gone = group_with_a_newcomer() if group_peers == 6 else max(map(group, range(4)), key=len)
+    faults = [Kill(at_s=10, for_s=22, victims=gone)]
+    faults = faults if ending == "they return" else [Leave(at_s=10, victims=gone), Retire(at_s=30, victims=gone)]
+    run, _, said = observe(ring(*faults, Join(at_s=17, victims=(PEERS,)), spare=1, duration_s=42))
+    late = [(time, told) for time, told in said if 17 < time - run.zero_s < 42 and told.counts_age_s < 3]
+    assert len(late) > 15 * (PEERS - len(gone))
+    for time, told in late:
+        assert made(run, time - told.counts_age_s - 1.1) - 7 * len(gone) <= told.evaluations <= made(run, time)
+
+
+def test_a_newcomer_in_a_group_that_is_down_does_not_spend_that_groups_evaluations_again(monkeypatch):
+    monkeypatch.setattr(groups, "GROUP_PEERS", 6)
+    gone = group_with_a_newcomer()
+    faults = Kill(at_s=15, for_s=40, victims=gone), Join(at_s=21, victims=(PEERS,))
+    run = watch(ring(*faults, spare=1, duration_s=60, stop=StopRules(evaluations=1200)), problem=Plain())
+    assert 1200 <= made(run) <= 1200 + 7 * len(gone)
+
+
 def test_leavers_are_credited_in_full_and_nobody_is_counted_twice_as_groups_split_and_merge(monkeypatch):
     monkeypatch.setattr(totals, "LISTED", 0)  # as in a large wave, no credit can be put right later
     faults = Join(at_s=3, victims=(20, 21)), Drain(at_s=10, victims=tuple(range(3, 17)))

@@ -6,8 +6,8 @@ group's rows. So an ordinary peer handles three messages and one group's rows, h
 to 32 peers is one group, whose relay is the holder itself. Its request and the rows ride on the heartbeat's poll.
 
 A peer that is down stays counted, since any peer of its group gives the relay a row that it lacks. For a group that is
-silent as a whole, the sum of the last census stands. Nothing is counted twice, for then a budget would end early: the
-holder names the members to count, from the same config that gives it the counts of the former members.
+silent as a whole, the sum of the last census stands (see also `absent`). Nothing is counted twice, for then a budget
+would end early: the holder names the members to count, from the config that gives it the counts of the former members.
 
 A census has no authority, so any peer may take one. Whoever needs single rows of other groups fetches them.
 """
@@ -28,10 +28,11 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Message, Reply, Request
 from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.termination.absent import Found, absent_groups, still_absent
 from evoring.peer.termination.groups import groups_of
 from evoring.peer.termination.progress import ProgressSnapshot, ProgressTable, Summary
 from evoring.peer.termination.stall import StallSum
-from evoring.peer.termination.sums import Flag, GroupSum, Signs, Sums, current, digest_of
+from evoring.peer.termination.sums import AbsentGroup, Flag, GroupSum, Signs, Sums, current, digest_of
 from evoring.peer.waiting import Batcher, first_successes, until, within
 
 ROW_S = 0.15  # for each of two tries
@@ -63,6 +64,7 @@ class GroupCount(Message, frozen=True):
     as_of: float
     summary: Summary
     table: ProgressSnapshot  # without rows
+    found: list[Found]  # for each absent group
 
 
 class CountGroup(Request[GroupCount], frozen=True):
@@ -72,6 +74,7 @@ class CountGroup(Request[GroupCount], frozen=True):
     with_claims: bool
     notes: int
     collects: bool  # or else the rows have just come with the poll
+    absent: list[bytes]  # the members of each absent group
 
 
 class Publish(Request[None], frozen=True):
@@ -148,17 +151,19 @@ class Census:
             tables = [msgspec.msgpack.decode(each, type=ProgressSnapshot) for each in polled]
             self._take_in(tables, are_all=len(tables) + 1 >= len(progress.group & ctx.members.up))
         collects = polled is None or len(groups) > 1
+        absent = absent_groups(progress.sums, config, ctx.members.up)
 
         def request(index: int) -> CountGroup:
             with_claims = (index - number * GROUPS_SETTLED) % len(groups) < GROUPS_SETTLED
-            return CountGroup(
-                peerset.pack(groups[index]), index, len(groups), with_claims, progress.notes_digest, collects
-            )
+            members, apart = peerset.pack(groups[index]), [each.members for each in absent]
+            return CountGroup(members, index, len(groups), with_claims, progress.notes_digest, collects, apart)
 
         counts = await asyncio.gather(*(ctx.spawn(self._ask(each, request(at))) for at, each in enumerate(groups)))
         answers = [count for count in counts if count]
         progress.merge(*(count.table for count in answers if count.relay != ctx.me))
-        sums = self._add_up(groups, counts, progress.former_total_under(config), Sums(era=era, began=began))
+        absent = list(still_absent(absent, [count.found for count in answers], config))
+        sums = Sums(era=era, began=began, next_id=config.next_id, absent=tuple(absent))
+        sums = self._add_up(groups, counts, progress.former_total_under(config), sums)
         silent = peerset.of(peer for group, count in zip(groups, counts, strict=True) if not count for peer in group)
         signs = [count.summary.signs for count in answers] + [progress.summary.signs.flags_among(silent)] * bool(silent)
         settled = {peer: claims for count in answers for peer, claims in count.summary.settled_claims.items()}
@@ -176,12 +181,13 @@ class Census:
         members, last = self._ctx.members, self._progress.sums
         earlier = {each.members: each for each in last.groups}
         parts, is_short, is_old = [], False, members.margin < 0
+        rowless = peerset.unpack(peerset.union(each.rowless for each in sums.absent))
         for group, count in zip(groups, counts, strict=True):
             part = GroupSum(digest_of(group), count.totals) if count else earlier.get(digest_of(group))
             parts.append(part or GroupSum())
-            is_short |= count.is_short if count else bool(group) and part is None
+            is_short |= count.is_short if count else bool(group - rowless) and part is None
             is_old |= count is None and bool(group & members.up)
-        total = Totals.sum([former, *(part.totals for part in parts)])
+        total = Totals.sum([former, *(part.totals for part in parts), *(each.rest for each in sums.absent)])
         as_of = min([sums.began, *(count.as_of for count in counts if count)])
         if is_old or (is_short and total.evaluations <= last.total.evaluations):
             as_of = min(as_of, last.as_of if last.era == sums.era else -math.inf)
@@ -224,21 +230,29 @@ class Census:
         are_here = self._progress.is_whole and all(peer in self._progress.rows for peer in peers)
         rows = [] if are_here else (await self.rows_of(peers, latest=True)).rows
         accounts = dict.fromkeys(peers, Account())
-        sums = {each.members: each.totals for each in self._progress.sums.groups}
-        for group in groups_of(self._ctx.config.everyone):
-            if not (group & self._ctx.members.up or group - peers) and (digest := digest_of(group)) in sums:
-                accounts |= dict.fromkeys(group, Account(group=(digest, sums[digest])))
-        return accounts | {row.peer: Account(row.totals) for row in rows}
+        for group in self._known_only_by_sum():
+            if not (members := peerset.unpack(group.members)) - peers:
+                accounts |= dict.fromkeys(members, Account(group=(digest_of(members), group.totals)))
+        return accounts | {row.peer: replace(accounts[row.peer], totals=row.totals) for row in rows}
 
     def estimates(self, peers: PeerSet) -> dict[int, Account]:
         """Where a whole group is down, only its sum is known. Each of its peers is given an equal part."""
-        known, accounts = {each.members: each.totals for each in self._progress.sums.groups}, {}
-        for group in groups_of(self._ctx.config.everyone):
-            if not group & self._ctx.members.up and (totals := known.get(digest_of(group))):
-                for at, peer in enumerate(group):
-                    if peer in peers:
-                        accounts[peer] = Account(Totals(*((count + at) // len(group) for count in astuple(totals))))
+        accounts = {}
+        for group in self._known_only_by_sum():
+            for at, peer in enumerate(rowless := peerset.unpack(group.rowless)):
+                if peer in peers:
+                    accounts[peer] = Account(Totals(*((count + at) // len(rowless) for count in astuple(group.rest))))
         return accounts
+
+    def _known_only_by_sum(self) -> Iterator[AbsentGroup]:
+        """The absent groups, and the present ones that are down. A sum of the latter leaves out the former's rests."""
+        config, up, sums = self._ctx.config, self._ctx.members.up, self._progress.sums
+        yield from (absent := absent_groups(sums, config, up))
+        apart = peerset.unpack(peerset.union(each.rowless for each in absent))
+        known = {each.members: each.totals for each in sums.groups}
+        for group in groups_of(config.everyone):
+            if not group & up and (totals := known.get(digest_of(group))):
+                yield AbsentGroup(members := peerset.pack(group - apart), totals, members, totals)
 
     def tell_the_group(self) -> None:
         """Sends this peer's last row at once, since the peer may be gone before the next census."""
@@ -353,6 +367,7 @@ class Census:
             as_of=times[len(times) // 10] if times else math.inf,
             summary=self._summary_of(group, request) if request.groups > 1 else Summary(),
             table=progress.heading(request.notes),
+            found=[Found.among(peerset.unpack(members), rows) for members in request.absent],
         )
 
     def _summary_of(self, group: PeerSet, request: CountGroup) -> Summary:

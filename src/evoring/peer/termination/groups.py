@@ -24,11 +24,11 @@ def index_of(peer: int, groups: int) -> int:
 
 
 def groups_of(members: PeerSet) -> tuple[PeerSet, ...]:
-    return _cut(members, 1 << (max(0, len(members) - 1) // GROUP_PEERS).bit_length())
+    return cut(members, 1 << (max(0, len(members) - 1) // GROUP_PEERS).bit_length())
 
 
 @functools.lru_cache(maxsize=8)
-def _cut(members: PeerSet, count: int) -> tuple[PeerSet, ...]:
+def cut(members: PeerSet, count: int) -> tuple[PeerSet, ...]:
     groups: list[list[int]] = [[] for _ in range(count)]
     for peer in members:
         groups[index_of(peer, count)].append(peer)

@@ -363,7 +363,8 @@ class ProgressTable:
     async def load(self) -> None:
         if snapshot := await self._ctx.store.get(KEY, ProgressSnapshot):
             self.clock.counts_from_s = snapshot.counts_from_s  # the saved config may be earlier or later
-            self.merge(replace(snapshot, sums=snapshot.sums and Sums(snapshot.sums.total, snapshot.sums.groups)))
+            sums = snapshot.sums and replace(snapshot.sums, era=0, began=-math.inf, as_of=-math.inf)
+            self.merge(replace(snapshot, sums=sums))
             self.follow_the_config()
             self.clock.is_current = False
 

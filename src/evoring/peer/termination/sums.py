@@ -23,6 +23,15 @@ class GroupSum(Message, frozen=True, gc=False):
     totals: Totals = Totals()
 
 
+class AbsentGroup(Message, frozen=True):
+    """A group of an earlier census; see `absent`."""
+
+    members: bytes
+    totals: Totals
+    rowless: bytes  # the members that no relay has a row of
+    rest: Totals  # what they have made
+
+
 class Sums(Message, frozen=True):
     """The counts of one census. The times are by the ring's clock, and so mean nothing once they have been saved."""
 
@@ -31,6 +40,8 @@ class Sums(Message, frozen=True):
     era: int = 0
     began: float = -math.inf
     as_of: float = -math.inf  # in each group, nine in ten of the live peers have reported since then
+    next_id: int = 0  # of the config that the groups are of
+    absent: tuple[AbsentGroup, ...] = ()
 
 
 class Flag(enum.IntEnum):

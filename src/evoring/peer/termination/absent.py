@@ -1,0 +1,54 @@
+"""Keeps a group counted that is down as a whole, once a newcomer has joined it or the groups are cut anew.
+
+Only its own peers had its rows. Its last sum is therefore set apart, with the members that it covers. Each census adds
+what that sum has beyond their rows and credits, until every one of them has a row again or has been removed.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import astuple, replace
+
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config
+from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.totals import Totals
+from evoring.peer.rpc.calls import Message
+from evoring.peer.termination.groups import cut, groups_of
+from evoring.peer.termination.rows import Row
+from evoring.peer.termination.sums import AbsentGroup, Sums, digest_of
+
+
+class Found(Message, frozen=True):
+    """What one relay has of an absent group's members."""
+
+    with_rows: bytes
+    totals: Totals
+
+    @classmethod
+    def among(cls, members: PeerSet, rows: list[Row]) -> "Found":
+        rows = [row for row in rows if row.peer in members]
+        return cls(peerset.pack(peerset.of(row.peer for row in rows)), Totals.sum(row.totals for row in rows))
+
+
+def absent_groups(last: Sums, config: Config, up: PeerSet) -> list[AbsentGroup]:
+    """Those of the last census, and any of its groups that is down and is no group of this config."""
+    groups, absent = groups_of(config.everyone), list(last.absent)
+    if last.groups and last.next_id != config.next_id:
+        earlier = cut(peerset.of(peer for peer in config.everyone if peer < last.next_id), len(last.groups))
+        for members, part in zip(earlier, last.groups, strict=True):
+            if part.members == digest_of(members) and members not in groups and members and not members & up:
+                absent.append(AbsentGroup(peerset.pack(members), part.totals, peerset.pack(members), part.totals))
+    return absent
+
+
+def still_absent(absent: list[AbsentGroup], found: list[Sequence[Found]], config: Config) -> Iterator[AbsentGroup]:
+    """`found` has each relay's answers, in the order of `absent`. A rest only shrinks, so nothing counts twice."""
+    credits = dict(config.former.listed) if absent else {}
+    for at, group in enumerate(absent):
+        members, answers = peerset.unpack(group.members), [each[at] for each in found]
+        rowless = members & config.everyone - peerset.unpack(peerset.union(each.with_rows for each in answers))
+        if rowless and all(peer in credits for peer in members - config.everyone):
+            known = [*(each.totals for each in answers), *(credits[peer].totals for peer in members - config.everyone)]
+            columns = zip(*map(astuple, (group.rest, group.totals, Totals.sum(known))), strict=True)
+            rest = Totals(*(max(0, min(before, whole - part)) for before, whole, part in columns))
+            yield replace(group, rowless=peerset.pack(rowless), rest=rest)
