@@ -90,7 +90,7 @@ The first two fail on `7334a86`, the third on `0493294`, and the last on `3dac19
 | 131009879, with `--elastic` | Two retired peers stay members of a finished ring for 55 s. The token's holder removes them only when no change has been tried for 2 s, and operators kept repeating a `continue` that was refused. They were removed 3 s after that ended. The same held up the finish of a stopped run for ever. Mended: after 12 s of promises without a proposal, a change that is due no longer gives way (`tests/peer/test_refused_changes.py`) |
 | 130001357 | 31 of 35 peers share a machine, so a peer on another holds 8 segments, the most that is allowed. Those had 120 entries, and the checker allows 118. Why the segments were so uneven, from 1 to 25 entries, is not traced |
 | 133001346, with `--elastic` | The standing order retires a peer that is up. It had started on a rebuilt disk while its join addresses were down, and reached nobody until it was started again with another. Every peer had moved to a new address, which probably left it none of the others. The checker does not see that. Only the timeline was read |
-| 135002202, with `--elastic` | A majority decided the finish as a partition began. A peer that had missed that later ran `recover` alone, completed the same decision, and logged it as declared. The checker takes that for a smaller side's finish, and is probably wrong. Only the timeline was read |
+| 135002202, with `--elastic` | A majority decided the finish as a partition began. A peer that had missed that later ran `recover` alone, completed the same decision, and logged it as declared. That is right: Paxos must complete a proposal that may have been decided. The checker allows it within that peer's `recover`, and the seed passes on `3dac19c` with those very events. `tests/peer/test_recover.py` and `tests/proving/check/test_finish.py` now stage it |
 
 ## A fixed roster
 

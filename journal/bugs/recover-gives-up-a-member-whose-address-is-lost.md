@@ -7,9 +7,15 @@
 **Cause.** Peer 0 had started 0.4 s earlier on a damaged disk, which kept its config and lost the members' addresses. Its join addresses were dead or cut off. So it could not ask peer 6, and took
 that for an absence. Peer 6 probed it half a second later.
 
-**Fix.** In a peer's first 10 s, `recover` asks to be tried again while an absent member has no known address. The command does so by itself.
+**First fix.** In a peer's first 10 s, `recover` asked to be tried again while an absent member had no known address. That left two ways to the same answer. A member that was cut off during those 10 s had no chance to find the peer.
+And a lone member probed about four absent ones a second, so in a large ring it needed minutes.
 
-**Test.** `test_a_peer_that_has_lost_its_addresses_gives_the_others_time_to_find_it`.
+**Fix.** The 10 s count from the operator's first try, and the command repeats by itself. Each peer probes all the members between itself and the next live one within four turns of about a second. Those gaps cover the ring, so the wait has time for two sweeps.
 
-**Cost.** Such a `recover` waits up to 10 s. The wait is no proof: a lone survivor probes about four absent members a second, so in a large ring it can take longer to find this one. It is then given up, and
-joins again when the two meet, as after any mistaken `recover`.
+**Tests.** `test_a_peer_that_has_lost_its_addresses_gives_the_others_time_to_find_it`, and `test_a_lone_member_of_a_large_ring_probes_every_other_within_that_time`.
+
+**Cost.** Such a `recover` waits 10 s. A side makes one probe a second for every four absent members, so the last of 2,000 peers makes 500. A gap of up to four costs what it did.
+
+**Not built:** a wait that grows with the ring, which would be half an hour at 2,000 peers; and refusing for good, which would leave no way on if the members are really gone.
+
+**What it cannot do.** If the peer has also moved to a new address, and shares no live join address with a member, neither can reach the other. That member is given up as one behind a partition is, and joins again when they meet.

@@ -18,13 +18,12 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     demand(run.passed, run.failure)
 
 
-@known("an uneven share, a stranded peer that is retired, and a finish during `recover`", strict=False)
+@known("an uneven share, and a stranded peer that is retired", strict=False)
 @pytest.mark.parametrize(
     ("make", "seed"),
     [
         (generate, 130001357),
         (generate_elastic, 133001346),
-        (generate_elastic, 135002202),
     ],
 )
 def test_a_random_scenario_passes(make, seed):

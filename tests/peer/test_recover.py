@@ -7,13 +7,15 @@ from msgspec.structs import replace
 
 from evoring.model.errors import EvoringError
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.membership.config import Phase
+from evoring.peer.membership.failure_detector import FOUND_WITHIN_S
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Kill, Leave, Partition
 from evoring.proving.history import Evaluation
 from tests.peer.test_configure import follow
 from tests.peer.test_founding import play
-from tests.peer.watched import calm, events
+from tests.peer.watched import calm, events, evolving
 
 PEERS = 8
 SIDE = tuple(ring_order(PEERS)[4:])  # neighbours, so that some leaders are only there
@@ -123,7 +125,8 @@ def test_a_retire_that_meets_another_change_is_not_told_to_recover():
     assert [each for each in refusals if each and "smaller side" in each] == []
 
 
-def test_a_peer_that_has_lost_its_addresses_gives_the_others_time_to_find_it(monkeypatch):
+@pytest.mark.parametrize("late_s", [0, 15])
+def test_a_peer_that_has_lost_its_addresses_gives_the_others_time_to_find_it(monkeypatch, late_s):
     """Peer 0 has only its config and a dead join address. Peer 1 is up, and its first probes are lost."""
 
     async def load_no_table(gossip):
@@ -132,9 +135,49 @@ def test_a_peer_that_has_lost_its_addresses_gives_the_others_time_to_find_it(mon
     async def script(_, machines):
         await asyncio.sleep(12)
         machines[0].launch([machines[4].address], "intact")
+        await asyncio.sleep(late_s)
         return await insist(machines[0], "recover", False)
 
     monkeypatch.setattr(Gossip, "load", load_no_table)
-    faults = Leave(at_s=5, victims=(0, 2, 3, 4)), Partition(at_s=5, for_s=12, victims=(1,))
-    _, plan = play(calm(5, warm_up=0, duration_s=30, settle_s=1, finish_within_s=1, faults=faults), script, False)
-    assert plan.given_up == [2, 3, 4]
+    faults = Leave(at_s=5, victims=(0, 2, 3, 4)), Partition(at_s=5, for_s=12 + late_s, victims=(1,))
+    times = {"warm_up": 0, "duration_s": 40 + late_s, "settle_s": 1, "finish_within_s": 1}
+    assert play(calm(5, faults=faults, **times), script, False)[1].given_up == [2, 3, 4]
+
+
+def test_a_lone_member_of_a_large_ring_probes_every_other_within_that_time(monkeypatch):
+    probed = set()
+
+    async def script(_, machines):
+        await asyncio.sleep(20)
+        monkeypatch.setattr(evolving(machines)[0].detector, "probe", probed.add)
+        await asyncio.sleep(FOUND_WITHIN_S / 2)
+        return set(probed)
+
+    faults = (Leave(at_s=3, victims=tuple(range(1, 60))),)
+    scenario = calm(60, warm_up=0, duration_s=30, settle_s=1, finish_within_s=1, faults=faults)
+    assert follow(scenario, script)[1] >= set(range(1, 60))
+
+
+def test_a_finish_that_was_under_way_when_the_majority_went_is_completed():
+    """The others may have decided it, and said so."""
+
+    async def script(stage, machines):
+        await asyncio.sleep(5)
+        stopping = asyncio.ensure_future(machines[0].request("stop", None))
+        while not (
+            behind := [
+                peer
+                for peer, each in evolving(machines).items()
+                if each.register.run_state.agreement.accepted and not each.reconfigurer._turn.locked()
+            ]
+        ):
+            await asyncio.sleep(0.0002)
+        for peer in set(range(PEERS)) - {behind[0]}:
+            machines[peer].take_down("kill")
+        await asyncio.gather(stopping, asyncio.sleep(5), return_exceptions=True)
+        before = await insist(machines[behind[0]], "status")
+        await insist(machines[behind[0]], "recover", True)
+        return before.state, evolving(machines)[behind[0]].ctx.config
+
+    _, (before, config) = follow(ring(), script)
+    assert before != "finished" and (config.phase, len(config.members)) == (Phase.FINISHED, 1)

@@ -59,6 +59,14 @@ def test_only_the_larger_side_may_declare(peers, side, outcome):
     assert story.outcome("P7") == outcome
 
 
+@pytest.mark.parametrize(("at", "peer", "outcome"), [(49, 0, "kept"), (40, 0, "breached"), (49, 1, "breached")])
+def test_a_lone_peer_may_complete_a_finish_only_within_its_own_recover(at, peer, outcome):
+    story = finished()
+    story.cut_off(20, 100, 0, 1)
+    story.call(at, peer, "recover", argument="True", took_s=2, down=(2, 3, 4, 5, 6))
+    assert story.outcome("P7") == outcome
+
+
 def test_a_finish_may_be_declared_a_moment_after_its_poll():
     story = finished()
     story.cut_off(49, 100, 0)

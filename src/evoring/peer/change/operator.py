@@ -4,6 +4,7 @@ A change is a function of the agreed config, never of one peer's view, so two th
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -22,16 +23,17 @@ from evoring.peer.change.next_config import LEAST_VOTERS, removing
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Phase
-from evoring.peer.membership.failure_detector import FailureDetector
+from evoring.peer.membership.failure_detector import FOUND_WITHIN_S, FailureDetector
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.reconfigure import Propose, Reconfigurer
 from evoring.peer.quorum.register import BRING_BACK, Committed, Register, Votes
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.scatter_gather import Replies
-from evoring.peer.waiting import within
+from evoring.peer.waiting import now, within
 
 ASK_AGAIN_S = 0.1
 CATCH_UP_S = 3.0
+TRIES_APART_S = 60.0  # a `recover` that comes later than this after the last is a new one
 
 RulesPatch = dict[str, float | None]  # None removes a rule
 
@@ -58,6 +60,7 @@ class Operator:
         self._room = room
         self._rule_met = rule_met
         self._require_fresh_counts = require_fresh_counts
+        self._recovering = -math.inf, -math.inf  # the first and the last of the latest tries of `recover`
 
     async def stop(self, command: Command) -> None:
         """It takes effect before any disk has synced, since a client may not wait for slow ones."""
@@ -188,8 +191,7 @@ class Operator:
         config, absent = ctx.config, list(ctx.config.everyone - present)
         if any(await asyncio.gather(*map(self._detector.anyone_reaches, absent))):
             raise Unsure("some members are up that did not answer this peer; try again, or ask another peer")
-        if any(map(self._detector.may_yet_find_me, absent)):
-            raise Unsure("this peer has just started, and members whose address it lacks may yet find it; try again")
+        self._wait_to_be_found_by(absent)
         if ctx.rpc.hears_a_rival:
             raise Unsure("this peer is in touch with a ring that went on without it, and will join that; try again")
         lost_disks = list(register.lost_disks & present) if register.has_lost_a_majority else []
@@ -201,6 +203,17 @@ class Operator:
             await self._reconfigurer.change(lambda agreed: self._only(present, config, generation, agreed), present)
             ctx.log("recovered", given_up=absent, epoch=ctx.config.epoch)
         return views.Recovery(absent, list(config.everyone & present), confirmed, lost, lost_disks)
+
+    def _wait_to_be_found_by(self, absent: list[int]) -> None:
+        """The silence of a member whose address this peer lacks shows nothing, until it has had time to find this one.
+
+        That time counts from the operator's first try, since the network may have been cut until then.
+        """
+        first, last = self._recovering
+        self._recovering = (first := first if now() - last < TRIES_APART_S else now()), now()
+        is_early = now() - first < FOUND_WITHIN_S * (1 + self._ctx.health.slack_s)
+        if is_early and any(peer not in self._ctx.members.rows for peer in absent):
+            raise Unsure("this peer lacks the addresses of some members, and gives them time to find it; try again")
 
     async def _call_the_roll(self) -> Replies[Votes]:
         """A round ends at the first answer with a later config, and then does not show who is in reach."""

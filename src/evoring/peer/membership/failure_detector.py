@@ -37,7 +37,8 @@ SEEDS_ASKED = 16
 SEEDS_EVERY_TURNS = 3
 FIRST_TURNS = 6  # a peer that is launched with this one may not be listening yet
 CHECKS_WHEN_CROWDED = 2
-FOUND_WITHIN_S = 10.0  # the others probe only a few absent peers each second
+SWEEP_TURNS = 4  # in so many, a peer probes every member between itself and the next live one
+FOUND_WITHIN_S = 10.0  # time for two such sweeps
 NEWS_PER_PEER_S = 0.001  # so that comparing tables takes the same share of a peer's time in a ring of any size
 
 
@@ -81,7 +82,6 @@ class FailureDetector:
         self._syncing = False
         self._checking_duplicate = False
         self._swept = float("-inf")
-        self._running_since = float("inf")
         ctx.members.own_row_listeners.append(self._on_contradiction)
         ctx.rpc.serve(Ping, self._on_ping)
         ctx.rpc.serve(WhereAmI, self._on_where_am_i)
@@ -129,16 +129,11 @@ class FailureDetector:
         row = self._members.rows.get(peer)
         return peer == self._ctx.me or (row is not None and await self._is_live(row))
 
-    def may_yet_find_me(self, peer: int) -> bool:
-        """This peer has no address for it and has just started, so its silence shows nothing."""
-        return peer not in self._members.rows and now() < self._running_since + FOUND_WITHIN_S
-
     async def ask_seeds(self) -> None:
         seeds = self._ctx.rng.sample(self._seeds, min(len(self._seeds), SEEDS_ASKED))
         await asyncio.gather(*(self._greet(ANYONE, seed) for seed in seeds))
 
     async def run(self) -> None:
-        self._running_since = now()
         self._ctx.spawn(self._look_for_the_absent())
         self._ctx.spawn(self._measure_lag())
         ctx, width, pinged_at = self._ctx, 1, now()
@@ -171,7 +166,8 @@ class FailureDetector:
                 self._greet_seeds(everyone=not self.joined.is_set())
             here, gap = members.positions[self._ctx.me], members.positions[members.next_alive()]
             if skipped := (gap - here - 1) % members.size:
-                self.probe(members.order[(here + 1 + turn % skipped) % members.size])
+                for step in range(turn % min(skipped, SWEEP_TURNS), skipped, SWEEP_TURNS):
+                    self.probe(members.order[(here + 1 + step) % members.size])
             if members.silent:
                 self.probe(rng.choice(list(members.silent)))
             for _ in range(3 if lonely else turn % 2):
