@@ -105,3 +105,11 @@ groups:
           severity: critical
         annotations:
           summary: Acknowledged entries of run {{ $labels.run }} have lost every copy; see `evoring status`.
+
+      - alert: EvoringZoneLost
+        expr: max by (run) (evoring_ring_obstacles{kind=~"lost_zone|second_zone"}) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Run {{ $labels.run }} has retired a zone that is neither back nor replaced; see `evoring status`.

@@ -5,7 +5,10 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from evoring.cli import words
+from evoring.model.health import health
 from evoring.model.search import MemberSettings
+from evoring.peer import status
 from evoring.peer.change.lost_zones import may_retire
 from evoring.peer.change.next_config import Seen, next_config
 from evoring.peer.membership import peerset
@@ -13,6 +16,7 @@ from evoring.peer.membership.config import Config, LostZone, Member
 from evoring.peer.membership.place import Place
 from evoring.peer.quorum.run_state import RunState
 from evoring.proving.faults import Configure, Join, Leave, Partition, PowerLoss, Stop, Terminate
+from evoring.web import metrics
 from tests.peer.test_standing_order import retired_at
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -146,3 +150,39 @@ def moving_split(first, second, at_s, heals):
 @pytest.mark.parametrize("at_s", [11.0, 12.0, 13.0])
 def test_a_split_that_moves_retires_one_zone_and_finishes_once(at_s, heals):
     assert events(moving_split(4, 0, at_s, heals), "finished")
+
+
+def test_the_status_tells_of_each_zone_and_its_advice_works():
+    said = {}
+
+    def look(stage, machines):
+        if 9 in (nodes := evolving(machines)):
+            said[round(stage.loop.time())] = status.of_ring(nodes[9], None, False), status.of_peer(nodes[9])
+
+    faults = Leave(at_s=3, victims=(0, 1)), Leave(at_s=20, victims=(2, 3)), Join(at_s=50, victims=(10, 11))
+    again = Configure(at_s=38, to={"members.retire_after_s": 8})
+    run = watch(zoned(10, (2, 2, 2, 4, 2), *faults, again, spare=2, duration_s=62), look)
+    whole, lost, held, vital, mended = (said[round(run.zero_s) + time][0] for time in (1, 19, 36, 48, 61))
+    kinds = [
+        {each.kind for each in seen.obstacles if "zone" in each.kind} for seen in (whole, lost, held, vital, mended)
+    ]
+    assert kinds == [
+        set(),
+        {"lost_zone", "vital_zone"},
+        {"second_zone", "vital_zone"},
+        {"lost_zone", "vital_zone"},
+        {"vital_zone"},
+    ]
+    assert [health(each).level for each in (whole, lost, held, mended)] == [
+        "healthy",
+        "degraded",
+        "attention",
+        "healthy",
+    ]
+    text = words.report(lost, [], "")
+    assert "without zone zone0" in text and "zone0: lost; it had 2 peers" in text
+    assert "zone3: 4 of 4 up, 4 evaluators; the ring would not outlast its loss" in text
+    assert "zone1: 2 of 2 up, 2 evaluators\n" in text
+    scraped = metrics.render(metrics.Readings(said[round(run.zero_s) + 19][1], lost), "r", 0.0).decode()
+    for line in ('lost{run="r",zone="zone0"} 2', 'outlasted{run="r",zone="zone3"} 0', 'up{run="r",zone="zone1"} 2'):
+        assert f"evoring_ring_zone_{line}" in scraped

@@ -313,6 +313,19 @@ def test_it_shows_lost_entries_and_the_age_of_the_counts(page, small):
     expect(page.locator("#evaluations-note")).to_contain_text("counted 31")
 
 
+def test_it_shows_each_zone_and_the_one_that_is_lost(page, small):
+    zones = views.Zone("<b>a</b>", 6, 6, 48, False), views.Zone("", 3, 3, 12, True), views.Zone("d", 3, 1, 4, True)
+    small.api.changes = {"zones": zones, "lost_zone": views.LostZone("c", 5)}
+    visit(page, small)
+    rows = [
+        "closthad 5\N{EN DASH}",
+        "<b>a</b>needed for a majority6 / 648",
+        "(no label)can be lost3 / 312",
+        "dmostly down1 / 34",
+    ]
+    expect(page.locator("#zones tbody tr")).to_have_text(rows)
+
+
 def test_an_answer_that_it_cannot_draw_does_not_leave_the_last_verdict_up(page, small):
     visit(page, small)
     small.api.changes = {"token": None}

@@ -9,12 +9,13 @@ import msgspec
 from evoring.launch.share import spell_ids
 from evoring.model import limits
 from evoring.model.export import Reevaluated
-from evoring.model.health import health, pressing
+from evoring.model.health import NO_LABEL, health, pressing
 from evoring.model.search import StopRules
 from evoring.model.views import Member, Obstacle, Ranked, Status
 
 IDS_SHOWN = 200  # characters
 IN_FLIGHT_SHOWN = 8
+ZONES_SHOWN = 8
 UNSURE = ("no_majority", "unheard", "lost_disks")
 
 
@@ -27,6 +28,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Search": _search(status),
         "Peers": _peers(status),
         "Members": _members(status),
+        "Zones": _zones(status),
         "Changed": settings(status.settings),
         "Failures": failures(status),
         "Versions": versions(members),
@@ -51,6 +53,9 @@ def peer_table(members: list[Member]) -> str:
         state = ("up" if each.up else "down") + ("" if each.role == "active" else f", {each.role}")
         places = (place or "?" for place in (each.host, each.address, each.http))
         rows.append((str(each.id), *places, state + ", done" * each.done, f"{each.evaluations:,}"))
+    if any(each.zone for each in members):
+        labels = ["zone", *("/".join(filter(None, (each.zone, each.rack))) for each in members)]
+        rows = [(*row, label) for row, label in zip(rows, labels, strict=True)]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
 
@@ -190,6 +195,16 @@ def _members(status: Status) -> str:
         return ""
     margin = f"a majority outlasts {status.margin} more down" if status.margin >= 0 else "no majority is up"
     return f"{_ids(list(status.members))} (epoch {status.epoch}); {margin}"
+
+
+def _zones(status: Status) -> str:
+    """A line each, those with the most peers down first."""
+    lines = [f"{lost.name or NO_LABEL}: lost; it had {lost.peers} peers"] if (lost := status.lost_zone) else []
+    for each in sorted(status.zones, key=lambda each: (each.is_outlasted, each.up - each.peers))[:ZONES_SHOWN]:
+        vital = "; the ring would not outlast its loss" * (status.margin >= 0 and not each.is_outlasted)
+        lines.append(f"{each.name or NO_LABEL}: {each.up} of {each.peers} up, {each.evaluators:,} evaluators{vital}")
+    more = max(0, len(status.zones) - ZONES_SHOWN)
+    return f"\n{'':<11}".join(lines + [f"and {more} more"] * bool(more))
 
 
 def settings(changed: Mapping[str, object]) -> str:

@@ -5,7 +5,11 @@ from typing import Literal
 from evoring.model.views import Obstacle, Status, View
 
 # By themselves, these do no harm.
-ROUTINE = ("not_started", "not_done", "down", "forgetting", "leaving", "slow", "importing", "held_back")
+ROUTINE = (
+    "not_started", "not_done", "down", "forgetting", "leaving", "slow", "importing", "held_back", "vital_zone",
+    "lost_zone",
+)  # fmt: skip
+NO_LABEL = "(no label)"
 
 
 class Health(View, frozen=True):
@@ -38,4 +42,6 @@ def health(status: Status) -> Health:
         return Health("attention", "needs attention", f"{doing}, and it needs attention: see below.", kinds)
     if down := len(status.absent):
         return Health("degraded", f"{label}, {down} down", f"{doing}, with {down} of {status.peers} peers down.", kinds)
+    if lost := status.lost_zone:
+        return Health("degraded", f"{label}, a zone lost", f"{doing}, without zone {lost.name or NO_LABEL}.", kinds)
     return Health("healthy", label, f"{doing}, and healthy.", kinds)

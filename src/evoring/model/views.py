@@ -130,6 +130,9 @@ ObstacleKind = Literal[
     "applying",
     "no_majority",
     "thin_margin",
+    "vital_zone",
+    "lost_zone",
+    "second_zone",
     "other_ring",
     "forked",
     "leaving",
@@ -204,6 +207,21 @@ class Restarts(View, frozen=True):
     lost_at: float | None = None  # Unix time of the latest start, among the members' last, that lost its state
 
 
+class Zone(View, frozen=True):
+    name: str  # empty for the members that have no label
+    peers: int
+    up: int
+    evaluators: int  # of those that are up
+    is_outlasted: bool  # the live peers of the other zones are a majority
+
+
+class LostZone(View, frozen=True):
+    """Most of it has been retired, and it is neither back nor replaced."""
+
+    name: str
+    peers: int  # that it had
+
+
 class Status(View, frozen=True):
     state: Literal["waiting", "running", "finished"]
     peer: int | None  # who answered; None until it has an id
@@ -247,6 +265,8 @@ class Status(View, frozen=True):
     counts_age_s: float | None = None  # how long ago the peers reported these counts; None if that is not known
     restarts: Restarts = Restarts()
     lost_entries: int = 0  # an estimate of the acknowledged entries that have no copy on any member
+    zones: tuple[Zone, ...] = ()  # none if no member has a label
+    lost_zone: LostZone | None = None
 
     @property
     def absent(self) -> list[int]:
@@ -283,6 +303,8 @@ class Member(View, frozen=True):
     host: str | None = None  # the name that it shares with the peers of its machine
     session: int = 0  # names its latest start
     session_evaluations: int = 0
+    zone: str = ""
+    rack: str = ""
 
 
 class Lost(View, frozen=True):

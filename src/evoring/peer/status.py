@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 from evoring.model import views, vitals
+from evoring.peer import zone_status
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.change.founding import UNCHECKED
 from evoring.peer.membership import peerset
@@ -112,6 +113,8 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
         lost_entries=len(node.catalogue.lost),
+        zones=zone_status.zones(ctx),
+        lost_zone=zone_status.lost_zone(ctx),
         restarts=views.Restarts(
             {OUTCOMES[outcome]: count for outcome, count in signs.outcomes.items()},
             total.recovered,
@@ -158,6 +161,8 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
             http=host + row.http if row and row.http else None,
             state_time=(row.state_time or None) if row else None,
             lost_evaluations=row.lost_evaluations if row else 0,
+            zone=members.config.zone_of(peer),
+            rack=members.config.place_of(peer).rack,
             session=row.session if row else 0,
             session_evaluations=row.made if row else 0,
         )
@@ -281,6 +286,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         yield node.import_obstacle() if node.import_obstacle else IMPORTING
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
+        yield from zone_status.obstacles(node.ctx)
 
 
 def _lost_entries(node: Node) -> Iterator[views.Obstacle]:

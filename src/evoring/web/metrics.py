@@ -38,6 +38,7 @@ class _Families(Collector):
     def collect(self) -> Iterator[Metric]:
         yield from self._of_peer()
         yield from self._of_ring()
+        yield from self._of_zones()
         for family in ProcessCollector(registry=None).collect():
             family.samples = [each._replace(labels={"run": self._run_id}) for each in family.samples]
             yield family
@@ -89,6 +90,21 @@ class _Families(Collector):
         yield self._family("ring_token_generation", "Rises when the token is replaced.", status.token.generation)
         yield self._family("ring_token_age_seconds", "Time since this peer heard of the token.", token_age_s)
         yield self._family("ring_obstacles", "What `evoring status` reports as wrong.", obstacles, by="kind")
+
+    def _of_zones(self) -> Iterator[Metric]:
+        zones, lost = self._status.zones, self._status.lost_zone
+        for name, meaning, values in (
+            ("peers", "The members in each zone.", {each.name: each.peers for each in zones}),
+            ("up", "Those of them that are up.", {each.name: each.up for each in zones}),
+            ("evaluators", "The evaluators of those.", {each.name: each.evaluators for each in zones}),
+            ("outlasted", "1 if a majority is up without it.", {each.name: each.is_outlasted for each in zones}),
+            (
+                "lost",
+                "The peers that a retired zone had, until it is replaced.",
+                {lost.name: lost.peers} if lost else {},
+            ),
+        ):
+            yield self._family(f"ring_zone_{name}", meaning, values, by="zone")
 
     def _family(self, name: str, meaning: str, value: float | Mapping[str, float] | None, by: str = "") -> Metric:
         kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily

@@ -42,6 +42,7 @@ function render() {
   showObstacles(overview.value, isLive);
   showFigures(status, best, members, isLive);
   ringView.draw(members, status, isLive);
+  showZones(status, isLive);
   membership.draw(status);
   progress.draw(ring.value?.history ?? [], status, best);
   showTop(leaders, entries, status, isLive);

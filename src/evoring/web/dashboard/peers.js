@@ -44,11 +44,11 @@ function withStates(members, { value: { status }, error }) {
 
 function showPeers(members) {
   const wanted = byId("filter").value.trim().toLowerCase();
-  const matches = ({ id, address, http, host, state }) => {
+  const matches = ({ id, address, http, host, zone, state }) => {
     const ports = [address, http].map((each) => each?.split(":").at(-1));
     // One or two digits are an id, since they begin nearly every port.
     if (/^\d+$/.test(wanted)) return [String(id), ...(wanted.length > 2 ? ports : [])].some((each) => each?.startsWith(wanted));
-    return [address, http, host, STATES[state]].some((each) => each?.toLowerCase().includes(wanted));
+    return [address, http, host, zone, STATES[state]].some((each) => each?.toLowerCase().includes(wanted));
   };
   const rank = (member) => (String(member.id) === wanted ? Infinity : TROUBLE[member.state]);
   const found = members.filter(matches).sort((a, b) => rank(b) - rank(a) || a.id - b.id);
@@ -58,6 +58,18 @@ function showPeers(members) {
   show("peers", table(columns, found.slice(0, PEER_ROWS).map(row)));
   const more = found.length > PEER_ROWS && `The first ${PEER_ROWS} of ${count(found.length)}, those in trouble first. Search for any other.`;
   show("peers-note", found.length ? more : "No peer matches.");
+}
+
+function showZones({ zones = [], lost_zone: lost, margin }, isLive) {
+  const named = (name) => name || "(no label)";
+  const verdict = ({ peers, up, is_outlasted: isOutlasted }) => {
+    if (!isLive || margin < 0) return badge("unknown", "not known");
+    if (2 * up < peers) return badge("down", up ? "mostly down" : "down");
+    return isOutlasted ? badge("up", "can be lost") : badge("degraded", "needed for a majority");
+  };
+  const row = (zone) => [zone.name, named(zone.name), verdict(zone), `${count(zone.up)} / ${count(zone.peers)}`, count(zone.evaluators)];
+  const gone = lost ? [[`/${lost.name}`, named(lost.name), badge("down", "lost"), `had ${count(lost.peers)}`, "–"]] : [];
+  show("zones", table({ Zone: "zone", State: "", "Peers up": "number", Evaluators: "number optional" }, [...gone, ...zones.map(row)]));
 }
 
 function whatWasLost({ outcome, state_time: time, lost_evaluations: evaluations }) {
@@ -116,6 +128,7 @@ function describePeer(id, members, status) {
     facts([
       ["State", badge(member.state, STATES[member.state])],
       ["Address", member.address ?? "not known"],
+      member.zone && ["Zone", member.rack ? `${member.zone}, rack ${member.rack}` : member.zone],
       member.http && ["Its dashboard", dashboardLink(member)],
       ["Evaluations", `${count(member.evaluations)}${member.per_minute === null ? "" : `, ${amount(member.per_minute)} a minute`}`],
       member.cost_s && ["An evaluation takes", `${significant(member.cost_s, 3)} s`],
