@@ -52,6 +52,7 @@ PEER_PARTS = [
     "node",
     "copies.courier",
     "lifecycle",
+    "zone_status",
     "status",
     "peer",
     "submits",
