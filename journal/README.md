@@ -42,6 +42,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | | [One fitness](one-fitness.md) | Test the evaluator against a reference; a vote on results failed |
 | | [The run owns its inputs](snapshot.md) | Copy the project and declare the rest, in place of guessing |
+| | [A clean folder for each evaluation](clean-folders.md) | Learn of changes from inotify, and undo only those |
 | | [The budget](budget.md) | Shares from a hub that first freezes the peers; credits for former members |
 | | [The census](census.md) | Rows stay in groups of 32, and their sums go through a tree |
 | | [The stall rule](stall-rule.md) | A count for each place on the ring; every awaited peer confirms |

@@ -110,7 +110,8 @@ async def test_an_evaluation_finds_nothing_of_the_last_and_a_worker_that_repeats
     with a_pool(home, loading) as pool:
         (first,) = await scores(pool, LOOK)
         assert await scores(pool, *[f"({LOOK}, shell('{mess}'))[0]"] * 3) == [first] * 3
-        assert len(set(await scores(pool, *[f"shell('{mess}'), os.getpid()"] * 3))) == 1
+        pids = await scores(pool, *[f"shell('{mess}'), os.getpid()"] * 3)
+        assert pids == pids[:1] * 3 != []
         assert await scores(pool, "shell('printf 9 > in/b'), 0", LOOK) == [0, first]
 
 
@@ -137,8 +138,7 @@ async def test_a_database_whose_index_is_in_memory_is_not_restored_under_it(home
         ("self.log = open('log', 'w', buffering=1)", "print({}, file=self.log)"),
         (
             "self.solver = os.popen('cat > log', 'w')",
-            "size := len(shell('cat log')), print({}, file=self.solver, flush=True), "
-            "[0 for _ in iter(lambda: len(shell('cat log')) > size, True)]",
+            "print({0}, file=self.solver, flush=True), shell('until grep -qs {0} log; do :; done')",
         ),
     ],
 )
@@ -146,7 +146,7 @@ async def test_a_database_whose_index_is_in_memory_is_not_restored_under_it(home
 async def test_a_log_loses_no_line_and_costs_no_worker(home, loading, write):
     with a_pool(home, loading) as pool:
         codes = (f"{write.format(number)}, os.getpid()" for number in range(4))
-        assert len({*await scores(pool, *codes), *await scores(pool, "os.getpid()")}) == 1
+        assert await scores(pool, *codes) == await scores(pool, "os.getpid()") * 4
     assert "".join("".join(kept(home, "log")).split()) == "0123"
 
 
@@ -193,6 +193,15 @@ async def test_a_walk_enters_a_declared_folder(home, walk, is_large):
     with a_pool(home, inputs=("data/big",), outputs=("data/big/log",)) as pool:
         assert await scores(pool, walk, FAIL, walk, "open('data/big/log', 'a').write('x')") == [3, 3, 1]
     assert (home / "data/big/log").read_text() == "x" and len(list(home.rglob("*.csv"))) == 3
+
+
+@on_uvloop
+async def test_unfolding_a_large_folder_is_no_part_of_the_timeout(home):
+    for number in range(snapshot.NAMED_INPUTS + 1):
+        put(home / f"big/{number}", "")
+    slow = "link = os.link; os.link = lambda *names, **options: time.sleep(0.004) or link(*names, **options)"
+    with a_pool(home, slow, inputs=("big",), timeout_s=2) as pool:
+        assert await scores(pool, "shell('find big | wc -l')") == [snapshot.NAMED_INPUTS + 2]
 
 
 @on_uvloop

@@ -121,24 +121,24 @@ class Inputs:
         self._began_ns = file_clock_ns()
         self._private = PrivateFolder(Path(self._root), plan.project) if self._root and plan.project else None
         self._folder = self._private.path if self._private else self._project
-        self._links = Links(settings, self._private, self._root) if self._private and self._root else None
+        self.links = Links(settings, self._private, self._root) if self._private and self._root else None
         self._declared_places, self._output_places = self._places(settings.inputs), self._places(settings.outputs)
         os.chdir(self._folder)
         self.look_at_declared()
         self._declared_at_load, self._broken_at_load = self.states.get(DECLARED), self._broken()
         if self._broken_at_load is None:  # the constructor might load an empty folder without an error
             raise InvalidInput(f"cannot read all of its inputs, {', '.join(settings.inputs)}")
-        if self._private and self._links:
+        if self._private and self.links:
             redirect_imports(self._project, self._folder)
             for name in set(settings.inputs) - plan.inputs.keys():  # the folders of few files, for programs to walk
-                self._links.unfold(self._links.place_of(settings.path_of(name)), is_deep=True)
+                self.links.unfold(self.links.place_of(settings.path_of(name)), is_deep=True)
         self._loader, self._loaded_in = os.getpid(), self._folder
         audit.listen(self._note)
 
     def _places(self, names: tuple[str, ...]) -> tuple[str, ...]:
         """The prefixes of all paths by which the problem may reach these declared files and folders."""
         paths = [*map(self._settings.path_of, names)]
-        paths += [*map(os.path.realpath, paths), *(map(self._links.place_of, paths) if self._links else ())]
+        paths += [*map(os.path.realpath, paths), *(map(self.links.place_of, paths) if self.links else ())]
         return tuple(f"{path}/" for path in paths)
 
     def enter_worker(self) -> None:
@@ -153,9 +153,9 @@ class Inputs:
 
     def tidy(self, has_failed: bool) -> Collection[str]:
         """After a call of the problem. Gives the names of what it had changed in the private folder."""
-        if not (self._private and self._links):
+        if not (self._private and self.links):
             return ()
-        self._links.complete_writes()
+        self.links.complete_writes()
         return self._private.tidy(has_failed)
 
     @property
@@ -168,8 +168,8 @@ class Inputs:
         self.look_at_declared()
         if self.states.get(DECLARED) != self._declared_at_load:
             raise InvalidInput("its inputs changed while it was loaded")
-        if self._private and self._links:
-            self._links.complete_writes()
+        if self._private and self.links:
+            self.links.complete_writes()
             self._loaded_in = os.getcwd()
             with audit.paused():
                 self._private.keep_as_loaded()
@@ -317,12 +317,12 @@ class Inputs:
             if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
                 self._variables, self._has_news = self._variables | {path}, True
             return
-        if self._private and self._links:
+        if self._private and self.links:
             self._private.note(use, path)
             if use is Use.LIST:
-                self._links.unfold_in(path)
+                self.links.unfold_in(path)
             elif use is Use.RUN and not is_a_librarys_own(sys._getframe()):
-                self._links.unfold_all()
+                self.links.unfold_all()
         if f"{path}/".startswith(self._declared_places) and not f"{path}/".startswith(self._output_places):
             self._used.add(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:

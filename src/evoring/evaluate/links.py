@@ -6,7 +6,7 @@ import os
 import shutil
 import threading
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
 from evoring.evaluate.audit import Unwatched
@@ -25,6 +25,7 @@ class Links:
         self._linked = set(filter(self._is_ours, self._outputs))
         self._unfolding = threading.Lock()
         self._is_unfolded = False
+        self.untimed: Callable[[], AbstractContextManager[None]] = nullcontext  # stops the evaluation's timeout
         if self._outputs:
             os.rename, os.replace = self._through_links(os.rename), self._through_links(os.replace)
 
@@ -49,18 +50,21 @@ class Links:
     def unfold(self, link: str, is_deep: bool = False) -> None:
         """Replaces a link to a declared folder of the project by a folder of links to its contents."""
         if link.startswith(f"{self._folder}/") and os.path.isdir(link) and self._is_private(os.path.dirname(link)):
-            if os.path.islink(link):
-                self._replace(link)
+            if os.path.islink(link) and self._leads_to_an_input(link):
+                with self.untimed():
+                    self._replace(link)
             if is_deep and not os.path.islink(link):
                 with os.scandir(Unwatched(link)) as listing:
                     folders = [each.path for each in listing if each.is_dir()]
                 for each in folders:
                     self.unfold(each, is_deep)
 
+    def _leads_to_an_input(self, link: str) -> bool:
+        target = os.readlink(link)
+        return link not in self._outputs and not os.path.islink(target) and f"{target}/".startswith(self._inputs)
+
     def _replace(self, link: str) -> None:
         target = os.readlink(link)
-        if link in self._outputs or os.path.islink(target) or not f"{target}/".startswith(self._inputs):
-            return
         outputs = [each for each in self._outputs if os.path.dirname(each) == link]  # they need not exist yet
         os.makedirs(shared := f"{self._shared}/{digest(target, 16).hex()}", exist_ok=True)
         os.mkdir(draft := _draft_of(link))

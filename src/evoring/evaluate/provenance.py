@@ -29,8 +29,10 @@ class Entry(msgspec.Struct, array_like=True):
 
 class Provenance:
     def __init__(self, inputs: Inputs, is_alive: Callable[[], None]) -> None:
-        """`is_alive` is called while a file is read, which is no part of the evaluation's timeout."""
+        """`is_alive` is called while a file is read or a folder unfolded, which is no part of the timeout."""
         self._inputs, self._is_alive = inputs, is_alive
+        if inputs.links:
+            inputs.links.untimed = lambda: _repeating(is_alive)
         self._read: dict[str, tuple[object, str]] = {}  # the latest state of each input, and its digest
         self.look: Callable[[], None] = inputs.look_at_declared  # a report calls it, after the step has been saved
 
