@@ -71,7 +71,8 @@ A noisy run would accept other outside data without that net, which 0.3.0 refuse
 | Case | Why |
 |---|---|
 | A noisy run, or a slow one before its first result, depends on an undeclared variable or on the machine | There is no score to repeat; see [One fitness](one-fitness.md#what-is-left). A variable that the code reads may be a host's name or a password, which right machines differ in |
-| Undeclared data that only another program or native code reads | Python sees at most its name, and the same program may write it |
+| Undeclared data that only another program or native code reads | Python sees at most its name, and the same program may write it. [What the net makes of a name](bugs/undeclared-data-goes-unnoticed.md) |
 | Evaluations share a scratch file outside their private folders, or in `minimize`; and the fitness is noisy, clashes are rare, or the machines differ | A lock makes the same uses of a file right, so only a repeated score can show a clash. [The measurements](bugs/function-with-a-scratch-file-gets-wrong-scores.md) |
 
-The net keeps two rules that are not pure records. An undeclared file is watched no longer once it has changed under four tries of one evaluation, or the job would never end. A listing is not compared if the problem runs programs, which may add to it.
+The net is not a pure record. An undeclared file is watched no longer once it has changed under four tries of one evaluation, or the job would never end. A listing with unread files is not compared if the problem runs programs, which may add to it.
+The first net had only these two rules, and [missed much that 0.3.0 had noticed](bugs/undeclared-data-goes-unnoticed.md).

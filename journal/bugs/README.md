@@ -176,6 +176,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A walk of the project skips a declared folder](walk-skips-a-declared-folder.md)
 - [A path from `__file__` leads to another folder than the evaluator's own](loaded-paths-lead-to-another-folder.md)
 - [An evaluation scores the last one's output, an unseen edit, or too few files](stale-files-in-a-private-folder.md)
+- [Changes of undeclared data that 0.3.0 noticed went unnoticed](undeclared-data-goes-unnoticed.md)
 - [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
 - [`history` blamed a wiped disk for rows that 0.2.0 never kept](history-blames-a-disk-for-the-first-release.md)
 - [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)

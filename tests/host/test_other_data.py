@@ -197,3 +197,57 @@ def test_checkpoints_behind_a_link_are_no_data(tmp_path, monkeypatch):
     (tmp_path / "link").symlink_to(tmp_path / "real")
     monkeypatch.setenv("EVORING_TRIALS", str(tmp_path / "link"))
     assert is_checkpoint(str(tmp_path / "real" / "state")) and not is_checkpoint(str(tmp_path / "data"))
+
+
+@on_uvloop
+@pytest.mark.parametrize(
+    ("value", "loading"),
+    [
+        ('os.popen("cat " + "a").read()', "pass"),
+        ('os.popen("sh run.sh").read()', "pass"),
+        ("self.data[:]", 'self.data = mmap.mmap(os.open("a", os.O_RDONLY), 0, access=mmap.ACCESS_READ)'),
+    ],
+    ids=["command", "script", "mapped"],
+)
+async def test_a_named_or_mapped_file_that_changes_under_a_worker_stops_it(tmp_path, value, loading):
+    put(tmp_path / "a", "1"), put(tmp_path / "run.sh", 'cat "a"')
+    (tmp_path / "a").chmod(0o644 if "mmap" in loading else 0o444)  # or it might be an output
+    with a_machine(await a_noisy_run(tmp_path, value, loading), tmp_path) as evaluate:
+        assert [await evaluate() for _ in range(3)] == [1, 1, 1]
+        (tmp_path / "a").chmod(0o644), put(tmp_path / "a", "2")
+        assert "It differs in a." in str(await evaluate())
+
+
+@on_uvloop
+async def test_a_hidden_folder_of_the_project_is_compared(tmp_path):
+    put(tmp_path / ".data" / "a.csv", "1")
+    run = await a_noisy_run(tmp_path, SUM.format(".data"))
+    put(tmp_path / ".data" / "a.csv", "2")
+    with a_machine(run, tmp_path) as evaluate:
+        assert "It differs in .data/a.csv." in str(await evaluate())
+
+
+@on_uvloop
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize(("pattern", "is_read"), [("**/*.csv", True), ("[ab]/*.csv", False)])
+async def test_a_new_subfolder_counts_if_it_is_read(tmp_path, pattern, is_read, is_running):
+    put(tmp_path / "data" / "a" / "1.csv", "1")
+    run = await a_noisy_run(tmp_path, SUM.format("data").replace("*.csv", pattern))
+    if not is_running:
+        put(tmp_path / "data" / "c" / "1.csv", "1")
+    with a_machine(run, tmp_path) as evaluate:
+        if is_running:
+            assert await evaluate() == 1
+            put(tmp_path / "data" / "c" / "1.csv", "1")
+        outcome = await evaluate()
+    assert "It differs in data/*(subfolders)." in str(outcome) if is_read else outcome == 1
+
+
+@on_uvloop
+async def test_a_program_that_its_script_builds_and_a_file_that_it_only_speaks_of_stop_nobody(tmp_path):
+    put(tmp_path / "sim", "#!/bin/sh\necho 1"), (tmp_path / "sim").chmod(0o755), put(tmp_path / "plot.py", "1")
+    put(tmp_path / "run.sh", "# then plot.py\necho see plot.py >&2\nprintf ' ' >> sim\n./sim")
+    with a_machine(await a_noisy_run(tmp_path, 'os.popen("sh run.sh").read()'), tmp_path) as evaluate:
+        assert await evaluate() == 1
+        put(tmp_path / "plot.py", "2")
+        assert [await evaluate() for _ in range(2)] == [1, 1]

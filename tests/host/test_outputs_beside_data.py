@@ -6,7 +6,9 @@ from msgspec.structs import replace
 
 from tests.host import test_trial
 from tests.host.support import on_uvloop
+from tests.host.test_changing_inputs import PROBLEM
 from tests.host.test_other_data import a_machine, a_noisy_run, put
+from tests.host.test_wrong_data import READS, cut_short, home, resumed  # noqa: F401
 
 CASES = 'sum(float(Path(each).read_text()) for each in glob.glob("cases/case_*.txt"))'
 COUNTED = "next(self.calls)"
@@ -134,3 +136,44 @@ async def test_data_that_every_constructor_prepares_again_is_no_reason_to_load_a
     with a_machine(run, tmp_path, lambda: put(tmp_path / "a", "1\n")) as evaluate:
         assert await evaluate() == 1
     assert (tmp_path / "loads").read_text() == "\n"
+
+
+@on_uvloop
+async def test_reports_beside_cases_that_the_constructor_lists_lock_nobody_out(tmp_path):
+    put(tmp_path / "cases" / "case_1.txt", "1")
+    run = await a_noisy_run(tmp_path, "self.total", f"self.total = {CASES}")
+    put(tmp_path / "cases" / "report_1.txt", "5")
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 1
+
+
+@on_uvloop
+async def test_reports_beside_listed_cases_cost_no_checkpoints(home):  # noqa: F811
+    put(home / "cases" / "case_1.txt", "1")
+    first = f"import glob; cases = {CASES}; trial = evoring.trial()"
+    (home / "sum.py").write_text(PROBLEM.replace("trial = evoring.trial()", first).replace(READS, "cases"))
+    await cut_short(home)
+    put(home / "cases" / "report_1.txt", "5")
+    assert await resumed(home) == (3, 1)
+
+
+@on_uvloop
+async def test_a_report_beside_listed_cases_stops_nobody_and_hides_no_later_case(tmp_path):
+    put(tmp_path / "cases" / "case_1.txt", "1")
+    run = await a_noisy_run(tmp_path, CASES)
+    put(tmp_path / "cases" / "report_1.txt", "5")
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 1
+        put(tmp_path / "cases" / "report_2.txt", "5")
+        assert await evaluate() == 1
+        put(tmp_path / "cases" / "case_2.txt", "1")
+        assert "cases/*.txt" in str(await evaluate())
+
+
+@on_uvloop
+async def test_an_exact_run_notices_a_named_file_that_changes_under_an_evaluation(tmp_path):
+    put(tmp_path / "a", "1")
+    edits = '("edits" in structure and os.system("echo 2 > a")) or '
+    with a_machine(await an_exact_run(tmp_path, edits + CAT), tmp_path) as evaluate:
+        assert [await evaluate(n=n) for n in range(2)] == [1, 1]
+        assert "but this machine gives 2.0" in str(await evaluate(edits=1))

@@ -76,10 +76,11 @@ async def test_checkpoints_are_held_to_every_byte_of_a_large_file(home):
 
 
 @on_uvloop
-async def test_a_named_file_that_another_program_rewrites_costs_no_checkpoints(home):
+async def test_a_named_file_that_another_program_rewrites_costs_the_checkpoints_once(home):
     rewrites = 'os.system("date +%N > " + "last.txt"); saved.write_text'
     (home / "sum.py").write_text(PROBLEM.replace("saved.write_text", rewrites))
     (home / "last.txt").write_text("none")
+    await cut_short(home)
     await cut_short(home)
     assert await resumed(home) == (3, 1)
 
@@ -99,3 +100,39 @@ async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(home
         await through(home, 5)
     put(home, 1)
     assert await resumed(home, run) == expected
+
+
+@on_uvloop
+async def test_checkpoints_are_held_to_data_that_is_opened_for_update(home):
+    (home / "sum.py").write_text(PROBLEM.replace(READS, 'open(Path("data", "value"), "r+").read()'))
+    with a_pool(home) as pool:
+        pool.submit([job(waits=True)])
+        await through(home, 5)
+    put(home, 1)
+    assert await resumed(home) == (3, 0)
+
+
+@on_uvloop
+async def test_checkpoints_are_held_to_named_data_that_another_program_reads(home):
+    (home / "sum.py").write_text(PROBLEM.replace(READS, 'os.popen("cat " + "data/value").read()'))
+    put(home, 5)
+    await cut_short(home)
+    put(home, 1)
+    assert await resumed(home) == (3, 0)
+
+
+@on_uvloop
+async def test_a_worker_that_has_listed_a_folder_before_holds_checkpoints_to_its_present_files(home):
+    lists = 'sum(int(each.read_text()) for each in Path("data").iterdir())'
+    (home / "sum.py").write_text(PROBLEM.replace(READS, lists))
+    await cut_short(home)
+    with a_pool(home) as pool:
+        pool.submit([job(2)])
+        await collect(pool, 1)
+        (home / "data" / "value").rename(home / "data" / "more")
+        put(home, 1)
+        for step in (1, 2, 3):
+            (home / f"hold-{step}").unlink()
+        pool.submit([job(waits=True)])
+        (output,) = await collect(pool, 1)
+    assert output.record.fitness == 6

@@ -108,3 +108,23 @@ def test_a_comment_in_a_module_that_it_imports_is_no_change(monkeypatch, tmp_pat
     shell("echo 'GAIN = 2' > late.py")
     with pytest.raises(evoring.EvoringError, match=r"late\.py changed"):
         search(commands, use)
+
+
+def test_data_in_a_new_subfolder_is_a_change_until_it_has_gone():
+    commands = {10: "mkdir data/d; echo 3 > data/d/c.txt; touch -d yesterday data/d/c.txt"}
+    with pytest.raises(evoring.EvoringError, match=r"data/\*\(subfolders\) changed during the search"):
+        search(commands)
+    with pytest.raises(evoring.EvoringError, match="another function"):
+        search(commands)
+    shell("rm -r data/d")
+    assert (found := search(commands)).evaluations == 30 and max(found.history()["fitness"]) < 5
+
+
+def test_a_report_that_comes_beside_its_data_is_no_change():
+    def loss(x):
+        with Path("calls").open("a") as calls:
+            if calls.write("x") and calls.tell() == 10:
+                os.mknod("data/report.txt")  # which Python does not announce
+        return sum(float(path.read_text()) for path in Path("data").glob("?.txt")) + x + random.random() / 100
+
+    assert evoring.minimize(loss, evoring.Float(0, 1), evaluations=30, workers=1, noisy=True).evaluations == 30

@@ -14,7 +14,7 @@ from tests.optimize.test_files_come_and_go import data, shell  # noqa: F401
 EVALUATIONS = 12
 
 
-def search(read):
+def search(read, **options):
     def loss(x):
         with Path("calls").open("a") as calls:
             calls.write("x")
@@ -23,7 +23,8 @@ def search(read):
         time.sleep(0.01)  # a tick of the clock of files
         return value + x + random.random() / 100
 
-    return evoring.minimize(loss, evoring.Float(0, 1), evaluations=EVALUATIONS, workers=1, noisy=True, dir="search")
+    options |= {"evaluations": EVALUATIONS, "workers": 1, "noisy": True, "dir": "search"}
+    return evoring.minimize(loss, evoring.Float(0, 1), **options)
 
 
 def passes(read):
@@ -84,3 +85,14 @@ def test_it_may_derive_files_beside_its_data(lists_first):
         return min(1, sum(len(Path("data", each).read_text()) for each in names))
 
     passes(read)
+
+
+@pytest.mark.parametrize("options", [{}, {"reevaluations": 0}])
+def test_data_that_has_outlasted_a_program_that_was_given_it_may_not_go(options):
+    def read(call):
+        value = float(Path("data/a.txt").read_text()) if call == 1 else 1
+        shell({1: "cat data/a.txt", 10: "rm data/a.txt"}.get(call, "true"))
+        return value
+
+    with pytest.raises(evoring.EvoringError, match=r"a\.txt changed during the search"):
+        search(read, **options)

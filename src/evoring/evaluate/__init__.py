@@ -9,7 +9,7 @@ against the run's fitness function, with `samples` and `memory`, and `repeats` p
 In the worker: `worker_main` loads the problem, or inherits it if `sharing` allows, with its own `generators` and files
 (`inheritance`). `surroundings` undoes what an evaluation has changed, and `blame` knows a disk's errors.
 `worker` is the job loop and `channel` its input and output. `problem` calls the user's code, wrapped by
-`seeding` if the run starts from an export, while `inputs`, `listings` and `watched` note what it reads.
+`seeding` if the run starts from an export, while `inputs` notes what `audit` sees it read.
 `trial` is `evoring.trial()`, with `checkpoints`, `provenance` and `rungs`. `scratch` notes shared files.
 
 `devices` gives each worker its GPUs. Both sides share `protocol`, `arena` and `spool`.

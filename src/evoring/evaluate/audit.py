@@ -15,11 +15,14 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 OURS = os.path.join(os.path.dirname(os.path.dirname(__file__)), "")
-MOST_WORDS = 256  # of one command
+MOST_WORDS = 256  # of one command, or of one shell script
+SCRIPT_BYTES = 65_536
 _LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), OURS
 _INSTALLED = tuple(os.path.join(each, "") for each in _LIBRARIES)
 _COMMANDS = {"subprocess.Popen": 1, "os.system": 0, "os.posix_spawn": 1}  # the argument that holds the command
 _WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
+_SHELL = re.compile(rb"#!.*[/ ](ba|da|k|z)?sh\b")
+_REMARKS = re.compile(r"(?<!\S)#.*|\becho\s[^\n;|&`$]*")
 _GO_BETWEENS = "os", "collections.abc", "_collections_abc", "evoring.evaluate.sharing"  # they read for their caller
 _DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
 
@@ -31,10 +34,12 @@ class Use(enum.Enum):
     WRITE = enum.auto()
     APPEND = enum.auto()
     REPLACE = enum.auto()  # another file is renamed to it
+    REMOVE = enum.auto()  # a file or a folder; it may be renamed instead
     LIST = enum.auto()
     ENTER = enum.auto()
     RUN = enum.auto()  # a program starts in this folder
     PASS = enum.auto()  # a word of its command, which may be a path
+    MENTION = enum.auto()  # a file that a shell script of that command names
     VARIABLE = enum.auto()
 
 
@@ -45,7 +50,7 @@ class Unwatched(str):
 
 
 _PLAIN = {"os.listdir": Use.LIST, "os.scandir": Use.LIST, "os.chdir": Use.ENTER, "sqlite3.connect": Use.CONNECT}
-_EVENTS = frozenset(("open", "os.rename", *_PLAIN, *_COMMANDS))
+_EVENTS = frozenset(("open", "os.rename", "os.remove", "shutil.rmtree", *_PLAIN, *_COMMANDS))
 _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
 
@@ -90,14 +95,33 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         yield {os.O_RDONLY: Use.READ, os.O_RDWR: Use.UPDATE}.get(flags, writes), arguments[0]
     elif event == "os.rename":
         yield Use.REPLACE, arguments[1]
+        if arguments[2] == -1:  # otherwise the name leads from a folder's descriptor
+            yield Use.REMOVE, arguments[0]
+    elif event in ("os.remove", "shutil.rmtree"):
+        if arguments[1] in (-1, None):
+            yield Use.REMOVE, arguments[0]
     elif event in _COMMANDS:
         command, folder = arguments[_COMMANDS[event]], (event == "subprocess.Popen" and arguments[2]) or "."
         yield Use.RUN, folder
         parts = list(map(os.fsdecode, command if isinstance(command, list | tuple) else [command]))
-        for word in dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS]):
-            yield Use.PASS, os.path.join(os.fsdecode(folder), word)
+        words = dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS])
+        paths = [os.path.join(os.fsdecode(folder), word) for word in words]
+        for index, path in enumerate(paths):  # the list grows
+            yield Use.PASS if index < len(words) else Use.MENTION, path
+            named = (os.path.join(os.fsdecode(folder), word) for word in _words_of_script(path))
+            paths += [each for each in named if os.path.isfile(each) and each not in paths]
     elif not sys._getframe(2).f_code.co_filename.startswith("<frozen importlib"):
         yield _PLAIN[event], arguments[0] or "."
+
+
+def _words_of_script(path: str) -> list[str]:
+    """A shell script is a command that is kept in a file. Any other file has no words."""
+    with suppress(OSError, ValueError):
+        if os.path.isfile(path) and (path.endswith(".sh") or os.access(path, os.X_OK)):
+            with open(Unwatched(path), "rb") as file:
+                if _SHELL.match(text := file.read(SCRIPT_BYTES)) or path.endswith(".sh"):
+                    return list(dict.fromkeys(_WORDS.findall(_REMARKS.sub("", os.fsdecode(text)))))[:MOST_WORDS]
+    return []
 
 
 class _Environment(type(os.environ)):  # type: ignore[misc]

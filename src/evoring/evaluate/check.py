@@ -38,6 +38,7 @@ from evoring.evaluate.hashing import (
     known_files,
     which_files,
     with_news,
+    with_unread_additions,
 )
 from evoring.evaluate.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
 from evoring.evaluate.margins import Margins
@@ -371,7 +372,7 @@ class Check:
         """Notes those that an evaluation has read for the first time. Founders could not compare them before."""
         known = known_files(self._whole_run, self._passes.files)
         outputs = {name: each for name, each in known.items() if each == OUTPUT}
-        seen = (await worker.hash(Hash((), given=self._compared | outputs))).files
+        seen = (found := await worker.hash(Hash((), given=self._compared | outputs))).files
         self._unsettled |= seen
         within_s = SURVEY_S if self._passes.files else PATIENCE_S
         for answer in await self.network.survey(within_s) if seen.keys() - known else ():
@@ -379,8 +380,8 @@ class Check:
         self.note_files(seen)
         known = known_files(self._whole_run, self._passes.files)
         wrong = {name for name in comparable(seen).keys() & comparable(known) if seen[name] != known[name]}
-        self._compared |= {name: each for name, each in seen.items() if name not in wrong}
-        return seen.keys() <= self._compared.keys()
+        self._compared |= {name: each for name, each in seen.items() if name not in wrong and name not in found.parts}
+        return wrong <= self._compared.keys() | with_unread_additions(self._whole_run, known, found).keys()
 
     async def _hash(self, worker: Subject) -> Hashed:
         for failures in itertools.count(1):

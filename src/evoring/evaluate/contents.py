@@ -1,6 +1,7 @@
 """The states and digests of files. A state is cheap to take and holds on one machine; a digest holds on all.
 
 A *listing*, such as `data/*.csv`, stands for a file that holds the names of the files that match it.
+The listing `data/*(subfolders)` holds the names of the folders in `data`, and "." for that folder itself.
 """
 
 import fcntl
@@ -12,7 +13,7 @@ import stat
 import time
 import tokenize
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
 from evoring.evaluate.audit import Unwatched
@@ -20,7 +21,10 @@ from evoring.model.record import FINGERPRINT_BYTES
 
 CACHED_FROM_BYTES = 4_000_000
 FOLDER = "/**"  # follows the name of a folder that was listed
+SUBFOLDERS = "/*(subfolders)"  # likewise
 NAMES_SHOWN = 5
+_PIECE_BYTES = 1 << 20
+_CACHES = ".", "__pycache__"
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 
 State = tuple[int, int, int]  # a file's size, mtime and ctime. No tool sets the last back
@@ -42,11 +46,29 @@ def listing_of(path: str) -> str:
     return os.path.join(os.path.dirname(path), "*" + os.path.splitext(path)[1])
 
 
+def is_listing(name: str) -> bool:
+    return name == listing_of(name) or name.endswith(SUBFOLDERS)
+
+
 def names_in(listing: str) -> list[str]:
     with suppress(OSError), os.scandir(Unwatched(os.path.dirname(listing))) as entries:
+        if listing.endswith(SUBFOLDERS):
+            return [".", *sorted(each.name for each in entries if each.is_dir() and not each.name.startswith(_CACHES))]
         names = [each.name for each in entries if listing_of(each.path) == listing and each.is_file()]
         return sorted(name for name in names if not name.startswith("."))
     return []
+
+
+def used_names(listing: str, names: list[str], files: Iterable[str]) -> list[str]:
+    """Those of a listing's names that are among the files, or that are folders above one of them."""
+    folder = os.path.dirname(listing) + "/"
+    used = {".", *(file.removeprefix(folder).partition("/")[0] for file in files if file.startswith(folder))}
+    return [name for name in names if name in used]
+
+
+def names_digest(names: list[str]) -> str:
+    """That of a listing with these names."""
+    return hashlib.sha256(os.fsencode("/".join(names))).hexdigest()
 
 
 def _listed(path: str) -> bytes:
@@ -98,6 +120,29 @@ def file_digest(path: str) -> str:
 def _sha256(path: str) -> str:
     with io.BytesIO(names) if (names := _listed(path)) else open(Unwatched(path), "rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def prefix_digest(path: str, size: int) -> str:
+    """What `file_digest` gave when the file had that size, if it has only grown since."""
+    found = hashlib.sha256()
+    with open(Unwatched(path), "rb") as file:
+        for offset in range(0, size, _PIECE_BYTES):
+            found.update(file.read(min(_PIECE_BYTES, size - offset)))
+    return found.hexdigest()
+
+
+def held_open() -> set[str]:
+    """The real paths of the files that this process has open. Python's `mmap` keeps a descriptor too."""
+    paths = set()
+    for descriptor in os.listdir(Unwatched("/proc/self/fd")):
+        with suppress(OSError):
+            paths.add(os.readlink(f"/proc/self/fd/{descriptor}"))
+    return paths
+
+
+def is_read_only(path: str) -> bool:
+    """Root may write any file, so the mode counts too."""
+    return not (os.access(path, os.W_OK) and os.stat(path).st_mode & 0o222)
 
 
 def source_digest(path: str) -> str:

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from evoring.evaluate.contents import Digests, digest, some_of
+from evoring.evaluate.contents import SUBFOLDERS, Digests, digest, some_of
 from evoring.evaluate.protocol import OUTPUT, UNSURE, Hash, Hashed
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
@@ -50,10 +50,18 @@ async def hash_for(run: Run, noted: Digests, ask: Ask) -> Hashed:
     found = await ask(Hash(reference.data_files, inputs := tuple(comparable(known)), given))
     if outputs := {name: OUTPUT for name in inputs if found.files.get(name) == OUTPUT}:
         return await hash_for(run, noted | outputs, ask)
+    if same := with_unread_additions(run, known, found):
+        found = await ask(Hash(reference.data_files, inputs, given | same))
     differing = {name: each for name in sorted(inputs) if (each := found.files.get(name)) and each != known[name]}
     edited = [name for name, each in found.sources.items() if reference.sources.get(name, each) != each]
     hash = digest([found.hash, differing], 8).hex() if found.hash and differing else found.hash
     return replace(found, hash=hash, differing=(*(found.broken or ()), *edited, *differing))
+
+
+def with_unread_additions(run: Run, known: Digests, found: Hashed) -> Digests:
+    """The listings that differ from the run's only in names that are never read. Any other run can test a new file."""
+    same = {name: each for name, each in found.parts.items() if known.get(name) == each != found.files.get(name)}
+    return {name: each for name, each in same.items() if run.problem.noisy or name.endswith(SUBFOLDERS)}
 
 
 async def announce(run: Run, noted: Digests, ask: Ask) -> None:

@@ -15,17 +15,17 @@ import re
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from evoring.evaluate import audit, contents, snapshot, workspace
 from evoring.evaluate.audit import Use
-from evoring.evaluate.contents import FOLDER, State, digest, file_clock_ns, listing_of, state_of
+from evoring.evaluate.contents import FOLDER, SUBFOLDERS, State, digest, file_clock_ns, is_listing, listing_of, state_of
 from evoring.evaluate.imports import redirect_imports
 from evoring.evaluate.links import Links
 from evoring.evaluate.private import PrivateFolder
-from evoring.evaluate.protocol import MISSING, OUTPUT, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
+from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
 from evoring.evaluate.sharing import is_a_librarys_own
 from evoring.evaluate.watch import Watch
 from evoring.model.errors import InvalidInput
@@ -34,6 +34,7 @@ from evoring.model.search import ProblemSettings
 
 LATE_FILES, MISSING_FILES = 1000, 64
 RESTLESS_AFTER = 4  # tries of one job under which an undeclared file changes; then it is watched no longer
+UNSURE_TEARS = 2  # evaluations that are made again for an unsure file; then it is watched no longer
 LOOK_S_PER_FILE, ALWAYS_LOOKED_AT = 0.0005, 16  # more declared files are watched, and looked at for 1% of the time
 DECLARED = "\0declared"  # stands for all of them, in place of a path
 VOLATILE = frozenset((  # these differ from one launch to the next
@@ -94,7 +95,7 @@ class Inputs:
         self.sources: dict[str, str] = {}  # the digests of those outside the snapshot, without their comments
         self.outputs: set[str] = set()  # undeclared files that the problem writes
         self.on_output: Callable[[str], None] = lambda name: None
-        self.on_read: Callable[[str], None] = lambda name: None  # for each state, before the problem reads it
+        self.on_read: Callable[[str], None] = lambda name: None  # for each state, before the problem reads or writes it
         self.states: dict[str, object] = {}  # as last read
         self._environment = {name: value for name, value in os.environ.items() if name not in VOLATILE}
         declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
@@ -108,6 +109,14 @@ class Inputs:
         self._loading: dict[str, State | None] | None = {}  # every file that the load has read, by path
         self._loaded: set[str] = set()
         self._unsure: set[str] = set()
+        self._evaluations = 0
+        self._first_use: dict[str, int] = {}  # the number of the evaluation. The load counts with the first
+        self._unsure_tears = Counter[str]()
+        self._mentioned: set[str] = set()  # by a shell script, at their first use
+        self._new: list[str] = []  # inputs that this evaluation is the first to use
+        self._held: dict[str, str] = {}  # the paths of those that stay open or mapped, and so are read unseen
+        self._passing: set[str] = set()  # those that came after the load began
+        self._too_new: set[str] = set()  # files in listed folders that this evaluation has read, and that are no inputs
         self._expected: set[str] = set()  # inputs of the run, however new they are here
         self._variables: set[str] = set()
         self._opened: dict[str, object] = {}  # as this evaluation first read them
@@ -118,7 +127,7 @@ class Inputs:
         self._latest: Fingerprints = ()
         self._runs_programs = self._has_news = False
         self._is_watching, self._next_look = bool(plan.linked or (self._root and settings.inputs)), 0.0
-        self._began_ns = file_clock_ns()
+        self._began_ns = self._load_began_ns = file_clock_ns()
         self._private = PrivateFolder(Path(self._root), plan.project) if self._root and plan.project else None
         self._folder = self._private.path if self._private else self._project
         self.links = Links(settings, self._private, self._root) if self._private and self._root else None
@@ -197,12 +206,13 @@ class Inputs:
         """An evaluation. Gives the time."""
         if self._tears and not is_repeat:
             self._tears.clear()
-        self._began_ns = file_clock_ns()
+        self._began_ns, self._evaluations = file_clock_ns(), self._evaluations + 1
+        self._too_new.clear()
         return time.time()
 
     def fingerprints(self) -> Fingerprints:
         """Ends an evaluation."""
-        self.look_at_declared()
+        self.look()
         self._used.clear()
         while self._missed:
             if not os.path.lexists(self._path_of(name := self._missed.pop())) and len(self._missing) < MISSING_FILES:
@@ -211,6 +221,8 @@ class Inputs:
             return self._latest
         opened, self._opened = self._opened, {}
         torn = [_fingerprint(name, first) for name, first in opened.items() if self._is_torn(name, first)]
+        if self._new:
+            self._sort_new()
         self._listed = {}
         if self._has_news:
             late = [(name, state) for name, state in self.states.items() if name not in self._loaded]
@@ -218,6 +230,25 @@ class Inputs:
             late += [(MISSING + name, None) for name in sorted(self._missing)]
             self._latest, self._has_news = (self._latest[0], *(_fingerprint(*each) for each in late)), False
         return (self._latest[0], *torn, *self._latest[1:]) if torn else self._latest
+
+    def _sort_new(self) -> None:
+        """After the load or the evaluation that first used them."""
+        new, self._new, held = [name for name in self._new if name in self.states], [], contents.held_open()
+        for name in new:
+            if not (state := state_of(path := self._path_of(name))) and self._runs_programs and not is_listing(name):
+                self._give_up(name)  # a program has used it up
+            elif name.endswith(SUBFOLDERS) and name not in self._expected and self._has_unused(name, self.states):
+                self._give_up(name)  # the problem does not walk that folder
+            elif state == self.states[name] and os.path.realpath(path) in held:
+                self._held[name] = path
+
+    def look(self) -> None:
+        """At the inputs that may be read unseen."""
+        self.look_at_declared()
+        for name, path in self._held.items():
+            if (before := self.states.get(name)) and (state := state_of(path)) and state != before:
+                self._opened.setdefault(name, before)
+                self._set(name, state)
 
     def look_at_declared(self) -> None:
         if self._is_watching and self._is_a_look_due():
@@ -256,8 +287,40 @@ class Inputs:
             return contents.variable_digest(name[1:], self._environment.get(name[1:]))
         return UNSURE if name in self._unsure else self._digest(name, self._state_in_use(name))
 
+    def sized_digest(self, name: str) -> tuple[int | None, str]:
+        """Like `digest_of`, but it gives the size and the real digest of an unsure file that may be data."""
+        is_data = name in self._unsure and not (name.endswith(FOLDER) or self._is_hidden(name))
+        if is_data and isinstance(state := self._state_in_use(name), tuple):
+            found = self._digest(name, state)
+            return None if found in ("", UNSURE) else state[0], found
+        return None, self.digest_of(name)
+
+    def is_outdated(self, name: str) -> bool:
+        """Whether a listing has changed since an earlier evaluation made it."""
+        is_earlier = name == listing_of(name) and name in self.states and name not in (*self._opened, *self._loaded)
+        return is_earlier and self.states[name] != state_of(self._path_of(name))
+
+    def has_only_grown(self, name: str, size: int | None, prefix: str) -> bool:
+        """Whether an unsure file still begins as it did, or a listing has only gained names that are not read."""
+        if is_listing(name):
+            return self._part(name, (*self._opened, *self._loaded)).startswith(prefix)
+        with suppress(OSError):
+            return size is not None and contents.prefix_digest(self._path_of(name), size).startswith(prefix)
+        return False
+
+    def _part(self, listing: str, inputs: Iterable[str]) -> str:
+        """The digest of its names that are used. Empty if there are too many inputs to tell."""
+        if len(self.states) >= LATE_FILES:
+            return ""
+        names = self._names.get(listing) or contents.names_in(self._path_of(listing))
+        used = contents.used_names(listing, names, (each for each in (*inputs, *self._too_new) if "*" not in each))
+        return contents.names_digest(used)
+
+    def _has_unused(self, listing: str, inputs: Iterable[str]) -> bool:
+        return contents.used_names(listing, self._names[listing], inputs) != self._names[listing]
+
     def _state_in_use(self, name: str) -> object:
-        is_kept = name in self._loaded or (name in self.states and name == listing_of(name))
+        is_kept = name in self._loaded or (name in self.states and is_listing(name))
         return self.states.get(name) if is_kept else state_of(self._path_of(name))
 
     def _digest(self, name: str, state: object) -> str:
@@ -282,13 +345,19 @@ class Inputs:
             digest(sorted(map(bytes.fromhex, digests)), 8).hex() if all(digests) else "",
             files
             | dict.fromkeys((*self.outputs, *(MISSING + name for name in self._missing)), OUTPUT)
+            | dict.fromkeys((PASSING + name for name in self._passing), OUTPUT)
             | {name: self.digest_of(name) for name in variables},
             last_states((*self._latest, *now)),
             self.sources,
             tuple(digest(name) for name in request.others or () if files.get(name, UNSURE) != UNSURE),
             self._broken_at_load or self._broken(),
             _versions() if request.others is None else {},
+            {name: self._part(name, self._in_use(name)) for name in files if is_listing(name)},
         )
+
+    def _in_use(self, listing: str) -> Iterable[str]:
+        """A load has read all that it will. Evaluations have yet to, so the run's inputs count for them."""
+        return self.states if listing in self._loaded else self.states.keys() | self._expected
 
     def _broken(self) -> tuple[str, ...] | None:
         """The declared inputs and linked files that are not the run's. None if one cannot be read."""
@@ -302,6 +371,13 @@ class Inputs:
 
     def _path_of(self, name: str) -> str:
         return os.path.normpath(os.path.join(self._project, name))
+
+    def _is_hidden(self, name: str) -> bool:
+        """Among settings and caches. A project without a snapshot may keep its data in a hidden folder of its own."""
+        if not HIDDEN.search(f"/{name}"):
+            return False
+        is_users = self._path_of(name).startswith(os.path.expanduser("~/."))
+        return bool(self.snapshot and self._private) or name.startswith(("/", "../")) or is_users
 
     def _name_of(self, path: str) -> str | None:
         """None for a file that the run accounts for: it is in the snapshot, private, declared or a checkpoint."""
@@ -332,36 +408,59 @@ class Inputs:
         if is_machines or audit.is_installed(path) or not (name := self._name_of(path)):
             return
         if use in (Use.WRITE, Use.APPEND, Use.REPLACE):
-            for each in (name, listing_of(name)):
+            for each in (name, listing_of(name), *(above + SUBFOLDERS for above in _above(os.path.dirname(name)))):
                 if each in self.states or each in self._expected or os.path.isfile(self._path_of(each)):
                     self._give_up(each)
+                    if each in self.outputs:
+                        self.on_read(each)
+        elif use is Use.REMOVE:
+            known = (self.states.keys() | self._expected) if os.path.isdir(path) else ()
+            for each in (name, *(each for each in known if each.startswith(f"{name}/"))):
+                if each in self.states or each in self._expected:
+                    self._give_up(each)
         elif use is Use.LIST and name.strip("./") and (state := state_of(path + FOLDER)):
-            self._listed[name] = state
-            for each in (name + FOLDER, *(each for each in tuple(self.states) if each.startswith(f"{name}/*."))):
+            self._listed[name], kinds = state, (f"{name}/*.", name + SUBFOLDERS)
+            for each in (name + FOLDER, *(each for each in tuple(self.states) if each.startswith(kinds))):
                 self._read(each, is_sure=not each.endswith(FOLDER))
         elif os.path.isfile(path):
-            is_program = use is Use.PASS and (name.endswith((".py", ".sh")) or os.access(path, os.X_OK))
-            self._read(name, is_sure=use is Use.READ or is_program)
-            if (folder := os.path.dirname(name)) in self._listed:
-                if self._listed[folder] != state_of(self._path_of(folder) + FOLDER):
-                    self._give_up(listing_of(name))  # the evaluation has added a file there unseen
-                elif listing_of(name) not in self._opened:
-                    self._read(listing_of(name), is_sure=True)
+            is_named, is_first = use in (Use.PASS, Use.MENTION), name not in self.states
+            is_program = is_named and (name.endswith((".py", ".sh")) or os.access(path, os.X_OK))
+            self._read(name, is_sure=use is Use.READ or is_program or (is_named and contents.is_read_only(path)))
+            if use is Use.MENTION and is_first and name in self.states:
+                self._mentioned.add(name)
+            for folder in filter(self._listed.__contains__, _above(name)) if self._listed else ():
+                self._read_listings(folder, name)
         elif use is Use.READ and self._settings.is_a_call and not (name in self._missing or HIDDEN.search(f"/{name}")):
             self._missed.add(name)
+
+    def _read_listings(self, folder: str, name: str) -> None:
+        """Of a folder that this evaluation has listed, as it reads a file in it or below it."""
+        own = listing_of(name) if os.path.dirname(name) == folder else folder + SUBFOLDERS
+        if name not in self.states:
+            self._too_new.add(name)
+        if self._listed[folder] != state_of(self._path_of(folder) + FOLDER):
+            self._give_up(own)  # the evaluation has added something there unseen
+        else:
+            for each in {own, folder + SUBFOLDERS}.difference(self._opened):
+                self._read(each, is_sure=True)
 
     def _read(self, name: str, is_sure: bool) -> None:
         """A file is *sure* if it is seen to be only read. One that is newer than the evaluation is its own work."""
         if name in self.outputs or not (state := state_of(self._path_of(name))):
             return
         is_known, is_old = name in self.states or name in self._expected, state[2] < self._began_ns
-        is_sure, is_loading = is_sure and not HIDDEN.search(f"/{name}"), self._loading is not None
+        is_sure, is_loading = is_sure and not self._is_hidden(name), self._loading is not None
         if is_known or ((is_old or is_loading) and len(self.states) < LATE_FILES):
-            if name == listing_of(name):
+            if name not in self._first_use:
+                self._first_use[name] = max(self._evaluations, 1)
+                self._new.append(name)
+                if self._settings.is_a_call and state[2] >= self._load_began_ns:
+                    self._passing.add(name)
+            if is_listing(name):
                 self._names[name] = contents.names_in(self._path_of(name))
             if is_sure and is_old:
                 self._unsure.discard(name)
-            if is_sure and (name == listing_of(name) or (is_loading and self._settings.noisy)):
+            if is_sure and (is_listing(name) or (is_loading and self._settings.noisy)):
                 self._digest(name, state)  # now, as nothing else could show later what it held
             if not (is_known or (is_sure and is_old)):
                 self._unsure.add(name)
@@ -376,24 +475,38 @@ class Inputs:
 
     def _is_torn(self, name: str, first: object) -> bool:
         now = self.states.get(name) if name == DECLARED else state_of(self._path_of(name))
-        if self._runs_programs and name == listing_of(name):  # files in it that are not read may be a program's reports
-            if any(os.path.join(os.path.dirname(name), each) not in self.states for each in self._names[name]):
+        if self._runs_programs and is_listing(name):  # files in it that are not read may be a program's reports
+            if self._has_unused(name, self.states):
                 self._give_up(name)
             return False
         if name in self.outputs or now in (first, None):
             return False
         self._tears[name] += name != DECLARED
-        if name in self._unsure or self._tears[name] >= RESTLESS_AFTER:
+        if self._is_rewritten(name) or self._tears[name] >= RESTLESS_AFTER:
             self._give_up(name)
             return False
         self._set(name, now)
         return True
+
+    def _is_rewritten(self, name: str) -> bool:
+        """By evaluations. An unsure file that has outlasted one is given up only once tests have found no harm."""
+        is_at_once = self._first_use.get(name, 0) >= self._evaluations
+        if name not in self._unsure:
+            return is_at_once and name in self._mentioned and name not in self._expected  # the script builds it
+        self._unsure_tears[name] += 1
+        is_untestable = self._settings.noisy or name.endswith(FOLDER) or self._is_hidden(name)
+        return is_at_once or is_untestable or self._unsure_tears[name] > UNSURE_TEARS
 
     def _give_up(self, name: str) -> None:
         if name not in self.outputs and (name in self.states or len(self.outputs) < LATE_FILES):
             self.outputs.add(name)
             self._has_news |= self.states.pop(name, None) is not None
             self.on_output(name)
+
+
+def _above(name: str) -> Iterator[str]:
+    while (name := os.path.dirname(name)).strip("./"):
+        yield name
 
 
 def _versions() -> dict[str, str]:

@@ -65,7 +65,7 @@ class PrivateFolder:
         self._watch_folders(found)
 
     def note(self, use: Use, path: str) -> None:
-        if path.startswith(self._prefix):
+        if path.startswith(self._prefix) and use not in (Use.REMOVE, Use.MENTION):
             self._uses.setdefault(name := path.removeprefix(self._prefix), set()).add(use)
             self._logs.add(name) if use is Use.APPEND else self._logs.discard(name)
 

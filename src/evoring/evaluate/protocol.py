@@ -38,6 +38,7 @@ TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder 
 OUTPUT = ""  # in place of the digest of a file that the problem writes
 UNSURE = "00"  # likewise, for one that it may write unseen, or that may differ between right machines
 MISSING = "?/"  # before the name of a file that a function has tried to read, and that did not exist
+PASSING = "!/"  # before the name of one that came during its call, and so may be its own work
 SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
 SCRATCH = "EVORING_TRIALS_SCRATCH"  # in their environment: where those go, so that a killed worker leaves none
 
@@ -180,6 +181,7 @@ class Hashed(Message, frozen=True):
     compared: tuple[bytes, ...] = ()  # how the fingerprints of the `others` begin
     broken: tuple[str, ...] | None = ()  # the declared inputs that are not the run's; None if one cannot be read
     packages: dict[str, str] = {}
+    parts: dict[str, str] = {}  # the digests that listings would have without the names that are never read
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 

@@ -2,12 +2,14 @@
 
 The snapshot cannot change, so only what lies outside it is entered in the checkpoints' folder. Each state of a file is
 entered before the evaluation reads it, as a kill may come at any time after that.
+
+A file is *unsure* if the problem may write it unseen: it is open for update, or only named. One that has merely grown
+is a log. Any other change costs the checkpoints, but only once, or an evaluation that rewrites it might never end.
 """
 
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Any
 
 import msgspec
 
@@ -21,10 +23,11 @@ ALIVE_EVERY_S = 0.1
 _CODE = ""  # in place of a file's name
 
 
-class Entry(msgspec.Struct, array_like=True):
+class Entry(msgspec.Struct, array_like=True, frozen=True):
     name: str
-    state: Any = None  # not used
+    state: tuple[int, ...] | None = None  # it begins with the size of an unsure file
     digest: str = ""  # empty: the problem writes the file
+    is_unsure: bool = False  # without a digest: it has cost the checkpoints once
 
 
 class Provenance:
@@ -33,43 +36,66 @@ class Provenance:
         self._inputs, self._is_alive = inputs, is_alive
         if inputs.links:
             inputs.links.untimed = lambda: _repeating(is_alive)
-        self._read: dict[str, tuple[object, str]] = {}  # the latest state of each input, and its digest
-        self.look: Callable[[], None] = inputs.look_at_declared  # a report calls it, after the step has been saved
+        self._read: dict[str, tuple[object, Entry]] = {}  # the latest state of each input, and its entry
+        self.look: Callable[[], None] = inputs.look  # a report calls it, after the step has been saved
 
     def follow(self, checkpoints: Checkpoints) -> None:
         """Empties a folder that other inputs have made, and enters those of this evaluation from now on."""
         inputs, entries = self._inputs, set(_entries(checkpoints.inputs()))
-        outputs = inputs.outputs | {name for name, each in entries if each in ("", UNSURE)}
-        if any(self._digest(name) not in (each, "", UNSURE) for name, each in entries if name not in outputs):
+        marks = {each for each in entries if each.digest in ("", UNSURE)}
+        outputs = inputs.outputs | {each.name for each in marks if not each.is_unsure}
+        suspects = {each for each in marks if each.is_unsure}
+        changed = {each for each in entries - marks if each.name not in outputs and not self._holds(each)}
+        if any(not each.is_unsure or _mark(each) not in suspects for each in changed):
             checkpoints.clear()
             entries.clear()
 
-        def enter(name: str) -> None:
-            if checkpoints.is_open and (entry := (name, self._as_read(name))) not in entries:
+        def enter(entry: Entry) -> None:
+            if entry not in entries:
                 entries.add(entry)
-                checkpoints.add_input(b"\n" + msgspec.json.encode(Entry(name, None, entry[1])))
+                checkpoints.add_input(b"\n" + msgspec.json.encode(entry))
 
-        inputs.on_read = enter
+        def note(name: str) -> None:
+            if checkpoints.is_open:
+                enter(self._as_read(name))
+
+        inputs.on_read = note
+        for entry in (*suspects, *(_mark(each) for each in changed if each.is_unsure)):
+            enter(entry)
         for name in (_CODE, *inputs.states):
-            enter(name)
+            note(name)
 
     def stamp(self) -> Stamp:
         """Of the code, and of the data that this worker has read."""
         names = sorted(self._inputs.states)
-        return digest(names).hex(), digest([self._as_read(name) for name in (_CODE, *names)]).hex()
+        return digest(names).hex(), digest([self._as_read(name).digest for name in (_CODE, *names)]).hex()
 
-    def _as_read(self, name: str) -> str:
+    def _holds(self, entry: Entry) -> bool:
+        if self._inputs.is_outdated(entry.name):
+            return False
+        if self._entry(entry.name).digest in (entry.digest, "", UNSURE):
+            return True
+        with _repeating(self._is_alive):
+            size = entry.state[0] if entry.is_unsure and entry.state else None
+            return self._inputs.has_only_grown(entry.name, size, entry.digest)
+
+    def _as_read(self, name: str) -> Entry:
         if name in self._inputs.outputs:
-            return ""
+            return Entry(name)
         if name not in self._read or self._read[name][0] is not self._inputs.states.get(name):
-            self._read[name] = self._inputs.states.get(name), self._digest(name)
+            self._read[name] = self._inputs.states.get(name), self._entry(name)
         return self._read[name][1]
 
-    def _digest(self, name: str) -> str:
+    def _entry(self, name: str) -> Entry:
         if name == _CODE:
-            return digest(sorted(map(bytes.fromhex, self._inputs.sources.values())), 8).hex()
+            return Entry(name, None, digest(sorted(map(bytes.fromhex, self._inputs.sources.values())), 8).hex())
         with _repeating(self._is_alive):
-            return self._inputs.digest_of(name)[:16]
+            size, found = self._inputs.sized_digest(name)
+        return Entry(name, None, found[:16]) if size is None else Entry(name, (size,), found[:16], is_unsure=True)
+
+
+def _mark(entry: Entry) -> Entry:
+    return Entry(entry.name, is_unsure=True)
 
 
 @contextmanager
@@ -88,8 +114,7 @@ def _repeating(call: Callable[[], None]) -> Iterator[None]:
         thread.join()
 
 
-def _entries(lines: bytes) -> Iterator[tuple[str, str]]:
+def _entries(lines: bytes) -> Iterator[Entry]:
     for line in lines.splitlines():
         with suppress(msgspec.DecodeError, UnicodeError):  # a kill cut it short, so the file was not read
-            entry = msgspec.json.decode(line, type=Entry)
-            yield entry.name, entry.digest
+            yield msgspec.json.decode(line, type=Entry)

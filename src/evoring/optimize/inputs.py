@@ -11,10 +11,10 @@ from pathlib import Path
 
 from evoring.evaluate import contents
 from evoring.evaluate.check import Passes
-from evoring.evaluate.contents import Digests, state_of
+from evoring.evaluate.contents import SUBFOLDERS, Digests, is_listing, state_of
 from evoring.evaluate.hashing import comparable
 from evoring.evaluate.memory import recall
-from evoring.evaluate.protocol import MISSING, OUTPUT, UNSURE
+from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, UNSURE
 
 MAY_GO = "?"  # follows the digest of a file that need not be there at the next call
 
@@ -26,12 +26,18 @@ def with_noted(known: Digests, peers: list[Path]) -> Digests:
 
 
 def without_passing_files(known: Digests, before: Digests, began_ns: int) -> Digests:
-    """At the end of a call. The function has used up a file that went during it, and one that came may be its cache."""
+    """At the end of a call. A file that came during it may be the function's own, and so it may go."""
     states = {name: state_of(os.path.abspath(name)) for name in comparable(known)}
     came = [name for name, state in states.items() if state and state[2] >= began_ns and name not in before]
-    went = [name for name, state in states.items() if not state]
+    went = [name for name, state in states.items() if not state and (PASSING + name in known or is_listing(name))]
     made = filter(os.path.isfile, _missed(known))
     return known | {name: known[name] + MAY_GO for name in came} | dict.fromkeys((*went, *made), OUTPUT)
+
+
+def with_present_listings(known: Digests) -> Digests:
+    """For the end of a search, whose peers have found that no evaluation has read another list of files."""
+    names = {name: contents.names_in(os.path.abspath(name)) for name in comparable(known) if is_listing(name)}
+    return known | {name: contents.names_digest(each) for name, each in names.items() if each}
 
 
 def _missed(known: Digests) -> list[str]:
@@ -43,6 +49,8 @@ def changed(known: Digests, home: str) -> list[str]:
     """In words. A file that has not moved with the project is looked for from the project's earlier `home`."""
     found = [f"the file {os.path.abspath(name)}" for name in _missed(known) if os.path.isfile(name)]
     for name, digest in comparable(known).items():
+        if name.endswith(SUBFOLDERS):  # only an evaluation shows whether a new one is read
+            continue
         places = list(filter(state_of, (os.path.abspath(name), os.path.abspath(os.path.join(home, name)))))
         if not (_holds(places[0], digest.rstrip(MAY_GO)) if places else digest.endswith(MAY_GO)):
             found.append(f"the file {os.path.abspath(name)}")

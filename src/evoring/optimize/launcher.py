@@ -193,7 +193,11 @@ def _double_the_room(ring: LocalRing, run: Run) -> None:
 
 def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
     """Once for each end of the search and each budget."""
+    if request.reevaluations == 0 and not run.problem.noisy:
+        return
+    read = inputs.with_present_listings(outcome.saved_function(folder).read)
     if request.reevaluations == 0:
+        _require_unchanged(read)
         return
     result = outcome.stored(folder)
     budget = request.reevaluations or max(result.evaluations // EVALUATIONS_PER_REPEAT, LEAST_REPEATS)
@@ -201,10 +205,13 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         _let_caller_interrupt()
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
         ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
-        read = inputs.without_passing_files(outcome.saved_function(folder).read, {}, file_clock_ns())
-        if changed := sameness.in_words(inputs.changed(read, "")):
-            raise InvalidInput(f"{changed} {_RESTORE_ADVICE}")
+        _require_unchanged(read)
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
+
+
+def _require_unchanged(read: dict[str, str]) -> None:
+    if changed := sameness.in_words(inputs.changed(inputs.without_passing_files(read, {}, file_clock_ns()), "")):
+        raise InvalidInput(f"{changed} {_RESTORE_ADVICE}")
 
 
 @contextmanager
