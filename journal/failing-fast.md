@@ -30,6 +30,20 @@ After eight vain tries in a row the peer rests, with nothing queued, so that its
 - **Letting a held failure take a place in the queue.** `minimize` queues one job for each worker, so no next job came. Every failure waited up to half a second, and then paid for a control.
 - **Counting vain tries in `evoring failures`.** It showed 42 where the history had 29. They have their own count.
 
+## Long outages
+
+`minimize` ran with 2 workers and a budget of 100 slept evaluations, and its function raised from 6 s on. There was one run of each.
+
+| Outage | The call's patience | Result |
+|---|---|---|
+| 280 s | 5 minutes | It went on by itself: 100 scores and no failure |
+| 300 s and 330 s | 5 minutes | It raised after 300 s. The same call resumed: 100 scores and no failure |
+| 330 s | 30 minutes | It went on by itself: 100 scores and no failure |
+
+Five minutes is about one restart of a server, and a script that raises then may cost a night. Waiting longer costs little, as the call says after 3 s that it waits. So it now waits 30 minutes.
+
+A notice leaves no time for a control, and every held failure used to count then. So a stop during an outage cost each slot a failure or two. They now count only if the slot has had a score and knows of no outage.
+
 ## Results
 
 Real processes with slept evaluations, one run each.

@@ -29,7 +29,7 @@ One is open:
 
 | Seed | What |
 |---|---|
-| 42512890 | **Too few ranks are exact in a run's first 12 s.** 15 peers with 34 evaluators each share one core, and filling their islands keeps it full for 8 s. The ring rightly calls few ranks exact, as the guarantee allows under overload. The checker sees no fault, so it calls the ring calm and demands them all after 10 s. It was not taught about full cores, since that would also excuse a ring that fills them by its own fault |
+| 42512890 | **Too few ranks are exact in a run's first 12 s.** 15 peers with 34 evaluators each share one core, and filling their islands keeps it full for 8 s. The ring rightly calls few ranks exact, as the guarantee allows under overload. The checker sees no fault, so it calls the ring calm and demands them all after 10 s. It was not taught about full cores, since that would also excuse a ring that fills them by its own fault. On `49ccac8`, with 64 evaluators each, the core handles about 1,000 results a second, a `top` takes up to 7 s, and all ranks are exact from 13.5 s. Allowing a peer whose loop lags only one quick evaluation at a time did not help: 3 ranks were exact at 11.6 s, against 10. The cost of a result has to fall |
 
 Two things were tried last, and have only this campaign behind them: a pause when two hubs void each other's shares, which has no test of its own, and polls for a peer whose clock is ahead.
 
@@ -83,13 +83,13 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 
 ## Open seeds
 
-The first two fail on `7334a86`, the third on `0493294`, and the last on `3dac19c`. Only the first has been mended.
+The first two fail on `7334a86`, the third on `0493294`, and the last on `3dac19c`. Their rows say which are mended.
 
 | Seed | What |
 |---|---|
 | 131009879, with `--elastic` | Two retired peers stay members of a finished ring for 55 s. The token's holder removes them only when no change has been tried for 2 s, and operators kept repeating a `continue` that was refused. They were removed 3 s after that ended. The same held up the finish of a stopped run for ever. Mended: after 12 s of promises without a proposal, a change that is due no longer gives way (`tests/peer/test_refused_changes.py`) |
 | 130001357 | 31 of 35 peers share a machine, so a peer on another holds 8 segments, the most that is allowed. Those had 120 entries, and the checker allows 118. Why the segments were so uneven, from 1 to 25 entries, is not traced |
-| 133001346, with `--elastic` | The standing order retires a peer that is up. It had started on a rebuilt disk while its join addresses were down, and reached nobody until it was started again with another. Every peer had moved to a new address, which probably left it none of the others. The checker does not see that. Only the timeline was read |
+| 133001346, with `--elastic` | The standing order retired a peer that was up, and was right. The peer had come back at a new address, 0.3 s before all its join addresses lost power and moved too. The simulator's tables show that it knew no live address from then on, and that nobody knew its own. Mended in the checker, which excuses only a peer that no address can lead to or from (`test_narrow_excuses.py`) |
 | 135002202, with `--elastic` | A majority decided the finish as a partition began. A peer that had missed that later ran `recover` alone, completed the same decision, and logged it as declared. That is right: Paxos must complete a proposal that may have been decided. The checker allows it within that peer's `recover`, and the seed passes on `3dac19c` with those very events. `tests/peer/test_recover.py` and `tests/proving/check/test_finish.py` now stage it |
 
 ## A fixed roster
@@ -198,7 +198,10 @@ answers without a state. Then 60 of 60 calls kept the budget.
 
 ## Two tests of `minimize` on overloaded cores
 
-Each failed once, on Python 3.14 with far more work than cores, and passed alone on 3.11. Neither has been traced to its end.
+Each had failed once, on Python 3.14 with far more work than cores. Load was a wrong lead: about 30 calls with ten callers on two cores showed nothing. Both failed at the first try on the commit before `f0caeda`,
+with the very symptoms, so that run had probably been on older code.
 
-- `test_a_search_that_only_failed_begins_anew_once_the_cause_is_mended`: the first call stopped after 2 of its 4 evaluations, and the second resumed it with those failures. `sameness._has_ended` asks whether the budget is spent, and fast failures no longer spend it.
-- `test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights`: the winner of the repeats was 0, where 3 is right. Find out whether 3 was among the leaders at all. If it was, this is a wrong answer.
+- The winner of a noisy search was 0 where 3 is right, since the repeats inherited a peer's variables, by which the test's function tells them from the search.
+- A search that had only failed was resumed with 2 failures, since the next peer counted vain tries from the spool. `sameness._has_ended` was not at fault. That fix had no test, and now has one in `tests/host/test_outages.py`.
+
+Reading for other causes found [a wrong answer](bugs/minimize-returns-the-search-that-it-abandoned.md), and that [a stop during an outage](failing-fast.md#long-outages) spent budget.

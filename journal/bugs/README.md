@@ -325,6 +325,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One lost datagram could use up a peer's notice](lost-reply-to-a-pull-of-tiny-entries.md)
 - [A wave of notices cost the ring its majority](mass-leave-on-exit-loses-the-majority.md)
 - [The member whose id `recover` took could not return](member-whose-id-recover-took-cannot-return.md)
+- [`minimize` returned the search that it had abandoned](minimize-returns-the-search-that-it-abandoned.md)
 - [`minimize` failed on what works in a plain call](minimize-fails-where-a-plain-call-works.md)
 - [A structure that raised ENOSPC was made again for ever](minimize-hangs-on-a-disk-error-of-the-function.md)
 - [`minimize` hangs if another thread closes a connection as it starts](minimize-hangs-when-called-from-threads.md)

@@ -51,4 +51,4 @@ In the last run of `crowded-reads` in that table, lists had one exact rank for 8
 that had settled on only one of its holders. That was not traced.
 
 In `crowded-rejoin`, 16 launches need 14 s of the core, which took them 32 s, and catching up took 9 to 24 s more. The scenario allows 45 s. A peer's launch takes 0.67 s, against 0.42 s for `ec17ae2`.
-`tests/known_issues/test_full_core.py` simulates that.
+`tests/known_issues/test_full_core.py` simulates that. It can pass by chance: on `49ccac8`, seeds 3 and 7 of 0 to 8 failed, each with a list that had no exact rank at about 57 s.

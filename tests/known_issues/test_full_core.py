@@ -3,6 +3,7 @@
 Work costs what it does where dozens of processes share one core's caches: journal/bugs/full-core-stays-full.md.
 """
 
+import pytest
 from msgspec.structs import replace
 
 from evoring.proving.scenario import load
@@ -13,13 +14,15 @@ COLD = 4  # times the simulator's usual costs
 
 
 @known("a ring that fills its core when calm is not back to normal in time", strict=False)
-def test_a_ring_on_one_slow_core_is_soon_back_to_normal(monkeypatch):
+@pytest.mark.parametrize("seed", [0, 3, 7])  # about one in four fails
+def test_a_ring_on_one_slow_core_is_soon_back_to_normal(monkeypatch, seed):
     for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
         monkeypatch.setattr(module, cost, COLD * getattr(module, cost))
     scenario = load("crowded-rejoin")
     run = simulate(
         replace(
             scenario,
+            seed=seed,
             ring=replace(scenario.ring, peers=48),
             machines=replace(scenario.machines, launch_s=0.85),
             search=replace(scenario.search, archive=replace(scenario.search.archive, size=100)),

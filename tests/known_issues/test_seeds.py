@@ -1,9 +1,7 @@
 """The open scenarios of journal/open-failures.md. Any change to a peer shifts their timing, so they may pass."""
 
-import pytest
 from msgspec.structs import replace
 
-from evoring.proving.elastic import generate_elastic
 from evoring.proving.generate import generate
 from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand, known
@@ -18,15 +16,8 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     demand(run.passed, run.failure)
 
 
-@known("an uneven share, and a stranded peer that is retired", strict=False)
-@pytest.mark.parametrize(
-    ("make", "seed"),
-    [
-        (generate, 130001357),
-        (generate_elastic, 133001346),
-    ],
-)
-def test_a_random_scenario_passes(make, seed):
-    run = simulate(make(seed))
+@known("an uneven share", strict=False)
+def test_a_random_scenario_passes():
+    run = simulate(generate(130001357))
     assert not run.errors, run.errors[0]
     demand(run.passed, run.failure)

@@ -4,10 +4,13 @@ import csv
 import os
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 import evoring
+from evoring.model.vitals import ALL_FAIL
+from evoring.optimize import launcher
 from tests.ring.harness import evoring as run
 from tests.ring.harness import until, write_search
 
@@ -77,6 +80,23 @@ def test_an_outage_spends_none_of_a_calls_budget(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     found = evoring.minimize(loss, evoring.Float(0, 1), evaluations=12, workers=1, noisy=True)
     assert (found.evaluations, found.failures, len(found.top)) == (12, 0, 12)
+
+
+@pytest.mark.parametrize(("run_s", "patience_s"), [(5, 1800), (7200, 7200)])
+def test_a_call_waits_out_an_outage_for_half_an_hour_or_as_long_as_it_has_run(monkeypatch, run_s, patience_s):
+    monkeypatch.setattr(launcher, "time", clock := SimpleNamespace(monotonic=lambda: 0))
+    monkeypatch.setattr(launcher, "_note", (notes := []).append)
+    follower = launcher._Follower()
+
+    def look(at_s):
+        clock.monotonic = lambda: at_s
+        follower._watch_for_an_outage(SimpleNamespace(evaluations=9, obstacles=[SimpleNamespace(message=ALL_FAIL)]))
+
+    for at_s in (0, run_s, run_s + 300, run_s + patience_s):
+        look(at_s)
+    assert len(notes) == 1 and "spends no budget" in notes[0]
+    with pytest.raises(evoring.EvoringError, match=r"stops after 9.*the same call resumes"):
+        look(run_s + patience_s + 1)
 
 
 def test_a_search_that_scores_next_to_nothing_raises(tmp_path, monkeypatch):

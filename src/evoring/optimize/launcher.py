@@ -44,7 +44,7 @@ from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
-OUTAGE_S, OUTAGE_TOLD_S = 300.0, 3.0
+OUTAGE_S, OUTAGE_TOLD_S = 1800.0, 3.0
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
 LEAST_REPEATS = 8
