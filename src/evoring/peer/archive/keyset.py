@@ -1,13 +1,10 @@
 """A set of keys that only grows, at 8 bytes a key. A *key* is the first 8 bytes of an id: its place on the ring."""
 
 import bisect
-import heapq
 from array import array
 from collections.abc import Iterable, Sequence
 
 from evoring.peer.membership.config import KEYS, Span
-
-INSERTED_SINGLY = 256
 
 Fingerprint = tuple[int, int]  # of some keys: their number and their sum. Keys are hashes, so the sum is one too
 
@@ -22,8 +19,9 @@ def fingerprint(keys: Sequence[int]) -> Fingerprint:
 
 class KeySet:
     def __init__(self, keys: Iterable[int] = ()) -> None:
-        self._keys = array("Q", sorted(set(keys)))
-        self.fingerprint = fingerprint(self._keys)
+        self._keys = array("Q")
+        self.fingerprint: Fingerprint = 0, 0
+        self.add(keys)
 
     def __len__(self) -> int:
         return len(self._keys)
@@ -39,11 +37,14 @@ class KeySet:
 
     def add(self, keys: Iterable[int]) -> list[int]:
         """Gives those that were new."""
-        new = sorted({key for key in keys if key not in self})
-        if len(new) > INSERTED_SINGLY:
-            self._keys = array("Q", heapq.merge(self._keys, new))
-        else:
+        if not self._keys:  # a start loads them all
+            new = sorted(set(keys))
+            self._keys = array("Q", new)
+        elif new := sorted({key for key in keys if key not in self}):
+            merged, done = array("Q"), 0
             for key in new:
-                bisect.insort(self._keys, key)
+                merged += self._keys[done : (done := bisect.bisect(self._keys, key, done))]
+                merged.append(key)
+            self._keys = merged + self._keys[done:]
         self.fingerprint = len(self._keys), (self.fingerprint[1] + sum(new)) % KEYS
         return new
