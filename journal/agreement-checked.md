@@ -86,6 +86,9 @@ The scenes above that have both a change and a best were counted before this. Th
 | 3 | A founder is joined by two, and a best | 1 | 22,703 |
 | 5 | Two voters are replaced, and a best | 0 | 36,438 |
 | 3 | A change of a setting, and a best | 2 | 203,659 |
+| 4 | A replacement and a best | 1 | 2,402,601 |
+
+None has a breach. Two proposers with a replacement and a best did not end in eight minutes, and the scene with a retired voter was not run again.
 
 ## Founding, and the choice of the next config
 

@@ -30,10 +30,15 @@ Two things came up while building it.
 A loss shows only if some survivor knows that the entry existed. Take two runs that differ in one submit, and stop every peer that has heard of it. The survivors are in the same state in both runs, so they give the same count, and one is wrong.
 More witnesses only move that line, unless an acknowledgement waits for every peer. At the acknowledgement the holders know, and two random other peers are told. After the next census all live peers know, and 2 s later their disks do.
 
-A member that is down may have taken a copy as a stand-in in the seconds since its last row. If all other copies are then lost, that entry is counted until the member returns.
+A member that is down may have taken a copy as a stand-in since the last row of it that a survivor has. That is seconds before its end, or as long as it was cut off. If all other copies are then lost, that entry is counted although a member has it.
+Only waiting for every member would rule that out.
 
 Two ids with the same first 8 bytes count as one. Among 800,000 entries that has a chance of 2 in 100 million.
 
 ## Checks
 
 `tests/peer/test_lost_entries.py` and `test_uncounted_losses.py` compare the count with the `archived` events and the disks, in the simulator. In those runs the tally said 38 for 53, 60 for 65, and three times 0 for 1.
+
+In 198 random scenarios of up to 14 peers, we compared each verdict with what the members held. Twelve had a loss, and one verdict named entries that a member had: it had been cut off for 15 s, most of its side then lost their disks, and it never returned.
+
+With 800,000 keys, a start spends 0.9 s of CPU on sorting them, and a census that adds 4,096 takes 11 ms.

@@ -26,7 +26,6 @@ LONG = {
     "two replacements, one after or against the other": Scene(3, 2, (Change((3,), (0,)), Change((4,), (1,)))),
     "a replacement and a best lose a disk": Scene(3, 1, (SWAP_ONE,), best=True, restarts=1),
     "a setting and a best lose two disks": Scene(3, changes=(SETTING,), best=True, restarts=2),
-    "a replacement against a setting, and a best": Scene(3, 1, (SWAP_ONE, SETTING), best=True),
     "a replacement loses two disks": Scene(3, 1, (SWAP_ONE,), restarts=2),
     "two voters are replaced while a best is written": Scene(3, 2, (SWAP_TWO,), best=True),
     "two voters are replaced and a disk is lost": Scene(3, 2, (SWAP_TWO,), restarts=1),

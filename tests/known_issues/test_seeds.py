@@ -21,3 +21,10 @@ def test_a_random_scenario_passes():
     run = simulate(generate(130001357))
     assert not run.errors, run.errors[0]
     demand(run.passed, run.failure)
+
+
+@known("a peer idles on the smaller side of a partition that began in a bad network", strict=False)
+def test_a_smaller_side_goes_on_soon_after_a_bad_network():
+    run = simulate(generate(8830074))
+    assert not run.errors, run.errors[0]
+    demand(run.passed, run.failure)
