@@ -41,4 +41,6 @@ Two ids with the same first 8 bytes count as one. Among 800,000 entries that has
 
 In 198 random scenarios of up to 14 peers, we compared each verdict with what the members held. Twelve had a loss, and one verdict named entries that a member had: it had been cut off for 15 s, most of its side then lost their disks, and it never returned.
 
+On 10 real peers, four were killed just after a submit and started on empty folders. Of 177 acknowledged entries, 13 could not be read. The six others all said 13 within 12 s of that start, and 0 for the first 9 s. That is one run.
+
 With 800,000 keys, a start spends 0.9 s of CPU on sorting them, and a census that adds 4,096 takes 11 ms.
