@@ -6,7 +6,7 @@ import tempfile
 
 import pytest
 
-from evoring.evaluate import snapshot
+from evoring.evaluate import snapshot, workspace
 from evoring.evaluate.child import start_workers
 from evoring.evaluate.leftovers import FAILURES_KEPT
 from evoring.evaluate.pool import WorkerPool
@@ -193,6 +193,34 @@ async def test_a_walk_enters_a_declared_folder(home, walk, is_large):
     with a_pool(home, inputs=("data/big",), outputs=("data/big/log",)) as pool:
         assert await scores(pool, walk, FAIL, walk, "open('data/big/log', 'a').write('x')") == [3, 3, 1]
     assert (home / "data/big/log").read_text() == "x" and len(list(home.rglob("*.csv"))) == 3
+
+
+@pytest.mark.parametrize("data", ["data", "../data"])
+@on_uvloop
+async def test_find_and_grep_see_declared_files_as_in_the_project(home, data):
+    put(home / data / "deep/x.csv", "needle")
+    walks = ["find {} -type f", "find {}/ -size -7c", "find . {} -maxdepth 2 -type f -name x.csv", "grep -lr needle {}"]
+    walks += ["find {} -name x.csv", "grep needle --recursive {}", "grep -e -r {}/deep/x.csv", "find {} -type l"]
+    commands = [f"{each.format(data)} | wc -l" for each in walks]
+    with a_pool(home, inputs=(data,)) as pool:
+        assert await scores(pool, *(f"shell('{each}')" for each in commands)) == [1, 1, 1, 1, 1, 1, 0, 0]
+
+
+@on_uvloop
+async def test_find_and_grep_see_the_large_files_of_a_snapshot(home, monkeypatch):
+    monkeypatch.setattr(workspace, "COPIED_BYTES", 0)
+    with a_pool(home) as pool:
+        assert await scores(pool, "shell('find -type f -name a | wc -l')", "shell('grep -rhx 1')") == [1, 1]
+
+
+@pytest.mark.parametrize("start", [".", "work", "work/link"])
+@on_uvloop
+async def test_find_removes_nothing_through_a_link_that_the_evaluation_made(home, start):
+    put(precious := home.parent / "other/x", "1")
+    with a_pool(home, inputs=("a",)) as pool:
+        command = f"mkdir work; ln -s {precious.parent} work/link; find {start} -type f -name x -delete"
+        assert await scores(pool, f"shell('{command}'), 0") == [0]
+    assert precious.exists()
 
 
 @on_uvloop

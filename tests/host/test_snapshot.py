@@ -182,6 +182,24 @@ async def test_an_edit_of_one_of_many_declared_files_is_in_no_score(home, read, 
     assert "data/0" in await score_after_an_edit_among_many_files(home, read, loading)
 
 
+NATIVE_MAP = (
+    'import ctypes as c; f = c.CDLL(None).mmap; f.restype = c.c_void_p; d = os.open("../data/0", 0); '
+    "at = f(None, 1, 1, 1, d, 0); os.close(d); self.read = lambda: c.string_at(at, 1)"
+)
+
+
+@pytest.mark.parametrize(("read", "loading"), [(UNSEEN, "pass"), ("self.read()", NATIVE_MAP)])
+@on_uvloop
+async def test_an_edit_that_inotify_does_not_report_is_in_no_score(home, read, loading):
+    def edit():
+        """As with NFS, no event reaches the file's folder."""
+        os.link(home.parent / "data/0", home.parent / "afar")
+        with open(home.parent / "afar", "r+") as file:
+            file.write("2")
+
+    assert "data/0" in await score_after_an_edit_among_many_files(home, read, loading, edit)
+
+
 @pytest.mark.parametrize("swapped", ["data", "store", "store/one"])
 @on_uvloop
 async def test_a_swap_on_the_way_to_one_of_many_declared_files_is_in_no_score(home, swapped):

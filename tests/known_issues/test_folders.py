@@ -8,7 +8,6 @@ import pytest
 from tests.host.support import on_uvloop
 from tests.host.test_other_data import put
 from tests.host.test_private_folders import a_pool, scores
-from tests.host.test_snapshot import FROM_AFAR, UNSEEN, score_after_an_edit_among_many_files
 from tests.known_issues.verdict import demand, known
 
 
@@ -18,20 +17,13 @@ def home(tmp_path):
     return tmp_path / "project"
 
 
-@known("inotify shows no edit that another machine makes, and Python does not see which files a program opens")
-@on_uvloop
-async def test_an_edit_over_nfs_of_one_of_many_files_that_a_program_reads_is_in_no_score(home):
-    score = await score_after_an_edit_among_many_files(home, UNSEEN, FROM_AFAR)
-    demand("data/0" in score, f"it scored {score}")
-
-
 @known("without a mount, only a link can stand for data that is not copied")
-@pytest.mark.parametrize(("data", "test"), [("data", "-type f"), ("../data", "-name a")])
+@pytest.mark.parametrize("command", ["command -p find data -type f", "find . -name a -size -2c"])
 @on_uvloop
-async def test_a_program_that_skips_links_finds_declared_files(home, data, test):
-    put(home / data / "a", "1")
-    with a_pool(home, inputs=(data,)) as pool:
-        (found,) = await scores(pool, f"shell('find {data} {test} | wc -l')")
+async def test_any_program_that_skips_links_finds_declared_files(home, command):
+    put(home / "data/a", "1")
+    with a_pool(home, inputs=("data",)) as pool:
+        (found,) = await scores(pool, f"shell('{command} | wc -l')")
     demand(found == 1, f"it found {found} files")
 
 

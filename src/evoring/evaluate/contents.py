@@ -140,6 +140,12 @@ def held_open() -> set[str]:
     return paths
 
 
+def mapped() -> set[str]:
+    """The real paths of the files that this process has mapped."""
+    with open(Unwatched("/proc/self/maps"), "rb") as maps:
+        return {os.fsdecode(line[line.index(b"/") : -1]) for line in maps if b"/" in line}
+
+
 def is_read_only(path: str) -> bool:
     """Root may write any file, so the mode counts too."""
     return not (os.access(path, os.W_OK) and os.stat(path).st_mode & 0o222)

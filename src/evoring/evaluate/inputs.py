@@ -27,7 +27,7 @@ from evoring.evaluate.links import Links
 from evoring.evaluate.private import PrivateFolder
 from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
 from evoring.evaluate.sharing import is_a_librarys_own
-from evoring.evaluate.watch import Watch
+from evoring.evaluate.watch import READ, Watch
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
@@ -103,7 +103,9 @@ class Inputs:
         self._used: set[str] = set()  # the paths of declared inputs that this evaluation has used
         self._declared_states: set[State | None] = set()
         self._looked_ns, self._has_many_files = 0, False
-        self._watch: Watch | None = None  # it shows edits on this machine, whoever reads the file
+        self._watch: Watch | None = None  # it shows this machine's edits, and which files any process here has read
+        self._ever_read: set[str] = set()
+        self._mapped: list[str] = []  # declared files that this process reads with no call of the kernel
         self._missed: set[str] = set()  # files that this evaluation has failed to find
         self._missing: set[str] = set()  # those that were still not there when their evaluation ended
         self._loading: dict[str, State | None] | None = {}  # every file that the load has read, by path
@@ -130,7 +132,7 @@ class Inputs:
         self._began_ns = self._load_began_ns = file_clock_ns()
         self._private = PrivateFolder(Path(self._root), plan.project) if self._root and plan.project else None
         self._folder = self._private.path if self._private else self._project
-        self.links = Links(settings, self._private, self._root) if self._private and self._root else None
+        self.links = Links(settings, self._private, self._root, plan.linked) if self._private and self._root else None
         self._declared_places, self._output_places = self._places(settings.inputs), self._places(settings.outputs)
         os.chdir(self._folder)
         self.look_at_declared()
@@ -158,6 +160,7 @@ class Inputs:
                 os.chdir(self._loaded_in)  # an earlier worker may have removed it
         if self._has_many_files:
             self._watch, self._next_look = Watch(), 0.0
+            self._find_mapped()
             self.look_at_declared()
 
     def tidy(self, has_failed: bool) -> Collection[str]:
@@ -267,9 +270,21 @@ class Inputs:
 
     def _is_a_look_due(self) -> bool:
         changes = self._watch.changes() if self._watch else {}
-        if changes is None or (changes and not all(f"{path}/".startswith(self._output_places) for path in changes)):
+        if changes is None:
+            self._find_mapped()
             return True
-        return time.monotonic() >= self._next_look or any(map(self._is_new, tuple(self._used)))
+        if changes:
+            changes = {path: kinds for path, kinds in changes.items() if not f"{path}/".startswith(self._output_places)}
+            if not self._ever_read.issuperset(changes):
+                self._ever_read.update(changes)
+                self._find_mapped()
+            if any(kinds & ~READ for kinds in changes.values()):
+                return True
+        return time.monotonic() >= self._next_look or any(map(self._is_new, {*self._used, *changes, *self._mapped}))
+
+    def _find_mapped(self) -> None:
+        declared = (path for path in contents.mapped() if f"{path}/".startswith(self._declared_places))
+        self._mapped = [path for path in declared if not f"{path}/".startswith(self._output_places)]
 
     def _is_new(self, path: str) -> bool:
         """Whether a declared file is not as at the last look. A folder, or a missing file's, is judged by its time."""

@@ -5,10 +5,11 @@ import functools
 import os
 import shutil
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
+from evoring.evaluate import walkers
 from evoring.evaluate.audit import Unwatched
 from evoring.evaluate.contents import digest
 from evoring.evaluate.private import PrivateFolder
@@ -16,8 +17,8 @@ from evoring.model.search import ProblemSettings
 
 
 class Links:
-    def __init__(self, settings: ProblemSettings, private: PrivateFolder, root: str) -> None:
-        """`root` is the workspace's."""
+    def __init__(self, settings: ProblemSettings, private: PrivateFolder, root: str, large: Collection[str]) -> None:
+        """`root` is the workspace's. `large` has the snapshot's files that are linked."""
         self._project, self._folder, self._private = settings.path_of("."), private.path, private
         self._shared = os.path.join(root, "links")
         self._inputs = tuple(f"{settings.path_of(name)}/" for name in settings.inputs)
@@ -26,6 +27,8 @@ class Links:
         self._unfolding = threading.Lock()
         self._is_unfolded = False
         self.untimed: Callable[[], AbstractContextManager[None]] = nullcontext  # stops the evaluation's timeout
+        if data := [*map(self.place_of, self._inputs), *private.links_to(large)]:
+            walkers.install(private.programs, data)
         if self._outputs:
             os.rename, os.replace = self._through_links(os.rename), self._through_links(os.replace)
 

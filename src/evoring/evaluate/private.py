@@ -5,6 +5,7 @@ lead to the working folder only because a loaded problem never moves: the slot's
 
     SLOT/tree/       a copy of the workspace's template. SLOT is locked for as long as it is in use
     SLOT/loaded/     copies of the files that the load has changed, from which they can be restored
+    SLOT/bin/        scripts that come first in PATH; see `walkers`
     SLOT/left-N/     what evaluations have left; see `leftovers`
 """
 
@@ -37,6 +38,7 @@ class PrivateFolder:
                 break
         self._slot, self._tree, self._template = slot, slot / TREE, root / TREE
         self.path = str(self._tree / project)
+        self.programs = str(slot / "bin")
         self._wanted = entries_of(self._template)
         self._leftovers, self._watch = Leftovers(slot, self._tree), Watch()  # forks use the watch in turn
         self._prefix = f"{self._tree}/"
@@ -58,6 +60,9 @@ class PrivateFolder:
             with suppress(FileNotFoundError):  # a thread or a program of the problem has removed it
                 os.link(source, copy) if source.stat().st_size > LARGEST_COPY_BYTES else shutil.copy2(source, copy)
         self._watch_anew()
+
+    def links_to(self, targets: Collection[str]) -> list[str]:
+        return [self._prefix + name for name, entry in self._wanted.items() if entry in targets]
 
     def adopt(self, path: str) -> None:
         """What evoring itself has put at this path stays."""

@@ -12,9 +12,10 @@ from collections.abc import Iterable
 from pathlib import Path
 
 MODIFIED = 0x2  # IN_MODIFY
+READ = 0x1 | 0x20  # IN_ACCESS and IN_OPEN, which the kernel reports even for a file on NFS
 _ITSELF = 0x400 | 0x800  # IN_DELETE_SELF and IN_MOVE_SELF
 _CHANGES = MODIFIED | 0x4 | 0x8 | 0x40 | 0x80 | 0x100 | 0x200  # attributes, closing, renames, creation and removal
-_DONT_FOLLOW, _MASK_ADD, _IGNORED = 0x2000000, 0x20000000, 0x8000
+_DONT_FOLLOW, _MASK_ADD, _IGNORED, _IS_A_FOLDER = 0x2000000, 0x20000000, 0x8000, 0x40000000
 _EVENT = struct.Struct("iIII")  # the watch, the kinds of change, a cookie, and the size of the name that follows
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -36,16 +37,19 @@ class Watch:
             self._is_blind = True
 
     def add_all(self, paths: Iterable[str]) -> None:
-        """Files and folders, each folder before its contents. The links and folders on the way to them count too."""
+        """Files and folders, each folder before its contents. The links and folders on the way to them count too.
+
+        Reading them counts as a kind of change.
+        """
         folders: set[str] = set()
         above: set[Path] = set()
         for path in paths:
             if os.path.dirname(path) not in folders or os.path.islink(path):
                 above.update(Path(path, "_").parents, Path(os.path.realpath(path)).parents)
-                self.add(path)
+                self.add(path, _CHANGES | _ITSELF | READ)
             if os.path.isdir(path):
                 folders.add(path)
-                self.add(path)
+                self.add(path, _CHANGES | _ITSELF | READ)
         for each in above:
             self.add(str(each), _ITSELF | _DONT_FOLLOW)
 
@@ -65,6 +69,7 @@ class Watch:
                 if (path := self._paths.pop(number, None) if kinds & _IGNORED else self._paths.get(number)) is None:
                     is_whole &= bool(kinds & _IGNORED)  # the queue has overflowed, or another process added the watch
                 elif not kinds & _IGNORED:
+                    kinds &= ~_IS_A_FOLDER
                     path = f"{path}/{os.fsdecode(events[place - size : place].rstrip(bytes(1)))}" if size else path
                     found[path] = found.get(path, 0) | kinds
         return found if is_whole else None
