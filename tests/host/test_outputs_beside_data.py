@@ -70,7 +70,9 @@ async def test_a_librarys_cache_is_no_data_for_words_in_the_source(tmp_path):
     (tmp_path / ".cache").mkdir()
     put(tmp_path / ".cache" / "glob" / "fonts", "1")
     reads = 'next(Path.cwd().parent.glob(".c*/g*/fonts")).read_text()'
-    run = await a_noisy_run(project := tmp_path / "project", "self.cache", f"self.cache = {reads}")
+    put(tmp_path / "site-packages" / "fonts.py", f"from pathlib import Path\ndef load(folder): return {reads}")
+    loading = 'os.sys.path.append("../site-packages"); import fonts; self.cache = fonts.load("..")'
+    run = await a_noisy_run(project := tmp_path / "project", "self.cache", loading)
     put(tmp_path / ".cache" / "glob" / "fonts", "2")
     with a_machine(run, project) as evaluate:
         assert await evaluate() == 2

@@ -1,6 +1,6 @@
 """The one audit hook. It tells its listeners which files and variables this process uses through Python.
 
-It sees nothing of what native code or another program does. A run that depends on that must declare it.
+It sees nothing of what native code does. A run that depends on that must declare it. For other Pythons, see `scripts`.
 """
 
 import enum
@@ -12,7 +12,10 @@ import sys
 import sysconfig
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from types import FrameType
 from typing import Any
+
+from evoring.evaluate.startup import sitecustomize
 
 OURS = os.path.join(os.path.dirname(os.path.dirname(__file__)), "")
 MOST_WORDS = 256  # of one command, or of one shell script
@@ -81,18 +84,41 @@ def _hook(event: str, arguments: tuple[Any, ...]) -> None:
     if event in _EVENTS:
         with suppress(OSError, ValueError, TypeError):  # a descriptor, or an argument that the call will refuse
             for use, name in _uses(event, arguments):
-                if not (isinstance(name, Unwatched) or _DEVICES.match(path := os.path.abspath(os.fsdecode(name)))):
-                    if use is Use.READ and path.endswith(".pyc"):
-                        path = importlib.util.source_from_cache(path)
-                    for listener in _listeners if "/__pycache__/" not in path else ():
+                if path := _path_of(use, name):
+                    for listener in _listeners:
                         listener(use, path)
+
+
+def reported(event: str, name: str, flags: int) -> tuple[Use, str] | None:
+    """The use that another process has reported, if it counts."""
+    use = _mode(flags) if event == "open" else _PLAIN.get(event, Use.REMOVE)
+    return (use, path) if (path := _path_of(use, name)) else None
+
+
+def _path_of(use: Use, name: Any) -> str | None:
+    if isinstance(name, Unwatched) or _DEVICES.match(path := os.path.abspath(os.fsdecode(name))):
+        return None
+    if use is Use.READ and path.endswith(".pyc"):
+        path = importlib.util.source_from_cache(path)
+    return None if "/__pycache__/" in path else path
+
+
+def _mode(flags: int) -> Use:
+    flags &= os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND
+    return {os.O_RDONLY: Use.READ, os.O_RDWR: Use.UPDATE}.get(flags, Use.APPEND if flags & os.O_APPEND else Use.WRITE)
+
+
+def is_chosen(path: str) -> bool:
+    """For a listener: whether the problem's own code has chosen the path of this use, and not a library."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame and frame.f_code is not _hook.__code__:
+        frame = frame.f_back
+    return sitecustomize.is_chosen(path, frame and frame.f_back, is_installed)
 
 
 def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
     if event == "open":
-        flags = arguments[2] & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC | os.O_APPEND)
-        writes = Use.APPEND if flags & os.O_APPEND else Use.WRITE
-        yield {os.O_RDONLY: Use.READ, os.O_RDWR: Use.UPDATE}.get(flags, writes), arguments[0]
+        yield _mode(arguments[2]), arguments[0]
     elif event == "os.rename":
         yield Use.REPLACE, arguments[1]
         if arguments[2] == -1:  # otherwise the name leads from a folder's descriptor

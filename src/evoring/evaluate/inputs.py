@@ -26,6 +26,7 @@ from evoring.evaluate.imports import redirect_imports
 from evoring.evaluate.links import Links
 from evoring.evaluate.private import PrivateFolder
 from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
+from evoring.evaluate.scripts import Scripts
 from evoring.evaluate.sharing import is_a_librarys_own
 from evoring.evaluate.watch import READ, Watch
 from evoring.model.errors import InvalidInput
@@ -44,7 +45,7 @@ VOLATILE = frozenset((  # these differ from one launch to the next
     "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "PBS_JOBID", "LSB_JOBID", "SLURM_JOBID", "SLURM_JOB_ID",
     "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID", workspace.VARIABLE,
     "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS",
-    "EVORING_ZONE", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK",
+    "EVORING_ZONE", "EVORING_USES", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK",
 ))  # fmt: skip
 BUILT_IN_HASH = digest([], 8).hex()  # of a problem that has no code or data outside its snapshot
 _MACHINES = ("/etc/", "/usr/", "/lib/", "/bin/", "/run/", os.path.join(sys.prefix, "bin", ""))
@@ -96,6 +97,7 @@ class Inputs:
         self.outputs: set[str] = set()  # undeclared files that the problem writes
         self.on_output: Callable[[str], None] = lambda name: None
         self.on_read: Callable[[str], None] = lambda name: None  # for each state, before the problem reads or writes it
+        self.has_checkpoints: Callable[[], bool] = lambda: False
         self.states: dict[str, object] = {}  # as last read
         self._environment = {name: value for name, value in os.environ.items() if name not in VOLATILE}
         declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
@@ -111,6 +113,7 @@ class Inputs:
         self._loading: dict[str, State | None] | None = {}  # every file that the load has read, by path
         self._loaded: set[str] = set()
         self._unsure: set[str] = set()
+        self._chosen: set[str] = set()  # in hidden folders outside the project, by the problem's own code
         self._evaluations = 0
         self._first_use: dict[str, int] = {}  # the number of the evaluation. The load counts with the first
         self._unsure_tears = Counter[str]()
@@ -144,6 +147,7 @@ class Inputs:
             for name in set(settings.inputs) - plan.inputs.keys():  # the folders of few files, for programs to walk
                 self.links.unfold(self.links.place_of(settings.path_of(name)), is_deep=True)
         self._loader, self._loaded_in = os.getpid(), self._folder
+        self._scripts = Scripts(self._note_reported)
         audit.listen(self._note)
 
     def _places(self, names: tuple[str, ...]) -> tuple[str, ...]:
@@ -154,6 +158,8 @@ class Inputs:
 
     def enter_worker(self) -> None:
         """A fork of the process that has loaded the problem finds the folder as the load left it."""
+        if os.getpid() != self._loader:
+            self._scripts.open()
         if self._private and os.getpid() != self._loader:
             with audit.paused():
                 self._private.restore()
@@ -176,6 +182,7 @@ class Inputs:
         return bool(self._private and self._private.holds_state)
 
     def loaded(self) -> Fingerprints:
+        self._scripts.finish()
         files, self._loading, self._next_look = self._loading or {}, None, 0.0
         self.look_at_declared()
         if self.states.get(DECLARED) != self._declared_at_load:
@@ -215,6 +222,8 @@ class Inputs:
 
     def fingerprints(self) -> Fingerprints:
         """Ends an evaluation."""
+        if self._runs_programs or "multiprocessing.spawn" in sys.modules:  # it starts Pythons with no audit event
+            self._scripts.finish()
         self.look()
         self._used.clear()
         while self._missed:
@@ -247,6 +256,8 @@ class Inputs:
 
     def look(self) -> None:
         """At the inputs that may be read unseen."""
+        if self._runs_programs:
+            self._scripts.read()
         self.look_at_declared()
         for name, path in self._held.items():
             if (before := self.states.get(name)) and (state := state_of(path)) and state != before:
@@ -389,7 +400,7 @@ class Inputs:
 
     def _is_hidden(self, name: str) -> bool:
         """Among settings and caches. A project without a snapshot may keep its data in a hidden folder of its own."""
-        if not HIDDEN.search(f"/{name}"):
+        if not HIDDEN.search(f"/{name}") or name in self._chosen:
             return False
         is_users = self._path_of(name).startswith(os.path.expanduser("~/."))
         return bool(self.snapshot and self._private) or name.startswith(("/", "../")) or is_users
@@ -418,7 +429,19 @@ class Inputs:
             self._used.add(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:
             self._loading[path] = state_of(path)
-        self._runs_programs |= use is Use.RUN
+        if use is Use.RUN:
+            self._runs_programs = True
+            if self.has_checkpoints():  # a kill may come before the next look
+                self._scripts.follow()
+        self._note_file(use, path, audit.is_chosen)
+
+    def _note_reported(self, use: Use, path: str, is_chosen: bool) -> None:
+        """It is noted late, so a file that has changed under the evaluation may have been read in either state."""
+        if (name := self._name_of(path)) in self.states and (state := state_of(path)) and state[2] >= self._began_ns:
+            self._opened.setdefault(name, self.states[name])
+        self._note_file(use, path, lambda _: is_chosen)
+
+    def _note_file(self, use: Use, path: str, is_chosen: Callable[[str], bool]) -> None:
         is_machines = path.startswith(_MACHINES) and not path.startswith(f"{self._project}/")
         if is_machines or audit.is_installed(path) or not (name := self._name_of(path)):
             return
@@ -440,6 +463,9 @@ class Inputs:
         elif os.path.isfile(path):
             is_named, is_first = use in (Use.PASS, Use.MENTION), name not in self.states
             is_program = is_named and (name.endswith((".py", ".sh")) or os.access(path, os.X_OK))
+            is_outside = name.startswith(("/", "../")) or not self.snapshot
+            if use is Use.READ and is_outside and self._is_hidden(name) and is_chosen(path):
+                self._chosen.update((name, listing_of(name), *(each + SUBFOLDERS for each in _above(name))))
             self._read(name, is_sure=use is Use.READ or is_program or (is_named and contents.is_read_only(path)))
             if use is Use.MENTION and is_first and name in self.states:
                 self._mentioned.add(name)

@@ -59,7 +59,7 @@ class Provenance:
             if checkpoints.is_open:
                 enter(self._as_read(name))
 
-        inputs.on_read = note
+        inputs.on_read, inputs.has_checkpoints = note, lambda: checkpoints.is_open
         for entry in (*suspects, *(_mark(each) for each in changed if each.is_unsure)):
             enter(entry)
         for name in (_CODE, *inputs.states):

@@ -18,7 +18,7 @@ from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.contents import some_of
 from evoring.evaluate.inputs import HIDDEN
 from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Hashed
+from evoring.evaluate.protocol import OUTPUT, SCRATCH, UNSURE, Hash, Hashed
 from evoring.evaluate.workspace import WRITTEN, Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
@@ -144,7 +144,8 @@ def reference_from(hashed: Hashed) -> Reference:
 def undeclared_files(run: Run) -> list[str]:
     """The data that the problem was seen to read outside its snapshot, without libraries' caches and settings."""
     read = (name for name, each in run.reference.files.items() if each != OUTPUT and not name.startswith("$"))
-    data = [name for name in read if not (name.startswith(("/", "../")) and HIDDEN.search(name))]
+    unsure = {name for name, each in run.reference.files.items() if each == UNSURE}
+    data = [name for name in read if not (name in unsure and name.startswith(("/", "../")) and HIDDEN.search(name))]
     return data if run.problem.has_project else []
 
 

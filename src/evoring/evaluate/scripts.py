@@ -1,0 +1,68 @@
+"""Learns which files the Python programs that a problem starts have used. `startup.sitecustomize` logs them."""
+
+import os
+import tempfile
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+from evoring.evaluate import audit
+from evoring.evaluate.startup import sitecustomize
+
+FOLLOW_EVERY_S = 0.02
+EMPTIED_AT_BYTES = 1_000_000
+
+
+class Scripts:
+    def __init__(self, listener: Callable[[audit.Use, str, bool], None]) -> None:
+        """The listener gets each use after it has happened, and whether the script's own code chose the path."""
+        self._listener, self._lock = listener, threading.Lock()
+        self._follower: tuple[threading.Thread, threading.Event] | None = None
+        folders = os.path.dirname(sitecustomize.__file__), os.environ.get("PYTHONPATH")
+        os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, folders))
+        self.open()
+
+    def open(self) -> None:
+        """The log has no name, so it ends with this process. Each fork needs its own."""
+        self._path, self._identity, self._place = audit.Unwatched(), "", 0
+        with suppress(OSError), audit.paused(), tempfile.TemporaryFile() as log:
+            reader = os.open(f"/proc/self/fd/{log.fileno()}", os.O_RDONLY)  # a writer would keep a load unshared
+            self._path = audit.Unwatched(f"/proc/{os.getpid()}/fd/{reader}")
+            self._identity = sitecustomize.identity(self._path)
+        os.environ[sitecustomize.VARIABLE] = f"{self._path} {self._identity}"
+
+    def read(self) -> None:
+        with self._lock, suppress(OSError):
+            if os.stat(self._path).st_size > self._place and sitecustomize.identity(self._path) == self._identity:
+                with open(self._path, "rb") as log:
+                    log.seek(self._place)
+                    *entries, rest = log.read().split(b"\0")
+                    self._place = log.tell() - len(rest)
+                for entry in entries:
+                    with suppress(ValueError):  # a full disk has cut it short
+                        event, flags, is_chosen, path = os.fsdecode(entry).split(" ", 3)
+                        if found := audit.reported(event, path, int(flags)):
+                            self._listener(*found, is_chosen == "1")
+
+    def follow(self) -> None:
+        """Reads the log as it grows, until `finish`."""
+
+        def repeat() -> None:
+            while not ended.wait(FOLLOW_EVERY_S):
+                self.read()
+
+        if not self._follower:
+            self._follower = threading.Thread(target=repeat, daemon=True), (ended := threading.Event())
+            self._follower[0].start()
+
+    def finish(self) -> None:
+        """After a load or an evaluation."""
+        if self._follower:
+            self._follower[1].set()
+            self._follower[0].join()
+            self._follower = None
+        self.read()
+        with suppress(OSError):
+            if self._place > EMPTIED_AT_BYTES and sitecustomize.identity(self._path) == self._identity:
+                os.truncate(self._path, 0)
+                self._place = 0
