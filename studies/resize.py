@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from evoring.model.files import load_toml
-from evoring.peer.membership import placement
 from evoring.peer.membership.config import KEYS, Config
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.goodput import Window
@@ -79,14 +78,13 @@ def goodput(facts: Facts, processes: Iterable[Process], window: Window) -> float
     return 100 * sum(shares) / max(1, len(shares))
 
 
-def shares_moved(facts: Facts, before: Config, after: Config, time: float) -> float:
+def shares_moved(facts: Facts, before: Config, after: Config) -> float:
     """Copies of archive entries that get a new holder, in shares of one peer. It follows from the two configs."""
     copies = facts.setup.copies
+    rows = {config.version: config.placement(max(copies, 2)).entries for config in (before, after)}
 
     def holders(config: Config, key: int) -> set[int]:
-        at, members = config.spans[config.span_of(key.to_bytes(8))], config.members
-        walk = [each.id for each in members[at:] + members[:at] if not each.leaving][: copies + placement.LOOK_AHEAD]
-        return set(placement.hosts_first(walk, lambda id: facts.machines.host(facts.ids.place_of(id, time)))[:copies])
+        return set(rows[config.version][config.spans[config.span_of(key.to_bytes(8))]][:copies])
 
     cuts = sorted({0, *(first for config in (before, after) for first, _ in config.spans)})
     spans = zip(cuts, [*cuts[1:], KEYS], strict=True)
@@ -128,7 +126,7 @@ def describe(facts: Facts, change: Change) -> Iterator[str]:
             f"{goodput(facts, others, window):.2f}% meanwhile"
         )
         yield f"  reads refused: {_refused(facts, before)} before, {_refused(facts, window)} meanwhile"
-        yield f"  copies moved: {shares_moved(facts, old, new, window.end) / len(change.ends):.2f} shares for each"
+        yield f"  copies moved: {shares_moved(facts, old, new) / len(change.ends):.2f} shares for each"
 
 
 def main(source: str, outside: str | None = None) -> None:

@@ -30,6 +30,7 @@ PEER_PARTS = [
     "membership.peerset",
     "membership.place",
     "membership.placement",
+    "membership.holders",
     "membership.totals",
     "membership.config",
     "membership.members",

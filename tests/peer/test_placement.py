@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.config import Config, Member
+from evoring.peer.membership.holders import FALLBACKS, with_fallbacks
 from evoring.peer.membership.members import Members, MemberState
+from evoring.peer.membership.place import Place
 
 untimed = settings(deadline=None)
 
@@ -41,17 +43,17 @@ def test_no_two_of_thirty_consecutive_ids_hold_copies_for_each_other():
 
 
 def test_a_refusing_holder_stays_and_gets_a_stand_in_within_a_bound():
-    assert placement.with_fallbacks(count(), 3, refusing=()) == [0, 1, 2]
-    assert placement.with_fallbacks(count(), 3, refusing={1, 3}) == [0, 1, 2, 3, 4]
-    assert placement.with_fallbacks(iter([7, 8]), 3, refusing=()) == [7, 8]
-    assert len(placement.with_fallbacks(count(), 3, refusing=range(100))) == 3 + placement.FALLBACKS
+    assert with_fallbacks(count(), 3, refusing=()) == [0, 1, 2]
+    assert with_fallbacks(count(), 3, refusing={1, 3}) == [0, 1, 2, 3, 4]
+    assert with_fallbacks(iter([7, 8]), 3, refusing=()) == [7, 8]
+    assert len(with_fallbacks(count(), 3, refusing=range(100))) == 3 + FALLBACKS
 
 
-def view(size, rows):
+def view(config, rows, copies=3):
     """Peer 0's, after it has heard these rows."""
 
     async def hear():
-        members = Members(Config.of_roster(size), 0, "address", "host 0", Random(0), copies=3)
+        members = Members(config, 0, "address", "", Random(0), copies)
         members.renumber(0)
         members.merge(rows)
         return members
@@ -59,53 +61,58 @@ def view(size, rows):
     return asyncio.run(hear())
 
 
+def on_hosts(hosts):
+    return Config.of_roster(len(hosts)).placed({peer: Place(host=f"host {host}") for peer, host in enumerate(hosts)})
+
+
+def view_of(hosts, copies=3):
+    return view(on_hosts(hosts), [MemberState(peer, 1, 0, "a", "") for peer in range(1, len(hosts))], copies)
+
+
 @st.composite
 def news(draw):
-    """A peer's host is fixed within a boot."""
     size = draw(st.integers(2, 12))
     told = draw(st.lists(st.tuples(st.integers(1, size - 1), st.integers(1, 2), st.integers(0, 2)), max_size=40))
-    hosts = draw(st.integers(1, size))
-    return size, [
-        MemberState(peer, boot, version, "a", f"host {(peer + boot) % hosts}") for peer, boot, version in told
-    ]
+    hosts = draw(st.lists(st.integers(1, size), min_size=size, max_size=size))
+    return on_hosts(hosts), [MemberState(peer, boot, version, "a", "") for peer, boot, version in told]
 
 
 @untimed
 @given(news(), st.randoms())
 def test_news_gives_one_view_in_any_order(told, rng):
-    size, rows = told
-    one, other = view(size, rows), view(size, rng.sample(2 * rows, 2 * len(rows)))
+    (config, rows), size = told, len(told[0].members)
+    one, other = view(config, rows), view(config, rng.sample(2 * rows, 2 * len(rows)))
     assert (one.rows, one.digest, one.incarnations_digest) == (other.rows, other.digest, other.incarnations_digest)
     assert [list(one.holders(at)) for at in range(size)] == [list(other.holders(at)) for at in range(size)]
 
 
 @untimed
 @given(news())
-def test_a_successor_list_names_every_live_peer_once_and_prefers_new_hosts_among_the_nearest(told):
+def test_a_list_of_holders_names_every_live_peer_once_and_begins_with_the_usual_ones_on_two_hosts(told):
     members = view(*told)
+    live = {peer for peer, row in members.rows.items() if row.up}
+
+    def hosts(peers):
+        return {members.config.place_of(peer).host for peer in peers}
+
     for position, peer in enumerate(members.order):
-        order = members.order[position:] + members.order[:position]
-        live = [each for each in order if each in members.rows and members.rows[each].up]
-        holders, nearest = list(members.holders(position)), {}
-        for each in live[:5]:
-            nearest.setdefault(members.rows[each].host, each)
-        assert holders[: len(nearest)] == list(nearest.values())
+        holders, usual = list(members.holders(position)), members.usual_holders(position, 3)
         assert sorted(holders) == sorted(live)
-        assert next(members.staying(position)) == live[0]
-        assert list(members.successors(peer)) == [each for each in holders if each != peer]
+        assert live.intersection(usual) <= set(holders[:3]) and (holders[0] == peer or peer not in live)
+        assert sorted(members.successors(peer)) == sorted(live - {peer})
+        if len(hosts(usual)) > 1 and len(live) <= 8:
+            assert len(hosts(holders[:2])) == min(2, len(hosts(live)))
 
 
 def check_spread(hosts):
     """`hosts` has each peer's. Two hosts are demanded unless one has over five sixths of the peers."""
-    members = view(
-        len(hosts), [MemberState(peer, 1, 0, "a", f"host {host}") for peer, host in enumerate(hosts) if peer]
-    )
+    members = view_of(hosts)
     entries = [list(islice(members.holders(segment), 3)) for segment in range(len(hosts))]
     islands = [[peer, *islice(members.successors(peer), 3)] for peer in range(len(hosts))]
     for lists, share in ((entries, 3), (islands, 4)):
         assert max(Counter(peer for holders in lists for peer in holders).values()) < 3 * share
         if 6 * max(Counter(hosts).values()) <= 5 * len(hosts):
-            assert all(len({members.rows[peer].host for peer in holders}) > 1 for holders in lists)
+            assert all(len({hosts[peer] for peer in holders}) > 1 for holders in lists)
 
 
 @pytest.mark.parametrize(

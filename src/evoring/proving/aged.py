@@ -8,7 +8,8 @@ from random import Random
 from evoring.model.candidate import Result, Structure, canonical, structure_id
 from evoring.model.record import Record, seal
 from evoring.peer.membership.config import Config
-from evoring.peer.membership.placement import LOOK_AHEAD, hosts_first, positions, ring_order
+from evoring.peer.membership.place import Place
+from evoring.peer.membership.placement import Row, positions
 from evoring.peer.search import claims, known
 from evoring.peer.storage import archive, meta, schema
 from evoring.proving.scenario import RingSettings, Scenario
@@ -68,7 +69,6 @@ def _numbers_by_segment(total: int, peers: int) -> list[list[int]]:
 
 
 @functools.lru_cache(maxsize=1)
-def _usual_holders(ring: RingSettings, copies: int) -> list[list[int]]:
-    """By segment: the first peers clockwise, with new hosts preferred among the nearest."""
-    order, width = ring_order(ring.peers), copies + LOOK_AHEAD
-    return [hosts_first((order[at:] + order[:at])[:width], ring.host_of)[:copies] for at in range(ring.peers)]
+def _usual_holders(ring: RingSettings, copies: int) -> list[Row]:
+    places = {peer: Place.labelled(ring.zone_of(peer), f"host{ring.host_of(peer)}", 1) for peer in range(ring.peers)}
+    return [row[:copies] for row in Config.of_roster(ring.peers).placed(places).placement(max(copies, 2)).entries]

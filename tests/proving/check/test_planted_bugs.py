@@ -601,12 +601,14 @@ def never_repairing(patch):
 
 @bug("storage", "uneven-machines", "its share is")
 def walking_the_whole_ring_for_another_machine(patch):
-    patch(placement, "LOOK_AHEAD", 100)
+    patch(placement, "of", placement.Placement)
+    patch(placement, "MOST_SHARES_FOR_A_HOST", 100)
 
 
 @bug("storage", "two-machines", "on one machine only")
 def ignoring_machines(patch):
-    patch(Members, "_host", lambda members, peer: "")
+    patch(placement, "of", placement.Placement)
+    patch(placement, "_levels", lambda ring: [])
 
 
 @bug("storage", "tiny-budget", "whose budget is")

@@ -7,8 +7,9 @@ from collections.abc import Collection
 
 from evoring.peer.archive.index import Index
 from evoring.peer.context import Context
-from evoring.peer.copies.keeper import Keeper, Rule
+from evoring.peer.copies.keeper import Keeper
 from evoring.peer.copies.offers import Answer, Offers, Stored
+from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import Request
 
@@ -29,7 +30,7 @@ class IndexHeirs(Keeper[int, None]):
         return () if self._ctx.members.stays(self._ctx.me) else (self._ctx.me,)
 
     def _rule(self, key: int) -> Rule:
-        return Rule(self._ctx.members.positions[key], HEIRS)
+        return self._ctx.members.islands_rule(key, HEIRS)
 
     def _version(self, key: int) -> None:
         """Whatever enters the index later comes from a poll, which a majority of the ring has answered."""

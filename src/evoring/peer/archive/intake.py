@@ -19,7 +19,7 @@ from evoring.peer.context import Context
 from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
 from evoring.peer.copies.records import intact_records
 from evoring.peer.copies.transfer import Blob, Transfer
-from evoring.peer.membership.config import Span
+from evoring.peer.membership.config import Span, Version
 from evoring.peer.rpc.calls import Message, Request, Stranger
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now
@@ -40,6 +40,7 @@ class Offer(Request[Answer], frozen=True):
     read_back: bool = False  # the receiver is to read its copies first, since a label does not show damage
     from_the_end: bool = False
     is_optional: bool = False  # a receiver whose disk is slow declines it
+    only_in: Version | None = None  # the sender is about to drop its copy, which is spare in this config
 
 
 class Page(Message, frozen=True):
@@ -100,7 +101,7 @@ class Intake:
 
     def _on_offer(self, offer: Offer, sender: int) -> Answer | Awaitable[Answer]:
         ctx = self._ctx
-        if offer.segment not in ctx.config.spans or not ctx.members.stays(ctx.me):
+        if offer.segment not in ctx.config.spans or not self._may_confirm(offer):
             return Answer(Stored.NOT_YET)
         if not self._differing(offer):
             if not offer.read_back:
@@ -132,7 +133,10 @@ class Intake:
         finally:
             self._taking.remove((offer.segment, sender))
         self._note_behind(offer.segment, stored != Stored.YES)
-        return stored if self._ctx.members.stays(self._ctx.me) else Stored.NOT_YET
+        return stored if self._may_confirm(offer) else Stored.NOT_YET
+
+    def _may_confirm(self, offer: Offer) -> bool:
+        return self._ctx.members.stays(self._ctx.me) and offer.only_in in (None, self._ctx.config.version)
 
     async def _read_all(self, span: Span) -> None:
         """What is damaged is afterwards no longer in the segment."""

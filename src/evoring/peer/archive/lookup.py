@@ -148,7 +148,8 @@ class Lookup:
         members = self._ctx.members
         # The poll leaves out peers that are believed down, and that belief may be wrong or out of date.
         segment = members.position_of(id)
-        absent = (peer for peer in members.order[segment:] + members.order[:segment] if not members.is_alive(peer))
+        likeliest = [*members.usual_holders(segment, self._register.copies), *members.order[segment:], *members.order]
+        absent = (peer for peer in dict.fromkeys(likeliest) if not members.is_alive(peer))
         among_the_absent = self._ctx.spawn(self._describe(id, list(itertools.islice(absent, DIRECT_PEERS)), tries=2))
         replies = await self._polls.search(WhoHolds(id), lambda replies: bool(replies.answer.holders))
         if holders := list(peerset.unpack(replies.answer.holders)):
@@ -161,8 +162,7 @@ class Lookup:
             return found
         if not members.is_majority(members.counted - replies.silent):
             raise Unsure(f"{len(replies.silent)} peers did not answer, and may hold it. {BRING_BACK}")
-        segment = members.position_of(id)
-        usual = list(filter(members.stays, members.order[segment:] + members.order[:segment]))[: self._register.copies]
+        usual = list(members.usual_holders(members.position_of(id), self._register.copies))
         if replies.silent and not peerset.of(usual) & peerset.unpack(replies.answer.caught_up):
             raise Unsure(f"peers {usual}, which would hold it, are down or still catching up; start or `retire` them")
         if record := await self.fetch(id, makers := list(peerset.unpack(replies.answer.makers))):
@@ -226,7 +226,7 @@ class Lookup:
             return await self._ctx.rpc.call(peer, DescribeBatch(ranks), transfer_timeout_s(BATCH_BYTES)) or None
 
         first = ranks[0][1]
-        # The last holder of a segment also holds the next ones.
+        # The last holder of a segment is likeliest to hold the next ones.
         attempts = (self._ctx.spawn(ask(peer)) for peer in reversed(self._nearest(first)))
         if batches := await first_successes(
             attempts, 1, FETCH_HEDGE_S + self._ctx.health.slack_for(*self._nearest(first))

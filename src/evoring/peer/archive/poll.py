@@ -30,7 +30,7 @@ from evoring.peer.archive.listing import Entry, merged
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
-from evoring.peer.membership import peerset, placement
+from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, Floor, RunState
@@ -251,12 +251,15 @@ class LeaderPoll:
         return news
 
     def _reaches_every_segment(self, answered: PeerSet) -> bool:
-        """Whether no silent peers are so close together that they may hold all the copies of an entry."""
-        members, copies = self._ctx.members, self._register.copies
-        places = sorted(members.positions[peer] for peer in self._register.unretired - answered)
-        onwards = (places + [place + members.size for place in places])[copies - 1 :]
-        spans = (last - first for first, last in zip(places, onwards, strict=False))
-        return len(places) < copies or min(spans) >= copies + placement.LOOK_AHEAD
+        """Whether the silent peers cannot have all the copies of an entry.
+
+        A holder that does not vote yet may lack its segments, and a peer that is leaving may still have any.
+        """
+        config, copies, silent = self._ctx.config, self._register.copies, self._register.unretired - answered
+        if len(silent) < copies:
+            return True
+        sure, rows = set(answered & config.voters), self._ctx.members.placement.entries
+        return not silent - config.staying and not any(sure.isdisjoint(row[:copies]) for row in rows if row)
 
     def _raise_floor(self, answered: PeerSet, by: float) -> None:
         run_state = self._register.run_state

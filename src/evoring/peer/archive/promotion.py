@@ -120,7 +120,7 @@ class Promoter:
         """Enough pins are the acknowledgement. The run may finish once one holder has been told of them."""
         peers = self._repair.holders(span)
         holders = await self._writer.raise_retention([label[:2] for label in labels], peers, Retention.PINNED)
-        archived = [label for label in labels if len(holders.get(label.id, ())) >= self._register.copies]
+        archived = [label for label in labels if self._repair.are_enough(span, holders.get(label.id, []))]
         for score, id, *_ in archived:
             self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
         if archived:

@@ -1,4 +1,4 @@
-"""Keeps every entry on the first live peers of its segment (P1). A segment is one set, whose version is its digests.
+"""Keeps every entry on the holders of its segment (P1). A segment is one set, whose version is its digests.
 
 New entries arrive with all their copies, so a segment that has only grown is offered again after a while, not at once.
 
@@ -9,7 +9,8 @@ A peer whose own disk is slow would only add to the load, so it stands in for a 
 last copy.
 
 Spare copies stay, as a cache for the next outage, until space is needed. One is then dropped only if enough peers
-*nearer to the key* have just confirmed theirs, so two peers never drop a copy on each other's word.
+have just confirmed theirs, in the same config, and each is a usual holder or *nearer to the key*. So two peers never
+drop a copy on each other's word.
 """
 
 import asyncio
@@ -23,12 +24,14 @@ from evoring.peer.archive.store import ArchiveStore, Rank
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.copies.credit import Priority
-from evoring.peer.copies.keeper import Confirmation, Keeper, Rule
+from evoring.peer.copies.keeper import Confirmation, Keeper
 from evoring.peer.copies.offers import SLOW_JOB_S, Offers, Stored
 from evoring.peer.copies.records import as_blob
 from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Span
+from evoring.peer.membership.config import Version as ConfigVersion
+from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.register import Register
 from evoring.peer.storage.archive import Retention
@@ -48,6 +51,7 @@ class Version(NamedTuple):
     digests: list[int]
     best: Rank
     is_read_back: bool
+    only_in: ConfigVersion | None = None  # the config in which this peer's copy is spare
 
 
 class Repair(Keeper[Span, Version]):
@@ -81,6 +85,11 @@ class Repair(Keeper[Span, Version]):
                 missing += len(segment.entries)
         return missing
 
+    def are_enough(self, span: Span, holders: list[int]) -> bool:
+        """For an acknowledgement: all the copies, and in two zones unless only one can be reached or has room (P9)."""
+        willing = [*holders, *set(self.holders(span)) - self._unable(span)] if len(holders) > 1 else holders
+        return len(holders) >= self._register.copies and self._ctx.members.span_two_zones(holders, willing)
+
     def is_caught_up(self, span: Span) -> bool:
         """Whether this incarnation has had time to be offered the segment, and lacks nothing that it was offered."""
         due = max(self._offers_due, self.intake.behind_at.get(span, -math.inf) + BEHIND_S)
@@ -107,11 +116,14 @@ class Repair(Keeper[Span, Version]):
 
     def _version(self, key: Span, to_drop: bool = False) -> Version:
         segment = self._archive.segments[key]
-        return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop))
+        only_in = self._ctx.config.version if to_drop else None
+        return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop), only_in)
 
     def _offer(self, key: Span, version: Version, peer: int) -> Offer:
         from_the_end = peer in self.holders(key)[1::2]
-        return Offer(key, version.digests, version.is_read_back, from_the_end, self._is_optional(key, peer))
+        return Offer(
+            key, version.digests, version.is_read_back, from_the_end, self._is_optional(key, peer), version.only_in
+        )
 
     async def _read(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         return [as_blob(record.id, record) for record in await self._archive.get(wanted.names, room_bytes)]
@@ -178,7 +190,7 @@ class Repair(Keeper[Span, Version]):
     def _is_premature(self, span: Span, peer: int) -> bool:
         """When a whole ring starts, the first peers up would copy their archives to each other for nothing."""
         members = self._ctx.members
-        is_fallback = members.distance(members.config.spans[span], peer) >= self._register.copies
+        is_fallback = peer not in members.usual_holders(members.config.spans[span], self._register.copies)
         is_starting = now() < self._ring_due and len(members.alive()) < 0.75 * members.size
         return is_fallback and is_starting and members.stays(self._ctx.me)
 
@@ -186,9 +198,9 @@ class Repair(Keeper[Span, Version]):
         self._new_since.get(key, {}).pop(peer, None)
         if is_new_holder and (segment := self._archive.segments.get(key)):
             self._ctx.log("supplied", segment=self._ctx.config.spans[key], holder=peer, entries=len(segment.entries))
-        confirmations = [each for other in self._others(key) if (each := self._confirmation(key, other))]
-        if len(confirmations) + 1 >= self._register.copies:
-            await self._offer_best(min((each.version.best for each in confirmations), default=None))
+        confirmations = {other: each for other in self._others(key) if (each := self._confirmation(key, other))}
+        if self.are_enough(key, [*confirmations, self._ctx.me]):
+            await self._offer_best(min((each.version.best for each in confirmations.values()), default=None))
 
     async def _offer_best(self, rank: Rank | None) -> None:
         if rank is not None and rank > self._register.run_state.best_rank:
@@ -198,18 +210,24 @@ class Repair(Keeper[Span, Version]):
                         self._writer.offer(record)
 
     async def _make_room(self) -> None:
-        members = self._ctx.members
         while True:
             await asyncio.sleep(NEW_ENTRIES_S)
             for span in list(self._archive.segments):
                 if self._archive.size_bytes <= SPARE_BUDGETS * self._ctx.run.archive.disk_mb * 1e6:
                     break
-                if not (holders := self.holders(span)):
-                    continue
-                farthest = max(members.distance(members.config.spans[span], peer) for peer in holders)
-                is_spare = farthest < members.distance(members.config.spans[span], self._ctx.me)
-                if is_spare and len(holders) == self._register.copies and span in self._archive.segments:
+                if span in self._archive.segments and self._is_spare(span, holders := self.holders(span)):
                     labels, version = list(self._archive.segments[span].entries.values()), self._version(span, True)
                     supplies = (self._ctx.spawn(self._supply(span, version, peer)) for peer in holders)
-                    if set(await asyncio.gather(*supplies)) == {Stored.YES}:
+                    is_safe = set(await asyncio.gather(*supplies)) == {Stored.YES}
+                    if is_safe and version.only_in == self._ctx.config.version:
                         await self._archive.drop(labels)
+
+    def _is_spare(self, span: Span, holders: list[int]) -> bool:
+        members, me, copies = self._ctx.members, self._ctx.me, self._register.copies
+        if len(holders) != copies or (copies > 1 and not members.span_two_zones(holders, [*holders, me])):
+            return False
+        usual = members.usual_holders(position := members.config.spans[span], copies)
+        stand_ins = (peer for peer in holders if peer not in usual)
+        return me not in usual and all(
+            members.distance(position, peer) < members.distance(position, me) for peer in stand_ins
+        )

@@ -1,8 +1,9 @@
 """Getting an entry its copies, and getting it archived (P1).
 
-An entry has its copies once the first peers that answer, from its key clockwise, have synced it. A fallback replica for
+An entry has its copies once the first of its segment's holders that answer have synced it. A fallback replica for
 a dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
-If that leaves all copies on one machine, a peer on another is asked too.
+If that leaves all copies in one zone, rack or machine, a peer outside is asked too. Another zone is waited for until a
+peer there has synced the entry, or all who were asked have refused it or are down (P9).
 
 Archiving takes two rounds: enough holders pin the entry, and then they are told so. One holder's word that an entry is
 archived can therefore be passed on to a client while the others are away.
@@ -28,7 +29,7 @@ from evoring.peer.context import Context
 from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.records import first_that_fit, pull_one
 from evoring.peer.copies.transfer import Blob, Transfer, Wanted
-from evoring.peer.membership.placement import FALLBACKS
+from evoring.peer.membership.holders import Rule
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
@@ -65,6 +66,7 @@ class Kept(Message, frozen=True):
     holders: list[int]
     is_short: bool = False  # of copies, since every other member has refused it
     disk_s: float = 0.0  # the longest of the holders'
+    refusing: Sequence[int] = ()  # peers whose disks have no room for it
 
 
 class Coordinate(Request[Kept], frozen=True):
@@ -117,7 +119,7 @@ class Writer:
 
         async def through(peer: int) -> Kept | None:
             kept = await self._call(peer, request)
-            return kept if kept and self._suffices(kept) else None  # it may know a smaller ring
+            return kept if kept and self._suffices(record, kept) else None  # it may know or reach a smaller ring
 
         owner = self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
@@ -128,9 +130,21 @@ class Writer:
             return kept
         return None
 
-    def _suffices(self, kept: Kept) -> bool:
+    def _suffices(self, record: Record, kept: Kept) -> bool:
         held = len(kept.holders)
-        return 2 * held > len(self._ctx.config.staying) if kept.is_short else held >= self._register.copies
+        if kept.is_short:
+            return 2 * held > len(self._ctx.config.staying)
+        return held >= self._register.copies and not self._lacks_a_zone(record, kept.holders, kept.refusing)
+
+    def _lacks_a_zone(self, record: Record, holders: list[int], refusing: Sequence[int]) -> bool:
+        members, unable = self._ctx.members, {*refusing, *self._ctx.members.failing_disks}
+        if self._register.copies == 1 or len(self._ctx.config.zones) == 1:
+            return False
+        willing = (peer for peer in members.holders_by(self._rule(record), unable) if peer not in unable)
+        return not members.span_two_zones(holders, [*holders, *willing])
+
+    def _rule(self, record: Record) -> Rule:
+        return Rule(self._ctx.members.position_of(record.id), self._register.copies)
 
     def offer(self, record: Record) -> None:
         """Put forward as the best an entry that is known to have all the copies that it can get."""
@@ -197,6 +211,7 @@ class Writer:
         keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.commit_delay_s)
 
         answers: dict[int, KeepReply | None] = {}
+        attempts: dict[int, asyncio.Task[int | None]] = {}
 
         async def keep_on(peer: int) -> int | None:
             call, timeout_s = self._call(peer, keep), self._timeout_s(record)
@@ -204,24 +219,53 @@ class Writer:
             answers[peer] = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
             return peer if (answer := answers[peer]) and answer.is_kept else None
 
+        def attempt(peer: int) -> asyncio.Task[int | None]:
+            attempts[peer] = attempts.get(peer) or self._ctx.spawn(keep_on(peer))
+            return attempts[peer]
+
         copies = self._register.copies
         nearest = list(self.nearest(record.id, SPARE_HOLDERS))
-        attempts = (self._ctx.spawn(keep_on(peer)) for peer in nearest)
-        holders = await first_successes(attempts, copies, _hedge_s(request), lambda: self._slack_s(request))
+        holders = await first_successes(
+            map(attempt, nearest), copies, _hedge_s(request), lambda: self._slack_s(request)
+        )
         disk_s = max((answer.disk_s for peer in holders if (answer := answers[peer])), default=0.0)
         self._note_disks(disk_s)
         if len(holders) < copies:
             have_all_answered = all(answers.get(peer) is not None for peer in self._ctx.config.staying)
             return Kept(sorted(holders), is_short=True, disk_s=disk_s) if have_all_answered else Kept([])
+        holders, refusing = await self._widen(request, attempt, answers)
+        if self._lacks_a_zone(record, holders, refusing):
+            return Kept([])
         self.offer(record)
-        if stand_ins := list(itertools.islice(self._ctx.members.stand_ins(nearest[:copies], holders), FALLBACKS)):
-            elsewhere = first_successes((self._ctx.spawn(keep_on(peer)) for peer in stand_ins), 1, _hedge_s(request))
-            holders += await within(2 * _hedge_s(request) + self._slack_s(request), elsewhere) or ()
         if request.submitted:
             await self.raise_retention(
                 [(record.fitness * self._ctx.sign, record.id)], holders, Retention.ARCHIVED, HEDGE_S
             )
-        return Kept(sorted(holders), disk_s=disk_s)
+        return Kept(sorted(holders), disk_s=disk_s, refusing=refusing)
+
+    async def _widen(
+        self,
+        request: Coordinate,
+        attempt: Callable[[int], asyncio.Task[int | None]],
+        answers: dict[int, KeepReply | None],
+    ) -> tuple[list[int], list[int]]:
+        """Asks peers outside a domain that has all the copies. Gives who has synced the entry, and who has refused."""
+
+        def those(is_kept: bool) -> list[int]:
+            return [peer for peer, answer in answers.items() if answer and answer.is_kept == is_kept]
+
+        rule = self._rule(request.record)
+        if rule.copies > 1 and (outside := self._ctx.members.stand_ins(rule, those(True), answers)):
+            slow = set(self.nearest(request.record.id))  # these have been asked already
+            attempts = map(attempt, sorted(outside, key=slow.__contains__))
+            elsewhere = self._ctx.spawn(first_successes(attempts, 1, _hedge_s(request)))
+            ends = now() + 2 * _hedge_s(request) + self._slack_s(request)
+            while not elsewhere.done() and (
+                now() < ends or self._lacks_a_zone(request.record, those(True), those(False))
+            ):
+                await asyncio.wait([elsewhere], timeout=HEDGE_S / 2)
+            elsewhere.cancel()
+        return those(True), those(False)
 
     async def _keep(self, request: Keep, sender: int) -> KeepReply | None:
         if not self._ctx.members.stays(self._ctx.me):

@@ -23,9 +23,10 @@ from evoring.model.errors import Unsure
 from evoring.model.history import ROTATED, order_of
 from evoring.peer.context import Context
 from evoring.peer.copies.credit import Credit, Priority
-from evoring.peer.copies.keeper import RETRY_S, Confirmation, Keeper, Rule
+from evoring.peer.copies.keeper import RETRY_S, Confirmation, Keeper
 from evoring.peer.copies.offers import Answer, Offers, Stored
 from evoring.peer.copies.transfer import Blob, Transfer, Wanted
+from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import Reply, Request
 from evoring.peer.waiting import now
@@ -132,7 +133,7 @@ class HistoryCopies(Keeper[str, int]):
         if (listed := self._listed_to_leave) is None or (listed[0] != self._rows() and listed[1] <= until):
             return False
         enough = 1 if now() > until else min(COPIES, len(heirs))
-        return all(self._current_copies(name) >= enough or self._is_given_up(name) for name in reversed(self._sizes))
+        return all(self._is_handed_over(name, enough) or self._is_given_up(name) for name in reversed(self._sizes))
 
     def _sets(self) -> Collection[str]:
         return self._sizes
@@ -140,7 +141,8 @@ class HistoryCopies(Keeper[str, int]):
     def _rule(self, key: str) -> Rule | None:
         if not self._ctx.config.spans:
             return None
-        return Rule(self._ctx.members.position_of(hashlib.blake2b(key.encode()).digest()), COPIES, order_of(key)[1])
+        position = self._ctx.members.position_by_capacity(hashlib.blake2b(key.encode()).digest())
+        return Rule(position, COPIES, by_capacity=True, first=order_of(key)[1])
 
     def _version(self, key: str) -> int:
         return self._sizes[key]

@@ -10,17 +10,15 @@ is very slow. It stays a holder, so that its recovery is noticed.
 """
 
 import asyncio
-import itertools
 import math
 from collections.abc import Collection, Container, Hashable
 from dataclasses import dataclass
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, TypeVar
 
 from evoring.peer.context import Context
 from evoring.peer.copies.offers import Answer, Offers, Stored
-from evoring.peer.membership.members import Members
+from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.membership.placement import FALLBACKS
 from evoring.peer.rpc.calls import Request
 from evoring.peer.waiting import AutoResetEvent, now
 
@@ -28,25 +26,6 @@ Key = TypeVar("Key", bound=Hashable)
 Version = TypeVar("Version")
 
 RETRY_S = 0.5
-
-
-class Rule(NamedTuple):
-    """Where a set belongs: on so many peers, from a position on the ring."""
-
-    position: int
-    copies: int
-    first: int | None = None  # a peer that holds it wherever it sits
-    without: int | None = None  # a peer that never does
-
-
-def holders_by(rule: Rule, members: Members, unable: Container[int] = ()) -> list[int]:
-    """The live peers that should hold a set, with a stand-in for each that is unable to."""
-    peers = (peer for peer in members.holders(rule.position) if peer not in (rule.first, rule.without))
-    if rule.first is None or not (members.is_alive(rule.first) and members.stays(rule.first)):
-        return members.with_fallbacks(peers, rule.copies, unable)
-    host = members.rows[rule.first].host
-    nearest = sorted(itertools.islice(peers, FALLBACKS), key=lambda peer: members.rows[peer].host == host)
-    return members.with_fallbacks(itertools.chain([rule.first], nearest, peers), rule.copies, unable)
 
 
 @dataclass(frozen=True)
@@ -86,11 +65,11 @@ class Keeper(Generic[Key, Version]):
 
     def holders(self, key: Key, unable: Container[int] | None = None) -> list[int]:
         rule = self._rule(key)
-        return holders_by(rule, self._ctx.members, self._unable(key) if unable is None else unable) if rule else []
+        return self._ctx.members.holders_by(rule, self._unable(key) if unable is None else unable) if rule else []
 
     def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
         """Whether every set, as it is now, is confirmed on enough other peers, or on all the heirs."""
-        return all(self._current_copies(key) >= self._enough(key, heirs) for key in self._sets())
+        return all(self._is_handed_over(key, self._enough(key, heirs)) for key in self._sets())
 
     async def run(self) -> None:
         while True:
@@ -134,6 +113,12 @@ class Keeper(Generic[Key, Version]):
 
     def _current_copies(self, key: Key) -> int:
         return sum(self._is_current(key, peer) for peer in self._others(key))
+
+    def _is_handed_over(self, key: Key, enough: int) -> bool:
+        others = self._others(key)
+        current = [peer for peer in others if self._is_current(key, peer)]
+        willing = set(others) - self._unable(key)
+        return len(current) >= enough and (enough == 1 or self._ctx.members.span_two_zones(current, willing))
 
     def _enough(self, key: Key, heirs: PeerSet) -> int:
         rule = self._rule(key)

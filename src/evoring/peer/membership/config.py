@@ -22,6 +22,7 @@ from evoring.model.search import StopRules
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.place import NOWHERE, Place
+from evoring.peer.membership.placement import Placement
 from evoring.peer.membership.totals import FormerTotals
 
 KEYS = 1 << 64
@@ -190,6 +191,12 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     def span_of(self, id: bytes) -> Span:
         return self._span_list[bisect.bisect(self._span_list, (int.from_bytes(id[:8]), KEYS)) - 1]
+
+    def placement(self, copies: int) -> Placement:
+        widths = {at: _width(span) for span, at in self.spans.items()}
+        return placement.of(
+            tuple((each.id, widths.get(at, 0), each.place) for at, each in enumerate(self.members)), copies
+        )
 
     def is_former(self, peer: int) -> bool:
         return 0 <= peer < self.next_id and peer not in self.by_id and not self.is_reserved(peer)

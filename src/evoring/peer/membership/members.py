@@ -12,18 +12,21 @@ import enum
 import functools
 import hashlib
 import itertools
+import math
 import struct
 from collections import deque
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from random import Random
 from typing import Any
 
 import msgspec
 
 from evoring.model import limits
-from evoring.peer.membership import peerset, placement
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Member, Span
+from evoring.peer.membership.holders import Holders, Rule
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.membership.placement import ISLAND_COPIES, Placement
 from evoring.peer.waiting import now
 
 TIE_BREAK_BITS = 24
@@ -92,13 +95,12 @@ class Members:
         self._rng = rng
         self._copies = copies
         self._is_alive: set[int] = set()
-        self._holds: dict[int, str] = {}  # the host of each peer that is alive, and not leaving
-        self._holders_elsewhere = 0  # how many of those are on other hosts than this peer
+        self._holds: set[int] = set()  # the members that are alive, and not leaving
         self._up = NOBODY
         self._flipped: set[int] = set()  # the peers that have come or gone since `_up` was right
         self._alive: list[int] | None = None
         self._live_addresses: set[str] | None = None
-        self._distant_holders: dict[int, int] | None = None
+        self._live_holders: Holders | None = None
         self._new_incarnations: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
         self._by_peer: list[dict[int, Any]] = []
         self.mine = MemberState(me, 0, 0, address, host)
@@ -112,6 +114,8 @@ class Members:
             listener(self.config, config)
         before, self.config = self.config, config
         self.electorates = electorates
+        self._placement: Placement | None = None
+        self._spans_held: dict[int, list[Span]] = {}
         counted_before, self.counted = self.counted, config.everyone | electorates[-1]
         self.order = list(dict.fromkeys([*config.by_id, *self.counted - config.everyone, self.me]))
         self.positions = dict(zip(self.order, itertools.count()))
@@ -211,50 +215,80 @@ class Members:
         """Of the usual owner of a candidate."""
         return self.config.spans[self.config.span_of(id)]
 
+    def position_by_capacity(self, id: bytes) -> int:
+        """Of a member that is drawn by its capacity, and stays the same unless a newcomer is drawn in its place.
+
+        Keys arrive at random times, and a member's clock runs as fast as it is wide. The first to see one wins.
+        """
+        time, best = 0.0, (math.inf, 0)
+        while True:
+            time -= math.log((int.from_bytes(id[8:16]) + 1) / (KEYS + 1))
+            if time / self.placement.widest > best[0]:
+                return best[1]
+            position = self.position_of(id)
+            best = min(best, (time / self.config.members[position].place.capacity, position))
+            id = hashlib.blake2b(id, digest_size=16).digest()
+
+    @property
+    def placement(self) -> Placement:
+        if self._placement is None:
+            self._placement = self.config.placement(self._copies)
+        return self._placement
+
     def owner_of(self, id: bytes) -> int:
         usual = self.order[position := self.position_of(id)]
-        return usual if usual in self._holds else next(self.staying(position), self.me)
+        return usual if usual in self._holds else next(self.holders(position), self.me)
 
     def spans_held(self, copies: int) -> list[Span]:
-        """This peer's segment, and the ones before it of which it is a usual holder."""
-        if not self.stays(self.me):
-            return []
-        spans, key = [], self.config.by_id[self.me].first_key
-        for _ in range(min(copies, len(self.config.spans))):
-            spans.append(self.config.span_of(key.to_bytes(8)))
-            key = (spans[-1][0] - 1) % KEYS
-        return spans
+        """This peer's segment, and then the others of which it is a usual holder."""
+        if copies not in self._spans_held:
+            rows = self.placement.entries
+            held = [
+                (rows[at][0] != self.me, span) for span, at in self.config.spans.items() if self.me in rows[at][:copies]
+            ]
+            self._spans_held[copies] = [span for _, span in sorted(held)]
+        return self._spans_held[copies]
+
+    def usual_holders(self, position: int, copies: int) -> Sequence[int]:
+        """Of a segment, whether they are up or not."""
+        return self.placement.entries[position][:copies]
 
     def holders(self, position: int) -> Iterator[int]:
-        """The successor list: live peers clockwise, but among the nearest few those on a new host come first."""
-        walk = self.staying(position)
-        first = list(itertools.islice(walk, self._copies + placement.LOOK_AHEAD))
-        if len(first) > 1 and self._holders_elsewhere:
-            first = placement.hosts_first(first, self._host)
-            if self._host(first[0]) == self._host(first[1]):
-                if self._distant_holders is None:
-                    self._distant_holders = placement.distant_holders(list(self.staying(0)), self._host, self._copies)
-                if first[0] in self._distant_holders:
-                    first.insert(1, self._distant_holders[first[0]])
-        return itertools.chain(first, (peer for peer in walk if peer not in first))
+        """Every live peer that stays: a segment's owner, its other holders, and then the peers that follow."""
+        return self._holders.in_order(Rule(position, self._copies))
 
     def successors(self, peer: int) -> Iterator[int]:
-        return (other for other in self.holders(self.positions[peer]) if other != peer)
+        """Likewise, for a peer's islands."""
+        return self._holders.in_order(self.islands_rule(peer))
 
-    def with_fallbacks(
-        self, peers: Iterator[int], count: int, refusing: Container[int], owner: int | None = None
+    def islands_rule(self, owner: int, copies: int = ISLAND_COPIES) -> Rule:
+        position = self.positions[owner] if owner in self.config.by_id else 0
+        return Rule(position, copies, by_capacity=True, owner=owner)
+
+    def holders_by(
+        self, rule: Rule, unable: Container[int] = (), slow: Container[int] = (), kept: Sequence[int] = ()
     ) -> list[int]:
-        """See `placement.with_fallbacks`. If only those that refuse are on a second host, another host stands in."""
-        chosen = placement.with_fallbacks(peers, count, refusing)
-        willing = [peer for peer in (*chosen, owner) if peer is not None and peer not in refusing]
-        return chosen + placement.with_fallbacks(self.stand_ins(chosen, willing), 1, refusing)
+        """See `Holders.of`."""
+        return self._holders.of(rule, unable, slow, kept)
 
-    def stand_ins(self, asked: list[int], willing: list[int]) -> Iterator[int]:
-        """The next peers on other hosts, if two or more that are willing share one, and not all who were asked do."""
-        hosts = {self._host(peer) for peer in willing if peer in self.rows}
-        if len(willing) > len(hosts) == 1 and any(self._host(peer) not in hosts for peer in asked if peer in self.rows):
-            first = next((self.positions[peer] for peer in asked if peer in self.positions), 0)  # some may have left
-            yield from (peer for peer in self.staying(first) if self._host(peer) not in hosts and peer not in asked)
+    def stand_ins(self, rule: Rule, willing: Collection[int], asked: Container[int]) -> list[int]:
+        """See `Holders.elsewhere`."""
+        return list(self._holders.elsewhere(rule, willing, asked))
+
+    def span_two_zones(self, holders: Iterable[int], willing: Iterable[int]) -> bool:
+        """Whether the holders do, or the peers that are willing to hold the set do not either (P9)."""
+        zone_of = self.config.zone_of
+        return len(set(map(zone_of, holders))) > 1 or len(set(map(zone_of, willing))) <= 1
+
+    def widest_first(self, position: int) -> Iterator[int]:
+        """As `staying`, but the narrow peers come last."""
+        return self._holders.clockwise(position, self.placement.median_capacity)
+
+    @property
+    def _holders(self) -> Holders:
+        if self._live_holders is None:
+            self._live_holders = Holders(self.placement, self._holds)
+        return self._live_holders
 
     def next_alive(self) -> int:
         """The first live peer after this one, which is this one if it is alone."""
@@ -322,9 +356,6 @@ class Members:
         order = self.order
         return (peer for step in range(len(order)) if (peer := order[(position + step) % len(order)]) in among)
 
-    def _host(self, peer: int) -> str:
-        return self.rows[peer].host
-
     def _replace(self, row: MemberState) -> None:
         old, self.rows[row.peer] = self.rows.get(row.peer), row
         if row.peer != self.me or row.peer in self.counted:
@@ -350,21 +381,20 @@ class Members:
         """Whether it has changed."""
         row, member = self.rows.get(peer), self.config.by_id.get(peer)
         is_alive = row is not None and row.up and peer not in self.silent
-        held_at = self._holds.pop(peer, None)
-        self._holders_elsewhere -= held_at not in (None, self.mine.host)
-        if is_alive and row and member and not member.leaving:
-            self._holds[peer] = row.host
-            self._holders_elsewhere += row.host != self.mine.host
+        has_held = peer in self._holds
+        self._holds.discard(peer)
+        if is_alive and member and not member.leaving:
+            self._holds.add(peer)
         if is_alive != (peer in self._is_alive):
             self._is_alive ^= {peer}
             self._flipped ^= {peer}
-        elif (held_at is not None) == (peer in self._holds):
+        elif has_held == (peer in self._holds):
             return False
         self._forget_what_is_derived()
         return True
 
     def _forget_what_is_derived(self) -> None:
-        self._alive = self._live_addresses = self._distant_holders = None
+        self._alive = self._live_addresses = self._live_holders = None
 
     def _tell_listeners(self, peer: int) -> None:
         for listener in self.listeners:

@@ -1,15 +1,31 @@
-"""Which peers hold a segment of the key space: its usual owner and the next ones, or live peers that stand in."""
+"""The usual holders of each segment's entries and of each member's islands, as a pure function of the config (P9).
 
+Copies are dealt in rounds. In each, a set goes to the next peer clockwise that adds a zone, else a rack, else a host,
+and that stays within 1.5 times its share. Only a set that is still in a single zone, rack or host may load a peer
+further, up to a ceiling. So a set spans two zones unless one zone has nearly all the peers.
+
+Every disk has the same budget for entries, so peers get equal shares of the key space. Islands grow with their owner's
+capacity, and a peer's share of them follows its own. `holders` says who stands in for a peer that is down.
+"""
+
+import bisect
 import functools
 import itertools
 import math
-from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Hashable, Iterator
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple
 
-FALLBACKS = 6
-LOOK_AHEAD = 2  # peers beyond the usual holders, among which other hosts are preferred
-MAX_SHARES = 3  # no peer holds more than this many times an equal share
-ALWAYS_ROOM_FOR = 6  # segments: enough for a fifth of the peers to hold the second of 2 copies
+from evoring.peer.membership.place import Place
+
+FAIR_SHARES = 1.5
+MOST_SHARES_FOR_A_ZONE = 5
+MOST_SHARES_FOR_A_HOST = 3  # and for a rack; a peer stays one set short of it
+ALWAYS_ROOM_FOR = 6  # sets: enough for a fifth of the peers to hold the second of 2 copies
+ISLAND_COPIES = 3  # beside the owner's
+LEAST_COLUMNS = 3  # claims have so many replicas, however few copies the archive has
+ROUNDING = 1 + 1e-9
+
+Row = tuple[int, ...]
 
 
 @functools.cache
@@ -25,39 +41,146 @@ def ring_order(peers: int) -> list[int]:
     return sorted(range(peers), key=positions(peers).__getitem__)
 
 
-def hosts_first(peers: list[int], host_of: Callable[[int], Hashable]) -> list[int]:
-    """The first peer of each host, and then the others."""
-    first: dict[Hashable, int] = {}
-    for peer in peers:
-        first.setdefault(host_of(peer), peer)
-    return list(dict.fromkeys([*first.values(), *peers]))
+class Level(NamedTuple):
+    """One kind of failure domain."""
+
+    domains: dict[int, int]  # of each member
+    is_zones: bool
+
+    def ceiling(self, copies: int) -> int:
+        """How many sets of the mean size a peer holds at most, so that they span two domains."""
+        if self.is_zones:
+            return MOST_SHARES_FOR_A_ZONE * copies
+        return max(MOST_SHARES_FOR_A_HOST * copies - 1, ALWAYS_ROOM_FOR)
 
 
-def distant_holders(ring: list[int], host_of: Callable[[int], str], copies: int) -> dict[int, int]:
-    """For each peer whose look-ahead shows no other host: the next peer clockwise on another host that has room.
+class Placement:
+    """Rows are by position on the ring. Each begins with the member at that position."""
 
-    Some go without only if one host has nearly all the peers, for the few others could not hold a copy of everything.
-    """
-    twice, width = ring * 2, min(copies + LOOK_AHEAD, len(ring))
-    nearby = [hosts_first(twice[at : at + width], host_of) for at in range(len(ring))]
-    load = Counter(peer for peers in nearby for peer in peers[:copies])
-    waiting: defaultdict[str, list[int]] = defaultdict(list)
-    chosen, most = {}, max(MAX_SHARES * copies - 1, ALWAYS_ROOM_FOR)
-    for at, peer in enumerate(twice):
-        if at < len(ring) and len(set(map(host_of, nearby[at]))) == 1:
-            waiting[host_of(peer)].append(peer)
-        for host, peers in waiting.items():
-            while peers and host != host_of(peer) and load[peer] < most:
-                chosen[peers.pop()] = peer
-                load[peer] += 1
-    return chosen
+    def __init__(self, ring: Sequence[tuple[int, int, Place]], copies: int) -> None:
+        """`ring` has each member's id, the width of its segment, and its place. One that is leaving has no width."""
+        self.copies = copies
+        self.ids = [id for id, _, _ in ring]
+        self.capacities = {id: place.capacity for id, _, place in ring}
+        self._widths = [width for _, width, _ in ring]
+        self.levels = _levels(ring)
+
+    @functools.cached_property
+    def entries(self) -> list[Row]:
+        """A member that is leaving has no segment, and an empty row."""
+        deal = _Deal(self, self._widths, [1] * len(self.ids), self.copies, counts_the_owner=True)
+        return deal.rows(max(self.copies, LEAST_COLUMNS))
+
+    @functools.cached_property
+    def islands(self) -> list[Row]:
+        """The owner's zone is avoided only for the first copy, so that the others span two zones without the owner."""
+        capacities = list(self.capacities.values())
+        return _Deal(self, capacities, capacities, ISLAND_COPIES, counts_the_owner=False).rows(1 + ISLAND_COPIES)
+
+    @functools.cached_property
+    def widest(self) -> int:
+        return max(self.capacities.values(), default=1)
+
+    @functools.cached_property
+    def median_capacity(self) -> int:
+        """That of the peer with the ring's median evaluator."""
+        capacities = sorted(self.capacities.values()) or [1]
+        sums = list(itertools.accumulate(capacities))
+        return capacities[bisect.bisect_left(sums, sums[-1] / 2)]
+
+    def stays(self, position: int) -> bool:
+        return self._widths[position] > 0
 
 
-def with_fallbacks(peers: Iterator[int], count: int, refusing: Container[int]) -> list[int]:
-    """The first `count`, and one more for each whose disk refuses. Those stay, so that their recovery is noticed."""
-    chosen: list[int] = []
-    for peer in peers:
-        chosen.append(peer)
-        if sum(each not in refusing for each in chosen) == count or len(chosen) == count + FALLBACKS:
-            break
-    return chosen
+@functools.lru_cache(maxsize=16)
+def of(ring: tuple[tuple[int, int, Place], ...], copies: int) -> Placement:
+    """Most epochs change no segment and no place, and keep the placement of the one before."""
+    return Placement(ring, copies)
+
+
+def _levels(ring: Sequence[tuple[int, int, Place]]) -> list[Level]:
+    """Zones, racks and hosts, but only those that divide the members further."""
+    levels, count = [], 1
+    for depth in (1, 2, 3):
+        numbers: dict[Hashable, int] = {}
+        domains = {
+            id: numbers.setdefault((place.zone, place.rack, place.host or id)[:depth], len(numbers))
+            for id, _, place in ring
+        }
+        if len(numbers) > count:
+            levels.append(Level(domains, is_zones=depth == 1))
+        count = len(numbers)
+    return levels
+
+
+class _Deal:
+    """Deals out the sets of one kind. Sets and peers are both named by position."""
+
+    def __init__(
+        self, placement: Placement, sizes: list[int], capacities: list[int], copies: int, counts_the_owner: bool
+    ) -> None:
+        self._placement = placement
+        self._copies = copies
+        self._counts_the_owner = counts_the_owner
+        capacities = [capacity * placement.stays(at) for at, capacity in enumerate(capacities)]
+        peers, all_sizes, all_capacities = sum(map(bool, capacities)), sum(sizes) or 1, sum(capacities) or 1
+        self._sizes = [size * peers / all_sizes for size in sizes]  # these two are 1 for the mean peer
+        self._shares = [capacity * peers / all_capacities for capacity in capacities]
+        self._loads = [size * counts_the_owner for size in self._sizes]
+        self._rows = [[at] if size else [] for at, size in enumerate(self._sizes)]
+        self._peers = peers
+
+    def rows(self, columns: int) -> list[Row]:
+        for column in range(1, columns):
+            self._add_a_copy(max(self._copies, column + self._counts_the_owner))
+        ids = self._placement.ids
+        return [tuple([ids[at] for at in row]) for row in self._rows]
+
+    def _add_a_copy(self, copies: int) -> None:
+        rows, shares = self._rows, self._shares
+        waiting = [at for at, row in enumerate(rows) if row and len(row) - (not shares[at]) < self._peers]
+        fair = [FAIR_SHARES * copies * share for share in shares]
+        for level in self._placement.levels:
+            domains, ceiling = list(level.domains.values()), level.ceiling(copies)
+            skipped = level.is_zones and not self._counts_the_owner
+            avoided = {at: frozenset([domains[each] for each in rows[at][skipped:] or rows[at]]) for at in waiting}
+            self._sweep(avoided, domains, fair)
+            if confined := {at: each for at, each in avoided.items() if len(each) == 1}:
+                avoided = {at: each for at, each in avoided.items() if len(each) > 1}
+                least = max(ceiling, 2 * max(self._sizes[at] for at in confined))  # so that a narrow zone has room
+                self._press(confined, domains, fair, [share and max(ceiling * share, least) for share in shares])
+            waiting = [*avoided, *confined]
+        anywhere, peers = {at: frozenset(rows[at]) for at in waiting}, list(range(len(rows)))
+        self._sweep(anywhere, peers, fair)
+        self._press(anywhere, peers, fair, [share and 2.0 * len(rows) for share in shares])
+
+    def _press(
+        self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float], ceilings: list[float]
+    ) -> None:
+        """Raises every limit in steps, so that what exceeds the fair shares is spread evenly."""
+        while avoided and limits != ceilings:
+            limits = [min(limit * 4 / 3, ceiling) for limit, ceiling in zip(limits, ceilings, strict=True)]
+            self._sweep(avoided, domains, limits)
+
+    def _sweep(self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float]) -> None:
+        """Gives each set to the next peer with room outside the domains that it avoids, and then removes its key.
+
+        Sets wait in stacks as the sweep goes round, so it takes linear time however far they travel. A peer takes the
+        nearest first, so a change in one part of the ring seldom reaches another.
+        """
+        sizes, loads = self._sizes, self._loads
+        stacks: dict[tuple[frozenset[int], int], list[int]] = {}  # by what they avoid, and by their size's magnitude
+        for lap, peer in itertools.product((0, 1), range(len(sizes))):
+            if not avoided:
+                return
+            limit, domain = limits[peer] * ROUNDING, domains[peer]
+            for key in [key for key in stacks if domain not in key[0]] if loads[peer] < limit else ():
+                stack = stacks[key]
+                while stack and stack[-1] != peer and loads[peer] + sizes[stack[-1]] <= limit:
+                    loads[peer] += sizes[at := stack.pop()]
+                    self._rows[at].append(peer)
+                    del avoided[at]
+                if not stack:
+                    del stacks[key]
+            if not lap and peer in avoided:
+                stacks.setdefault((avoided[peer], math.frexp(sizes[peer] * ROUNDING)[1]), []).append(peer)

@@ -1,4 +1,4 @@
-"""Work that is cheaper done once for many is sent to the owner of a fixed key, its hub.
+"""Work that is cheaper done once for many is sent to the first wide peer after a fixed key, its hub.
 
 A hub has no authority and no state that matters. If it is slow the next peers are asked. Only in a small ring does the
 caller at last do the work itself: in a large one, all callers doing so would turn a slow hub into a swamped ring.
@@ -73,4 +73,4 @@ def _in_turn(ctx: Context, hub: Hub) -> Iterator[int]:
 
 def _trusted(ctx: Context, hub: Hub) -> Iterator[int]:
     members, key = ctx.members, hub * KEYS // len(Hub)
-    return (peer for peer in members.staying(members.position_of(key.to_bytes(8))) if peer not in members.suspects)
+    return (peer for peer in members.widest_first(members.position_of(key.to_bytes(8))) if peer not in members.suspects)

@@ -3,8 +3,9 @@
 from collections.abc import Callable, Collection
 
 from evoring.peer.context import Context
-from evoring.peer.copies.keeper import Keeper, Rule
+from evoring.peer.copies.keeper import Keeper
 from evoring.peer.copies.offers import Offers
+from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.saved.manifest import Manifest, Session
 from evoring.peer.saved.messages import Whole
@@ -26,8 +27,7 @@ class PassedOn(Keeper[Copy, None]):
         return self._states()
 
     def _rule(self, key: Copy) -> Rule:
-        members, owner = self._ctx.members, key[0]
-        return Rule(members.positions[owner] if owner in members.config.by_id else 0, COPIES, without=owner)
+        return self._ctx.members.islands_rule(key[0])
 
     def _version(self, key: Copy) -> None:
         return None

@@ -10,6 +10,7 @@ will not yield its copy leaves that to the other holders.
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections.abc import Awaitable, Callable, Container
 
@@ -183,11 +184,13 @@ class SavedStateReplica(PassedOn):
 
     def _is_least_useful_cache(self, owner: int) -> bool:
         members = self._ctx.members
-        if len(self._snapshots.manifests) <= 1 + COPIES + CACHED_OWNERS:
-            return False
-        return owner == max(
-            (other for other in self._snapshots.manifests if members.is_alive(other)),
-            key=lambda other: members.distance(members.positions[other], self._ctx.me),
+        me, owners = self._ctx.me, self._snapshots.manifests
+        cached = [
+            each for each in owners if each != me and me not in itertools.islice(members.successors(each), COPIES)
+        ]
+        return len(cached) > CACHED_OWNERS and owner == max(
+            filter(members.is_alive, cached),
+            key=lambda other: members.distance(members.positions[other], me),
             default=None,
         )
 

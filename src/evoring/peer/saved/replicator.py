@@ -35,6 +35,7 @@ from evoring.peer.copies.offers import Offers, Stored
 from evoring.peer.copies.records import first_that_fit
 from evoring.peer.copies.transfer import Blob, Wanted
 from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.saved import witness
 from evoring.peer.saved.admission import Admission
@@ -43,7 +44,7 @@ from evoring.peer.saved.messages import Delta, Holding, Whole
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.waiting import AutoResetEvent, now, resolve
 
-COPIES = 3
+COPIES = ISLAND_COPIES
 LEAST_COPIES = 2
 FAR_PLACES = 3
 WAIT_BYTES_PER_S = 150_000
@@ -185,7 +186,9 @@ class Replicator:
         holders = [
             peer for peer, each in self._confirmed.items() if each.batches == self._batches or each.taken_at > until
         ]
-        return sum(map(self._ctx.members.stays, holders)) >= min(COPIES, len(heirs))
+        members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
+        willing = (peer for peer in self.holders() if peer not in self._refusing)
+        return len(holders) >= min(COPIES, len(heirs)) and members.span_two_zones(holders, willing)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         """Serves the version that this holder is being offered, but no members that have died long since.
@@ -202,12 +205,12 @@ class Replicator:
         return first_that_fit(wanted.names, alive if may_move_on else offered.snapshot.records, room_bytes)
 
     def priority_of(self, holder: int) -> Priority:
-        """The first copy of a change, be it only a migrant, goes to the healthy holder that lacks the least."""
+        """The first copy of a change, be it only a migrant, goes to the healthy remote holder that lacks the least."""
         taken_at = {peer: each.taken_at for peer, each in self._confirmed.items()}
         newest = max(taken_at.values(), default=float("-inf"))
         uncopied = (peer for peer, (taken, _) in self._sending.items() if taken.time > newest)
         healthy = filter(self._is_healthy, uncopied)
-        first = max(healthy, key=lambda peer: taken_at.get(peer, float("-inf")), default=None)
+        first = max(healthy, key=lambda peer: (self._is_remote(peer), taken_at.get(peer, float("-inf"))), default=None)
         if holder == first:
             return Priority.FIRST_COPY
         return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
@@ -258,18 +261,25 @@ class Replicator:
                 await asyncio.sleep(COMMIT_WAIT_S)
 
     def holders(self) -> list[int]:
-        members = self._ctx.members
-        successors = members.successors(self._ctx.me)
-        if now() < self._keeps_holders_until:
-            kept = [peer for peer in self._confirmed if members.is_alive(peer) and members.stays(peer)]
-            successors = itertools.chain(kept, (peer for peer in successors if peer not in kept))
-        count = max(COPIES - self._awaited(), LEAST_COPIES)
-        holders = members.with_fallbacks(successors, count, self._refusing, self._ctx.me)
+        members, me = self._ctx.members, self._ctx.me
+        is_keeping = now() < self._keeps_holders_until
+        kept = [peer for peer in self._confirmed if is_keeping and members.is_alive(peer) and members.stays(peer)]
+        rule = members.islands_rule(me, max(COPIES - self._awaited(), LEAST_COPIES))
+        holders = members.holders_by(rule, self._refusing, self._unresponsive(), kept)
         if all(map(self._is_lagging, holders)) or not any(map(self._is_far, holders)):
-            holders += itertools.islice((peer for peer in successors if peer not in holders), 1)
+            further = itertools.chain(kept, members.successors(me))
+            holders += itertools.islice((peer for peer in further if peer not in holders), 1)
         empty = sum(peer not in self._confirmed and peer not in self._refusing for peer in holders)
         displaced = (p for p in self._confirmed if p not in holders and members.is_alive(p) and members.stays(p))
         return holders + list(itertools.islice(displaced, empty))
+
+    def _unresponsive(self) -> set[int]:
+        """The holders in other zones that are no longer waited for, so that another there must stand in (P9)."""
+        ailing = (peer for peer in self._ailing if peer not in self._confirmed or self._is_lagging(peer))
+        return set(filter(self._is_remote, ailing))
+
+    def _is_remote(self, peer: int) -> bool:
+        return self._ctx.config.zone_of(peer) != self._ctx.config.zone_of(self._ctx.me)
 
     def _take(self, holders: list[int]) -> _Taken:
         self._admission.note_version(snapshot := self._take_snapshot(tuple(holders)))
@@ -334,9 +344,12 @@ class Replicator:
             taken = self._take(holders)
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
         turns = min(max(len(holders), LEAST_COPIES), COPIES)
-        for place, peer in enumerate(holders):
+        due = [peer for place, peer in enumerate(holders) if turn is None or (turn - place) % turns == 0]
+        if not any(map(self._is_remote, due)):  # no change is first copied within this zone alone
+            due += itertools.islice(filter(self._is_remote, holders), 1)
+        for peer in holders:
             is_late = peer not in self._confirmed or now() - self._confirmed[peer].sent_at > (turns + 0.5) * DELTA_S
-            if peer not in self._sending and (turn is None or is_late or (turn - place) % turns == 0):
+            if peer not in self._sending and (is_late or peer in due):
                 self._sending[peer] = (taken, self._ctx.spawn(self._send(peer, taken)))
 
     async def _send(self, holder: int, taken: _Taken) -> None:

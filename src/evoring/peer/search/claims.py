@@ -247,4 +247,4 @@ class Claims:
 
 def replicas(ctx: Context, segment: int) -> list[int]:
     """The owner first."""
-    return list(itertools.islice(ctx.members.staying(segment), REPLICAS))
+    return list(itertools.islice(ctx.members.holders(segment), REPLICAS))

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from itertools import islice, takewhile, tee
 from typing import NamedTuple
 
+from evoring.peer.membership.holders import Rule
 from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.lineage import are_apart
@@ -199,7 +200,7 @@ def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iter
             peer
             for source in sources
             if machines.running(source, begin, end)
-            for peer in facts.sure_holders(source, facts.segment(id, begin), facts.setup.copies, begin, end)
+            for peer in facts.sure_holders(source, Rule(facts.segment(id, begin), facts.setup.copies), begin, end)
         }
         for peer in sorted(supplied - sources):
             copies.append(Copy(peer, begin, end))

@@ -2,15 +2,18 @@
 
 from bisect import bisect, bisect_left
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
-from functools import cached_property
+from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import cache, cached_property
+from itertools import islice
 from math import inf
 from operator import attrgetter
 
 from evoring.model.errors import InvalidInput
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import Config, Phase
+from evoring.peer.membership.config import Config, Phase, Version
+from evoring.peer.membership.holders import Holders, Rule
 from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.placement import Placement
 from evoring.proving.check.conditions import HARMLESS, Conditions
 from evoring.proving.check.epochs import NOWHERE, Epochs, Ids
 from evoring.proving.check.machines import Machines, Process
@@ -38,6 +41,16 @@ QUIET_S = 10.0
 MOST_SKEW_S = 0.5
 # A check of the fitness function repeats two results, and may have to wait for one more.
 CHECK_EVALUATIONS = 3
+
+
+class _Those:
+    """The ids that meet a condition, which is tested only for those that are asked about."""
+
+    def __init__(self, condition: Callable[[int], bool]) -> None:
+        self._condition = condition
+
+    def __contains__(self, id: object) -> bool:
+        return isinstance(id, int) and self._condition(id)
 
 
 class Facts:
@@ -296,12 +309,6 @@ class Facts:
     def position(self, process: Process, time: float) -> int:
         return next((at for at, each in enumerate(self.epochs.at(time).members) if each.id == process.id), 0)
 
-    def clockwise(self, position: int, time: float) -> Iterator[int]:
-        """The places of the members that stay."""
-        members = (config := self.epochs.at(time)).members
-        walk = (members[(position + step) % len(members)] for step in range(len(members)))
-        return (self.ids.place_of(member.id, time, config) for member in walk if not member.leaving)
-
     def knows_the_members(self, peer: int, begin: float, end: float) -> bool:
         """They did not change in the span, and the process at this place knew them from its beginning."""
         process, agreed = self.machines.running(peer, begin, begin), self.epochs.at(begin)
@@ -316,24 +323,33 @@ class Facts:
         since = begin - SETTLE_S
         return bool(self.serving(peer, since, end)) and self.conditions.clear(asker, peer, since, end)
 
-    def sure_holders(self, source: int, position: int, count: int, begin: float, end: float) -> Iterator[int]:
-        """The peers that, throughout the span, were among the first `count` live ones from a position on the ring,
-        whatever `source` believed about the doubtful ones, and that it could reach."""
+    def holders(self, rule: Rule, time: float, is_up: Callable[[int], object]) -> list[int]:
+        """The places that should hold a set, if those places are up."""
+        config = self.epochs.at(time)
+
+        def is_live(id: int) -> bool:
+            return id in config.staying and bool(is_up(self.ids.place_of(id, time, config)))
+
+        if config.version not in self._placements:
+            self._placements[config.version] = config.placement(max(self.setup.copies, 2))
+        ids = islice(Holders(self._placements[config.version], _Those(is_live)).in_order(rule), rule.copies)
+        return [self.ids.place_of(id, time, config) for id in ids]
+
+    def islands_rule(self, process: Process, time: float, copies: int) -> Rule:
+        return Rule(self.position(process, time), copies, by_capacity=True, owner=process.id)
+
+    def sure_holders(self, source: int, rule: Rule, begin: float, end: float) -> list[int]:
+        """The peers that were a set's holders throughout the span, whether `source` believed the doubtful ones to be
+        up or down, and that it could reach."""
         if not self.knows_the_members(source, begin, end):
-            return
-        hosts = {self.machines.host(source)}
-        everywhere = map(self.machines.host, self.clockwise(0, begin))
-        first_host = next(everywhere, None)
-        one_host = all(host == first_host for host in everywhere)
-        for peer in self.clockwise(position, begin):
-            if not self.machines.ran_within(peer, begin - SETTLE_S, end):
-                continue
-            passed_over = peer != source and self.machines.host(peer) in hosts and not one_host
-            if not passed_over and self.reachable(source, peer, begin, end):
-                yield peer
-            hosts.add(self.machines.host(peer))
-            if (count := count - 1) == 0:
-                return
+            return []
+        is_sure = cache(lambda peer: self.reachable(source, peer, begin, end))
+        at_most = self.holders(rule, begin, lambda peer: self.machines.ran_within(peer, begin - SETTLE_S, end))
+        return [peer for peer in self.holders(rule, begin, is_sure) if peer in at_most]
+
+    @cached_property
+    def _placements(self) -> dict[Version, Placement]:
+        return {}
 
     def when(self, time: float) -> str:
         return f"{time - self.began:.2f} s"

@@ -3,12 +3,11 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import islice
 from math import ceil, inf
 
 import msgspec
 
-from evoring.peer.membership.placement import LOOK_AHEAD, hosts_first
+from evoring.peer.membership.holders import Rule
 from evoring.proving.check.archive import WINDOW_S
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.goodput import Window
@@ -103,6 +102,8 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
         restored, size = [], len(facts.epochs.at(gone).members)
         for back in range(min(size, SEGMENTS_BACK * facts.setup.copies)):
             segment = (facts.position(process, gone) - back) % size
+            if facts.epochs.at(gone).members[segment].leaving:
+                continue
             holders = _holders(facts, segment, gone - TOGETHER_S)
             if process.peer in holders and any(machines.running(peer, gone, gone + TOGETHER_S) for peer in holders):
                 restored.append(_restored_at(facts, holders, supplies[segment], gone))
@@ -113,9 +114,7 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
 
 
 def _holders(facts: Facts, segment: int, time: float) -> list[int]:
-    """The first live peers from a segment, with new hosts preferred among the nearest."""
-    live = (peer for peer in facts.clockwise(segment, time) if facts.machines.running(peer, time, time))
-    return hosts_first(list(islice(live, facts.setup.copies + LOOK_AHEAD)), facts.machines.host)[: facts.setup.copies]
+    return facts.holders(Rule(segment, facts.setup.copies), time, lambda peer: facts.machines.running(peer, time, time))
 
 
 def _restored_at(facts: Facts, holders: list[int], supplies: list[Event], gone: float) -> float:

@@ -227,7 +227,7 @@ def _fresh_holders(facts: Facts, process: Process, report: Event, crashed: Proce
     peer, end = process.peer, min(crashed.end, process.begin)
     begin = end - COPY_S
     if begin >= since and process.id in facts.epochs.at(report.time).by_id:
-        holders = facts.sure_holders(peer, facts.position(crashed, begin) + 1, STATE_COPIES, begin, end)
+        holders = facts.sure_holders(peer, facts.islands_rule(crashed, begin, STATE_COPIES), begin, end)
         yield from (holder for holder in holders if _can_tell(facts, holder, begin, end, process, report))
 
 
@@ -247,7 +247,7 @@ def _mended_until(facts: Facts, holder: int, owner: Process, end: float) -> floa
     if changed is None:
         return -inf
     begin = changed - SCRUB_S
-    holders = facts.sure_holders(owner.peer, facts.position(owner, begin) + 1, STATE_COPIES, begin, end)
+    holders = facts.sure_holders(owner.peer, facts.islands_rule(owner, begin, STATE_COPIES), begin, end)
     return begin if owner.first("restart") < begin and holder in holders else -inf
 
 

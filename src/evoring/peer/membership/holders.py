@@ -1,0 +1,147 @@
+"""Which live peers hold a set: its usual holders (`placement`), and stand-ins for those that are down or unable.
+
+A stand-in is one of the next peers clockwise. If the others would leave the set in one zone, rack or host, it is the
+next peer outside, unless so few are left there that they would be swamped.
+"""
+
+import itertools
+from collections import Counter
+from collections.abc import Collection, Container, Iterator, Sequence
+from typing import NamedTuple
+
+from evoring.peer.membership.placement import FAIR_SHARES, ISLAND_COPIES, Level, Placement
+
+FALLBACKS = 6
+LOOK_AHEAD = 3  # peers, of which the one that shares least with the other holders stands in
+
+
+class Rule(NamedTuple):
+    """Where a set belongs: on so many peers, by the row of a position on the ring."""
+
+    position: int
+    copies: int
+    by_capacity: bool = False  # by the row of that member's islands, and not that of its segment
+    first: int | None = None  # a peer that holds it wherever it sits
+    owner: int | None = None  # a peer that is never named, although it has the set
+
+
+class Holders:
+    """For one config, and one belief about who is up."""
+
+    def __init__(self, placement: Placement, live: Container[int]) -> None:
+        """`live` has the members that are up, and not leaving."""
+        self._placement = placement
+        self._live = live
+        self._sizes: dict[int, Counter[int]] = {}  # by level: how many of the live are in each domain
+
+    def usual(self, rule: Rule) -> Sequence[int]:
+        """Up or not. A peer that is no member has no row, and uses the first."""
+        rows = self._placement.islands if rule.by_capacity else self._placement.entries
+        row = rows[rule.position if rule.position < len(rows) else 0] if rows else ()
+        if rule.first is not None and rule.first in self._live:
+            return [rule.first, *(peer for peer in row if peer != rule.first)]
+        return row if rule.owner is None else [peer for peer in row if peer != rule.owner]
+
+    def in_order(self, rule: Rule) -> Iterator[int]:
+        """Every live peer once: the holders, of which the first two are in two zones, and then those that follow."""
+        usual = self.usual(rule)
+        chosen = [peer for peer in usual if peer in self._live]
+        if len(chosen) < len(usual):
+            chosen = self._completed(rule, chosen, len(usual))
+        yield from chosen
+        yield from self._others(rule, chosen)
+
+    def of(
+        self, rule: Rule, unable: Container[int] = (), slow: Container[int] = (), kept: Sequence[int] = ()
+    ) -> list[int]:
+        """The holders, with a stand-in for each that is unable to take the set.
+
+        A slow one gets a stand-in only if the set would otherwise be confined. Those that are kept come first.
+        """
+        peers = itertools.chain(kept, (peer for peer in self.in_order(rule) if peer not in kept))
+        chosen = with_fallbacks(peers, rule.copies, unable)
+        willing = [peer for peer in (*chosen, *self._owner(rule)) if peer not in unable and peer not in slow]
+        if rule.copies + len(self._owner(rule)) > 1:
+            for peer in self.elsewhere(rule, willing, chosen):
+                chosen.append(peer)
+                if peer not in unable and peer not in slow:
+                    break
+        return chosen
+
+    def elsewhere(self, rule: Rule, willing: Collection[int], asked: Container[int]) -> Iterator[int]:
+        """If the willing share a zone, a rack or a host: the next few peers outside it that have not been asked."""
+        given: set[int] = set()
+        for level, domain in self._confining(rule, willing):
+            outside = (peer for peer in self.in_order(rule) if level.domains[peer] != domain)
+            for peer in itertools.islice(
+                (each for each in outside if each not in asked and each not in given), FALLBACKS
+            ):
+                given.add(peer)
+                yield peer
+
+    def clockwise(self, position: int, least_capacity: float) -> Iterator[int]:
+        """The live peers from a position. Those that are too narrow come after all the others."""
+        ids, capacities = self._placement.ids, self._placement.capacities
+        narrow = []
+        for step in range(len(ids)):
+            if (peer := ids[(position + step) % len(ids)]) in self._live:
+                if capacities[peer] >= least_capacity:
+                    yield peer
+                else:
+                    narrow.append(peer)
+        yield from narrow
+
+    def _completed(self, rule: Rule, chosen: list[int], count: int) -> list[int]:
+        held, owners = [*self._owner(rule), *chosen], len(self._owner(rule))
+        while len(held) < owners + count and (peer := self._stand_in(rule, held)) is not None:
+            held.append(peer)
+        if len(held) > 2:
+            held.insert(1, held.pop(min(range(1, len(held)), key=lambda at: self._shared(held[at], held[:1]))))
+        return held[owners:]
+
+    def _stand_in(self, rule: Rule, held: list[int]) -> int | None:
+        for level, domain in self._confining(rule, held):
+            return next((peer for peer in self._others(rule, held) if level.domains[peer] != domain), None)
+        nearest = itertools.islice(self._others(rule, held), LOOK_AHEAD)
+        return min(nearest, key=lambda peer: self._shared(peer, held), default=None)
+
+    def _others(self, rule: Rule, named: Container[int]) -> Iterator[int]:
+        size = self._placement.capacities.get(rule.owner, 0) if rule.owner is not None else 0
+        peers = self.clockwise(rule.position, size / (FAIR_SHARES * ISLAND_COPIES))
+        return (peer for peer in peers if peer not in named and peer != rule.owner)
+
+    def _owner(self, rule: Rule) -> list[int]:
+        """Its copy counts while it is up and stays."""
+        return [rule.owner] if rule.owner is not None and rule.owner in self._live else []
+
+    def _shared(self, peer: int, others: Collection[int]) -> int:
+        """At how many levels it shares a domain with one of them."""
+        levels = self._placement.levels
+        return sum(any(level.domains[peer] == level.domains[other] for other in others) for level in levels)
+
+    def _confining(self, rule: Rule, peers: Collection[int]) -> Iterator[tuple[Level, int]]:
+        """The domains that have all these peers, although the set's row leaves them and there is room outside."""
+        for depth, level in enumerate(self._placement.levels):
+            if len(domains := {level.domains[peer] for peer in peers if peer in level.domains}) != 1:
+                return
+            (domain,) = domains
+            row = (*self._owner(rule), *self.usual(rule)[: max(rule.copies, 2)])
+            if any(level.domains[peer] != domain for peer in row) and self._has_room_outside(depth, domain):
+                yield level, domain
+
+    def _has_room_outside(self, depth: int, domain: int) -> bool:
+        level = self._placement.levels[depth]
+        if depth not in self._sizes:
+            self._sizes[depth] = Counter(each for peer, each in level.domains.items() if peer in self._live)
+        live = self._sizes[depth].total()
+        return 0 < live <= (live - self._sizes[depth][domain]) * level.ceiling(self._placement.copies)
+
+
+def with_fallbacks(peers: Iterator[int], count: int, refusing: Container[int]) -> list[int]:
+    """The first `count`, and one more for each whose disk refuses. Those stay, so that their recovery is noticed."""
+    chosen: list[int] = []
+    for peer in peers:
+        chosen.append(peer)
+        if sum(each not in refusing for each in chosen) == count or len(chosen) == count + FALLBACKS:
+            break
+    return chosen
