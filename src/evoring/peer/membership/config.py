@@ -11,6 +11,7 @@ import functools
 import hashlib
 import heapq
 import itertools
+import zlib
 from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -242,19 +243,19 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     def joined(self, newcomers: Iterable[Newcomer]) -> "Config":
         """Each takes half of the widest segment, so little else moves."""
         reserved, next_id, members = peerset.unpack(self.reserved), self.next_id, list(self.members)
-        widest = [(-_width(span), span[0]) for span in self.spans]
+        widest = [_turn_to_split(span[0], _width(span)) for span in self.spans]
         heapq.heapify(widest)
         for id, seat, nonce, place in itertools.starmap(Newcomer, newcomers):
             if id is None or id not in reserved:
                 id, next_id = next_id, next_id + 1
             reserved -= peerset.of([id])
             if widest:
-                less_width, key = heapq.heappop(widest)
+                less_width, _, key = heapq.heappop(widest)
                 middle = (key - less_width // 2) % KEYS
-                heapq.heappush(widest, (less_width // 2, key))
-                heapq.heappush(widest, (less_width // 2, middle))
+                heapq.heappush(widest, _turn_to_split(key, -less_width // 2))
+                heapq.heappush(widest, _turn_to_split(middle, -less_width // 2))
             else:
-                middle, widest = 0, [(-KEYS, 0)]
+                middle, widest = 0, [_turn_to_split(0, KEYS)]
             members.append(Member(id, middle, seat=seat, nonce=nonce, place=place))
         return replace(self.with_members(members), reserved=peerset.pack(reserved), next_id=next_id)
 
@@ -295,6 +296,11 @@ def _clockwise(member: Member) -> tuple[int, int]:
 
 def _width(span: Span) -> int:
     return (span[1] - span[0] - 1) % KEYS + 1
+
+
+def _turn_to_split(key: int, width: int) -> tuple[int, int, int]:
+    """Equal segments take scattered turns, since the holders of a long run of wide ones would all be overloaded."""
+    return -width, zlib.crc32(key.to_bytes(8)), key
 
 
 def _evened(first_keys: Sequence[int], widest_shares: float) -> list[int]:
