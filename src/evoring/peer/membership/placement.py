@@ -12,6 +12,7 @@ import bisect
 import functools
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from typing import NamedTuple
 
@@ -23,6 +24,10 @@ MOST_SHARES_FOR_A_HOST = 3  # and for a rack; a peer stays one set short of it
 ALWAYS_ROOM_FOR = 6  # sets: enough for a fifth of the peers to hold the second of 2 copies
 ISLAND_COPIES = 3  # beside the owner's
 LEAST_COLUMNS = 3  # claims have so many replicas, however few copies the archive has
+import os
+NEARBY = int(os.environ.get('NB',5))
+SLACK = float(os.environ.get('SL',1.25))
+DI=float(os.environ.get('DI',0))
 ROUNDING = 1 + 1e-9
 
 Row = tuple[int, ...]
@@ -129,6 +134,7 @@ class _Deal:
         self._loads = [size * counts_the_owner for size in self._sizes]
         self._rows = [[at] if size else [] for at, size in enumerate(self._sizes)]
         self._peers = peers
+        self._d=[1-DI*(id*0.6180339887%1) for id in placement.ids]
 
     def rows(self, columns: int) -> list[Row]:
         for column in range(1, columns):
@@ -139,20 +145,45 @@ class _Deal:
     def _add_a_copy(self, copies: int) -> None:
         rows, shares = self._rows, self._shares
         waiting = [at for at, row in enumerate(rows) if row and len(row) - (not shares[at]) < self._peers]
-        fair = [FAIR_SHARES * copies * share for share in shares]
+        fair = [FAIR_SHARES * copies * share*d for share,d in zip(shares,self._d)]
         for level in self._placement.levels:
             domains, ceiling = list(level.domains.values()), level.ceiling(copies)
             skipped = level.is_zones and not self._counts_the_owner
             avoided = {at: frozenset([domains[each] for each in rows[at][skipped:] or rows[at]]) for at in waiting}
-            self._sweep(avoided, domains, fair)
-            if confined := {at: each for at, each in avoided.items() if len(each) == 1}:
-                avoided = {at: each for at, each in avoided.items() if len(each) > 1}
+            confined = {at: each for at, each in avoided.items() if len(each) == 1}
+            avoided = {at: each for at, each in avoided.items() if len(each) > 1}
+            if confined:
                 least = max(ceiling, 2 * max(self._sizes[at] for at in confined))  # so that a narrow zone has room
-                self._press(confined, domains, fair, [share and max(ceiling * share, least) for share in shares])
+                ceilings = [share and max(ceiling * share, least) for share in shares]
+                needed = SLACK * self._load_outside(confined, domains)
+                limits = [min(max(limit, needed * share*d), most) for limit, share, most, d in zip(fair, shares, ceilings, self._d)]
+                self._sweep(confined, domains, limits)
+                self._press(confined, domains, limits, ceilings)
+            self._offer_nearby(avoided, domains, fair)
             waiting = [*avoided, *confined]
         anywhere, peers = {at: frozenset(rows[at]) for at in waiting}, list(range(len(rows)))
         self._sweep(anywhere, peers, fair)
         self._press(anywhere, peers, fair, [share and 2.0 * len(rows) for share in shares])
+
+    def _load_outside(self, confined: dict[int, frozenset[int]], domains: list[int]) -> float:
+        """For each share, if the sets of the fullest domain were spread evenly over the peers outside it."""
+        demands: defaultdict[frozenset[int], float] = defaultdict(float)
+        for at, domain in confined.items():
+            demands[domain] += self._sizes[at]
+        fullest = max(demands, key=demands.__getitem__)
+        outside = [at for at, domain in enumerate(domains) if domain not in fullest]
+        shares = math.fsum(self._shares[at] for at in outside)
+        return (demands[fullest] + math.fsum(self._loads[at] for at in outside)) / shares if shares else 0.0
+
+    def _offer_nearby(self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float]) -> None:
+        sizes, loads = self._sizes, self._loads
+        for step in range(1, NEARBY + 1):
+            for at, others in list(avoided.items()):
+                peer = (at + step) % len(sizes)
+                if domains[peer] not in others and peer != at and loads[peer] + sizes[at] <= limits[peer] * ROUNDING:
+                    loads[peer] += sizes[at]
+                    self._rows[at].append(peer)
+                    del avoided[at]
 
     def _press(
         self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float], ceilings: list[float]
