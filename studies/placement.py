@@ -20,7 +20,14 @@ from evoring.peer.membership.place import Place
 COPIES = 3
 SEEDS = 4
 JOINS = 15
-LAYOUTS = {"1 zone": (1,), "2 zones": (1, 1), "3 zones": (1, 1, 1), "6 zones": (1,) * 6, "80/10/10": (8, 1, 1), "90/10": (9, 1)}
+LAYOUTS = {
+    "1 zone": (1,),
+    "2 zones": (1, 1),
+    "3 zones": (1, 1, 1),
+    "6 zones": (1,) * 6,
+    "80/10/10": (8, 1, 1),
+    "90/10": (9, 1),
+}
 
 Rows = Sequence[Sequence[int]]
 
@@ -50,7 +57,9 @@ def rendezvous(config: Config) -> Rows:
     """Each segment ranks all other peers by a hash, and takes two zones."""
 
     def ranked(owner: int) -> list[int]:
-        return sorted(config.by_id, key=lambda peer: (peer != owner, hash((owner, peer, 0.5)) * 0x9E3779B97F4A7C15 % KEYS))
+        return sorted(
+            config.by_id, key=lambda peer: (peer != owner, hash((owner, peer, 0.5)) * 0x9E3779B97F4A7C15 % KEYS)
+        )
 
     return [spread_over(config, ranked(owner), 2) for owner in config.by_id]
 

@@ -1,8 +1,9 @@
 """The usual holders of each segment's entries and of each member's islands, as a pure function of the config (P9).
 
 Copies are dealt in rounds. In each, a set goes to the next peer clockwise that adds a zone, else a rack, else a host,
-and that stays within 1.5 times its share. Only a set that is still in a single zone, rack or host may load a peer
-further, up to a ceiling. So a set spans two zones unless one zone has nearly all the peers.
+and that stays within 1.5 times its share. A set that is still in a single one travels any distance for a second, and
+may load a peer further, up to a ceiling. So it spans two zones unless one zone has nearly all the peers. A third is
+taken only if it is nearby. journal/zone-placement.md compares other ways.
 
 Every disk has the same budget for entries, so peers get equal shares of the key space. Islands grow with their owner's
 capacity, and a peer's share of them follows its own. `holders` says who stands in for a peer that is down.
@@ -24,10 +25,8 @@ MOST_SHARES_FOR_A_HOST = 3  # and for a rack; a peer stays one set short of it
 ALWAYS_ROOM_FOR = 6  # sets: enough for a fifth of the peers to hold the second of 2 copies
 ISLAND_COPIES = 3  # beside the owner's
 LEAST_COLUMNS = 3  # claims have so many replicas, however few copies the archive has
-import os
-NEARBY = int(os.environ.get('NB',5))
-SLACK = float(os.environ.get('SL',1.25))
-DI=float(os.environ.get('DI',0))
+NEARBY = 4  # places, among which a set that spans two domains looks for a third
+SLACK = 1.5  # a limit that is only just enough would make each join shift the holders of a long arc
 ROUNDING = 1 + 1e-9
 
 Row = tuple[int, ...]
@@ -134,7 +133,6 @@ class _Deal:
         self._loads = [size * counts_the_owner for size in self._sizes]
         self._rows = [[at] if size else [] for at, size in enumerate(self._sizes)]
         self._peers = peers
-        self._d=[1-DI*(id*0.6180339887%1) for id in placement.ids]
 
     def rows(self, columns: int) -> list[Row]:
         for column in range(1, columns):
@@ -145,7 +143,7 @@ class _Deal:
     def _add_a_copy(self, copies: int) -> None:
         rows, shares = self._rows, self._shares
         waiting = [at for at, row in enumerate(rows) if row and len(row) - (not shares[at]) < self._peers]
-        fair = [FAIR_SHARES * copies * share*d for share,d in zip(shares,self._d)]
+        fair = [FAIR_SHARES * copies * share for share in shares]
         for level in self._placement.levels:
             domains, ceiling = list(level.domains.values()), level.ceiling(copies)
             skipped = level.is_zones and not self._counts_the_owner
@@ -154,16 +152,14 @@ class _Deal:
             avoided = {at: each for at, each in avoided.items() if len(each) > 1}
             if confined:
                 least = max(ceiling, 2 * max(self._sizes[at] for at in confined))  # so that a narrow zone has room
-                ceilings = [share and max(ceiling * share, least) for share in shares]
-                needed = SLACK * self._load_outside(confined, domains)
-                limits = [min(max(limit, needed * share*d), most) for limit, share, most, d in zip(fair, shares, ceilings, self._d)]
-                self._sweep(confined, domains, limits)
-                self._press(confined, domains, limits, ceilings)
+                limit = max(FAIR_SHARES * copies, SLACK * (self._load_outside(confined, domains) - copies / 3))
+                self._press(confined, domains, limit, [share and max(ceiling * share, least) for share in shares])
             self._offer_nearby(avoided, domains, fair)
             waiting = [*avoided, *confined]
-        anywhere, peers = {at: frozenset(rows[at]) for at in waiting}, list(range(len(rows)))
-        self._sweep(anywhere, peers, fair)
-        self._press(anywhere, peers, fair, [share and 2.0 * len(rows) for share in shares])
+        anywhere = {at: frozenset(rows[at]) for at in waiting}
+        self._press(
+            anywhere, list(range(len(rows))), FAIR_SHARES * copies, [each and 2.0 * len(rows) for each in shares]
+        )
 
     def _load_outside(self, confined: dict[int, frozenset[int]], domains: list[int]) -> float:
         """For each share, if the sets of the fullest domain were spread evenly over the peers outside it."""
@@ -176,6 +172,7 @@ class _Deal:
         return (demands[fullest] + math.fsum(self._loads[at] for at in outside)) / shares if shares else 0.0
 
     def _offer_nearby(self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float]) -> None:
+        """As `_sweep`, but only a few places far."""
         sizes, loads = self._sizes, self._loads
         for step in range(1, NEARBY + 1):
             for at, others in list(avoided.items()):
@@ -186,12 +183,14 @@ class _Deal:
                     del avoided[at]
 
     def _press(
-        self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float], ceilings: list[float]
+        self, avoided: dict[int, frozenset[int]], domains: list[int], limit: float, ceilings: list[float]
     ) -> None:
-        """Raises every limit in steps, so that what exceeds the fair shares is spread evenly."""
+        """Raises the limit for each share in steps, so that what exceeds it is spread evenly too."""
+        limits: list[float] = []
         while avoided and limits != ceilings:
-            limits = [min(limit * 4 / 3, ceiling) for limit, ceiling in zip(limits, ceilings, strict=True)]
+            limits = [min(limit * share, ceiling) for share, ceiling in zip(self._shares, ceilings, strict=True)]
             self._sweep(avoided, domains, limits)
+            limit *= 4 / 3
 
     def _sweep(self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float]) -> None:
         """Gives each set to the next peer with room outside the domains that it avoids, and then removes its key.
