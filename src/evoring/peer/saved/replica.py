@@ -185,10 +185,12 @@ class SavedStateReplica(PassedOn):
     def _is_least_useful_cache(self, owner: int) -> bool:
         members = self._ctx.members
         me, owners = self._ctx.me, self._snapshots.manifests
+        if len(owners) <= 1 + COPIES + CACHED_OWNERS:
+            return False
         cached = [
             each for each in owners if each != me and me not in itertools.islice(members.successors(each), COPIES)
         ]
-        return len(cached) > CACHED_OWNERS and owner == max(
+        return owner == max(
             filter(members.is_alive, cached),
             key=lambda other: members.distance(members.positions[other], me),
             default=None,
