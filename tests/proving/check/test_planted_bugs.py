@@ -602,7 +602,8 @@ def never_repairing(patch):
 @bug("storage", "uneven-machines", "its share is")
 def walking_the_whole_ring_for_another_machine(patch):
     patch(placement, "of", placement.Placement)
-    patch(placement, "MOST_SHARES_FOR_A_HOST", 100)
+    patch(placement, "NEARBY", 100)
+    patch(placement, "FAIR_SHARES", 100)
 
 
 @bug("storage", "two-machines", "on one machine only")
