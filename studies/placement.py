@@ -2,24 +2,22 @@
 
     python -m studies.placement [PEERS]
 
-Peers join in random order, each on a host of its own, and one in ten then leaves. `lost` is the part of the key space
-whose copies are all in the worst zone. `fullest` and `moved` are in shares: what one peer holds in an even ring.
+Peers join in random order, each on a host of its own, and one in ten leaves. The ring then doubles, one join at a time.
+`lost` is the part of the key space whose copies are all in the worst zone. The load of the `fullest` peer, and what a
+join has `moved`, are in shares: what one peer holds in an even ring.
 """
 
 import sys
 import time
-from collections import Counter
 from collections.abc import Callable, Sequence
 from random import Random
-from statistics import fmean
+from statistics import fmean, median
 
 from evoring.peer.membership import placement
 from evoring.peer.membership.config import KEYS, Config, Newcomer
 from evoring.peer.membership.place import Place
 
 COPIES = 3
-SEEDS = 4
-JOINS = 15
 LAYOUTS = {
     "1 zone": (1,),
     "2 zones": (1, 1),
@@ -83,35 +81,33 @@ def moved(before: Config, old: Rows, after: Config, new: Rows) -> float:
     return sum(size * len({*row} - {*had}) for size, row, had in zip(sizes(after), new, holders_before, strict=True))
 
 
-def study(place: Callable[[Config], Rows], layout: Sequence[int], peers: int) -> str:
-    lost, fullest, sets, moves, times_s = [], [], [], [], []
-    for seed in range(SEEDS):
+def study(place: Callable[[Config], Rows], layout: Sequence[int], peers: int, seeds: int) -> str:
+    lost, fullest, moves, times_s = [], [], [], []
+    for seed in range(seeds):
         rng = Random(seed)
         config = joined(Config((), 0), layout, rng, peers + peers // 9)
-        config = config.without(set(rng.sample(list(config.by_id), peers // 9)))
-        began, rows = time.process_time(), place(config)
-        times_s.append(time.process_time() - began)
-        loads, confined = dict.fromkeys(config.by_id, 0.0), dict.fromkeys(config.zones, 0.0)
-        for size, row in zip(sizes(config), rows, strict=True):
-            for peer in row:
-                loads[peer] += size
-            confined[config.zone_of(row[0])] += size * (len(set(map(config.zone_of, row))) == 1)
-        lost.append(max(confined.values()) * COPIES / peers)
-        fullest.append(max(loads.values()))
-        sets.append(max(Counter(peer for row in rows for peer in row).values()))
-        for _ in range(JOINS):
-            after = joined(config, layout, rng, 1)
-            moves.append(moved(config, rows, after, new := place(after)))
-            config, rows = after, new
+        rows = place(config := config.without(set(rng.sample(list(config.by_id), peers // 9))))
+        for _ in range(peers):
+            before, old, config = config, rows, joined(config, layout, rng, 1)
+            began, rows = time.process_time(), place(config)
+            times_s.append(time.process_time() - began)
+            loads, confined = dict.fromkeys(config.by_id, 0.0), dict.fromkeys(config.zones, 0.0)
+            for size, row in zip(sizes(config), rows, strict=True):
+                for peer in row:
+                    loads[peer] += size
+                confined[config.zone_of(row[0])] += size * (len(set(map(config.zone_of, row))) == 1)
+            lost.append(max(confined.values()) * COPIES / len(rows))
+            fullest.append(max(loads.values()))
+            moves.append(moved(before, old, config, rows))
     return (
-        f"lost {fmean(lost):6.1%}  fullest {max(fullest):5.2f} ({max(sets):3} segments)  "
-        f"moved by a join {fmean(moves):5.2f}, at worst {max(moves):6.2f}  {1000 * min(times_s):6.1f} ms"
+        f"lost {fmean(lost):6.1%}  fullest {fmean(fullest):5.2f}, at worst {max(fullest):5.2f}  "
+        f"moved {median(moves):5.2f}, mean {fmean(moves):5.2f}, at worst {max(moves):6.2f}  {1000 * times_s[-1]:.0f} ms"
     )
 
 
 if __name__ == "__main__":
-    peers = int(sys.argv[1]) if sys.argv[1:] else 300
+    peers = int(sys.argv[1]) if sys.argv[1:] else 100
     for name, layout in LAYOUTS.items():
         for way in (successors, walk_without_a_cap, rendezvous, capped_sweep):
-            if way is not rendezvous or peers <= 1000:  # it takes quadratic time
-                print(f"{name:9} {way.__name__:19} {study(way, layout, peers)}", flush=True)
+            if way is not rendezvous or peers <= 200:  # it takes quadratic time
+                print(f"{name:9} {way.__name__:19} {study(way, layout, peers, max(1, 400 // peers))}", flush=True)
