@@ -135,14 +135,17 @@ class _Deal:
         self._peers = peers
 
     def rows(self, columns: int) -> list[Row]:
-        for column in range(1, columns):
-            self._add_a_copy(max(self._copies, column + self._counts_the_owner))
+        """Large sets are dealt first, while peers have room for them."""
+        large = [at for at, size in enumerate(self._sizes) if size > FAIR_SHARES]
+        rest = [at for at, size in enumerate(self._sizes) if 0 < size <= FAIR_SHARES]
+        for sets, column in itertools.product(filter(None, (large, rest)), range(1, columns)):
+            self._add_a_copy(sets, max(self._copies, column + self._counts_the_owner))
         ids = self._placement.ids
         return [tuple([ids[at] for at in row]) for row in self._rows]
 
-    def _add_a_copy(self, copies: int) -> None:
+    def _add_a_copy(self, sets: list[int], copies: int) -> None:
         rows, shares = self._rows, self._shares
-        waiting = [at for at, row in enumerate(rows) if row and len(row) - (not shares[at]) < self._peers]
+        waiting = [at for at in sets if len(rows[at]) - (not shares[at]) < self._peers]
         fair = [FAIR_SHARES * copies * share for share in shares]
         for level in self._placement.levels:
             domains, ceiling = list(level.domains.values()), level.ceiling(copies)
