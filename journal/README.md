@@ -13,6 +13,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Subject | Entry | Decision |
 |---|---|---|
 | Protocols | [Successor lists](successor-lists.md) | A fixed roster, sloppy quorums of full replicas, repair by pulling |
+| | [Copies across zones](zone-placement.md) | A capped sweep over the agreed config; two zones for each set |
 | | [Sets of blobs](sets-of-blobs.md) | One service copies everything, with credit at both ends |
 | | [Slow disks](slow-disks.md) | Fewer rounds of syncs in a finish and a drain |
 | | [Ballots](ballots.md) | One register of facts; crash vectors compared by digest |
