@@ -51,7 +51,7 @@ spec:
             - --join=evoring-1.evoring:7000
             - --join=evoring-2.evoring:7000
             - --leave-on-exit
-            - --grace-s=10
+            - --grace-s=14
             - --patience-s=inf
           env:
             - name: POD_IP

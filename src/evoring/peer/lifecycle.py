@@ -131,9 +131,8 @@ class Lifecycle:
             return "too many disks are full or fail; what it holds may be only in its folder"
         if members.stays(members.me):
             return "the ring did not agree on it in time" if self._without_notice() & able else "no other member stays"
-        has_rows_handed_over = self._node.history.has_handed_over(members.config.staying, self._node.evaluates_until)
-        work = "work" if has_rows_handed_over else "work and its history"
-        return f"it had too little time to hand over its {work}; the rest is in its folder"
+        work = " or ".join(self._node.not_handed_over) or "its work"
+        return f"it had too little time to hand over {work}; the rest is in its folder"
 
     async def wind_down(self) -> None:
         """Save everything, here and on the holders. An evaluation that takes long is left to the next node."""

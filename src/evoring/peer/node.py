@@ -130,6 +130,7 @@ class Node:
         self.evolving = False
         self.is_replaced = False
         self.evaluates_until = math.inf  # if it has notice. Later results are saved, but the hand-over does not wait
+        self.not_handed_over: list[str] = []  # at the last look
 
     def _wire_the_archive(self, scatter: ScatterGather) -> None:
         ctx = self.ctx
@@ -313,6 +314,7 @@ class Node:
             hand_over.HISTORY: self.history,
         }
         behind = hand_over.hand_over(holdings, heirs, self.evaluates_until)
+        self.not_handed_over = behind or ["its latest results"] * is_working
         if hand_over.OWN_ISLANDS in behind and self.replicator.has_unsaved_results and not is_working:
             self.replicator.commit()
         if is_complete := not is_working and not behind:
