@@ -2,6 +2,7 @@
 
 import sqlite3
 
+import pytest
 from msgspec.structs import replace
 
 from tests.host import test_trial
@@ -179,3 +180,29 @@ async def test_an_exact_run_notices_a_named_file_that_changes_under_an_evaluatio
     with a_machine(await an_exact_run(tmp_path, edits + CAT), tmp_path) as evaluate:
         assert [await evaluate(n=n) for n in range(2)] == [1, 1]
         assert "but this machine gives 2.0" in str(await evaluate(edits=1))
+
+
+@on_uvloop
+@pytest.mark.parametrize(("value", "loading"), [("self.total", f"self.total = {CASES}"), (CASES, "pass")])
+async def test_a_second_report_beside_listed_cases_locks_nobody_out(tmp_path, value, loading):
+    put(tmp_path / "cases" / "case_1.txt", "1"), put(tmp_path / "cases" / "report_1.txt", "5")
+    run = await a_noisy_run(tmp_path, value, loading)
+    put(tmp_path / "cases" / "report_2.txt", "5")
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 1
+    put(tmp_path / "cases" / "case_2.txt", "1")
+    with a_machine(run, tmp_path) as evaluate:
+        assert "cases/*.txt" in str(await evaluate())
+
+
+@on_uvloop
+@pytest.mark.parametrize("is_at_load", [False, True])
+async def test_a_new_case_that_only_native_code_reads_is_no_report(tmp_path, is_at_load):
+    put(tmp_path / "cases" / "1.txt", "1"), put(tmp_path / "cases" / "2.txt", "1")
+    lists = 'self.cases = sorted(glob.glob("cases/*.txt")); Path(self.cases[0]).read_text()'
+    reads = "sum(libc.close(libc.open(each.encode(), 0)) + 1 for each in self.cases)"
+    loading = f"{lists}; import ctypes; global libc; libc = ctypes.CDLL(None); self.total = {is_at_load} and {reads}"
+    run = await a_noisy_run(tmp_path, f"self.total or {reads}", loading)
+    put(tmp_path / "cases" / "3.txt", "1")
+    with a_machine(run, tmp_path) as evaluate:
+        assert "cases/*.txt" in str(await evaluate())

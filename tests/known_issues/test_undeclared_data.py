@@ -1,16 +1,19 @@
-"""Data that is neither in a snapshot nor declared. 0.3.0 handled this case."""
+"""Data that is neither in a snapshot nor declared."""
 
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import a_machine, a_noisy_run, put
+from tests.host.test_changing_inputs import PROBLEM
+from tests.host.test_other_data import put
 from tests.host.test_outputs_beside_data import CASES
+from tests.host.test_wrong_data import READS, cut_short, home, resumed  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
 
-@known("native code may read the files of a listing that Python passes over")
+@known("an evaluation resumes before it shows whether native code reads the new file")
 @on_uvloop
-async def test_a_second_report_beside_listed_cases_locks_nobody_out(tmp_path):
-    put(tmp_path / "cases" / "case_1.txt", "1"), put(tmp_path / "cases" / "report_1.txt", "5")
-    run = await a_noisy_run(tmp_path, "self.total", f"self.total = {CASES}")
-    put(tmp_path / "cases" / "report_2.txt", "5")
-    with a_machine(run, tmp_path) as evaluate:
-        demand((outcome := await evaluate()) == 1, outcome)
+async def test_a_second_report_beside_listed_cases_costs_no_checkpoints(home):  # noqa: F811
+    put(home / "cases" / "case_1.txt", "1"), put(home / "cases" / "report_1.txt", "5")
+    first = f"import glob; cases = {CASES}; trial = evoring.trial()"
+    (home / "sum.py").write_text(PROBLEM.replace("trial = evoring.trial()", first).replace(READS, "cases"))
+    await cut_short(home)
+    put(home / "cases" / "report_2.txt", "5")
+    demand((outcome := await resumed(home)) == (3, 1), outcome)

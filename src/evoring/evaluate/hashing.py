@@ -60,7 +60,7 @@ async def hash_for(run: Run, noted: Digests, ask: Ask) -> Hashed:
 
 def with_unread_additions(run: Run, known: Digests, found: Hashed) -> Digests:
     """The listings that differ from the run's only in names that are never read. Any other run can test a new file."""
-    same = {name: each for name, each in found.parts.items() if known.get(name) == each != found.files.get(name)}
+    same = {name: known[name] for name, each in found.parts.items() if known.get(name) in {*each} - {found.files[name]}}
     return {name: each for name, each in same.items() if run.problem.noisy or name.endswith(SUBFOLDERS)}
 
 

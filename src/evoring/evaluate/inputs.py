@@ -28,6 +28,7 @@ from evoring.evaluate.private import PrivateFolder
 from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, SCRATCH_PREFIX, TRIALS, UNSURE, Hash, Hashed
 from evoring.evaluate.scripts import Scripts
 from evoring.evaluate.sharing import is_a_librarys_own
+from evoring.evaluate.unread import UnreadFiles
 from evoring.evaluate.watch import READ, Watch
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
@@ -127,6 +128,7 @@ class Inputs:
         self._opened: dict[str, object] = {}  # as this evaluation first read them
         self._listed: dict[str, State] = {}  # the folders that this evaluation has listed
         self._names: dict[str, list[str]] = {}  # in each listing, when it was last read
+        self._unread = UnreadFiles()
         self._tears = Counter[str]()
         self._digests: dict[tuple[str, object], str] = {}
         self._latest: Fingerprints = ()
@@ -158,6 +160,7 @@ class Inputs:
 
     def enter_worker(self) -> None:
         """A fork of the process that has loaded the problem finds the folder as the load left it."""
+        self._unread.resume()
         if os.getpid() != self._loader:
             self._scripts.open()
         if self._private and os.getpid() != self._loader:
@@ -183,6 +186,8 @@ class Inputs:
 
     def loaded(self) -> Fingerprints:
         self._scripts.finish()
+        self._unread.look(self._is_accounted_for)
+        self._unread.pause()
         files, self._loading, self._next_look = self._loading or {}, None, 0.0
         self.look_at_declared()
         if self.states.get(DECLARED) != self._declared_at_load:
@@ -226,6 +231,7 @@ class Inputs:
             self._scripts.finish()
         self.look()
         self._used.clear()
+        self._has_news |= self._unread.look(self._is_accounted_for)
         while self._missed:
             if not os.path.lexists(self._path_of(name := self._missed.pop())) and len(self._missing) < MISSING_FILES:
                 self._missing, self._has_news = self._missing | {name}, True
@@ -240,6 +246,7 @@ class Inputs:
             late = [(name, state) for name, state in self.states.items() if name not in self._loaded]
             late += [(f"${name}", self._environment.get(name)) for name in sorted(self._variables)]
             late += [(MISSING + name, None) for name in sorted(self._missing)]
+            late += [(f"\0{name}", None) for name in sorted(self._unread.doubted)]
             self._latest, self._has_news = (self._latest[0], *(_fingerprint(*each) for each in late)), False
         return (self._latest[0], *torn, *self._latest[1:]) if torn else self._latest
 
@@ -329,18 +336,22 @@ class Inputs:
     def has_only_grown(self, name: str, size: int | None, prefix: str) -> bool:
         """Whether an unsure file still begins as it did, or a listing has only gained names that are not read."""
         if is_listing(name):
-            return self._part(name, (*self._opened, *self._loaded)).startswith(prefix)
+            return any(each.startswith(prefix) for each in self._parts(name, (*self._opened, *self._loaded))[:1])
         with suppress(OSError):
             return size is not None and contents.prefix_digest(self._path_of(name), size).startswith(prefix)
         return False
 
-    def _part(self, listing: str, inputs: Iterable[str]) -> str:
-        """The digest of its names that are used. Empty if there are too many inputs to tell."""
+    def _parts(self, listing: str, inputs: Iterable[str]) -> tuple[str, ...]:
+        """The digest of its names that are used, and then any earlier ones. Empty if there are too many inputs."""
         if len(self.states) >= LATE_FILES:
-            return ""
+            return ()
         names = self._names.get(listing) or contents.names_in(self._path_of(listing))
         used = contents.used_names(listing, names, (each for each in (*inputs, *self._too_new) if "*" not in each))
-        return contents.names_digest(used)
+        earlier = self._unread.earlier_digests(listing, self._path_of(listing), names, used)
+        return contents.names_digest(used), *(earlier if self._settings.noisy else ())
+
+    def _is_accounted_for(self, name: str) -> bool:
+        return any(name in each for each in (self.states, self._expected, self._too_new, self.outputs))
 
     def _has_unused(self, listing: str, inputs: Iterable[str]) -> bool:
         return contents.used_names(listing, self._names[listing], inputs) != self._names[listing]
@@ -378,7 +389,7 @@ class Inputs:
             tuple(digest(name) for name in request.others or () if files.get(name, UNSURE) != UNSURE),
             self._broken_at_load or self._broken(),
             _versions() if request.others is None else {},
-            {name: self._part(name, self._in_use(name)) for name in files if is_listing(name)},
+            {name: self._parts(name, self._in_use(name)) for name in files if is_listing(name)},
         )
 
     def _in_use(self, listing: str) -> Iterable[str]:
@@ -457,6 +468,8 @@ class Inputs:
                 if each in self.states or each in self._expected:
                     self._give_up(each)
         elif use is Use.LIST and name.strip("./") and (state := state_of(path + FOLDER)):
+            if self._settings.noisy:
+                self._unread.watch(path, name)
             self._listed[name], kinds = state, (f"{name}/*.", name + SUBFOLDERS)
             for each in (name + FOLDER, *(each for each in tuple(self.states) if each.startswith(kinds))):
                 self._read(each, is_sure=not each.endswith(FOLDER))

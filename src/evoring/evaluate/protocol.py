@@ -181,7 +181,7 @@ class Hashed(Message, frozen=True):
     compared: tuple[bytes, ...] = ()  # how the fingerprints of the `others` begin
     broken: tuple[str, ...] | None = ()  # the declared inputs that are not the run's; None if one cannot be read
     packages: dict[str, str] = {}
-    parts: dict[str, str] = {}  # the digests that listings would have without the names that are never read
+    parts: dict[str, tuple[str, ...]] = {}  # the digests that listings would have without names that are never read
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 

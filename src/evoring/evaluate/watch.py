@@ -9,10 +9,12 @@ import os
 import select
 import struct
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 MODIFIED = 0x2  # IN_MODIFY
 READ = 0x1 | 0x20  # IN_ACCESS and IN_OPEN, which the kernel reports even for a file on NFS
+READ = 0x1 | 0x10  # IN_ACCESS, and IN_CLOSE_NOWRITE for a file that is only mapped
 _ITSELF = 0x400 | 0x800  # IN_DELETE_SELF and IN_MOVE_SELF
 _CHANGES = MODIFIED | 0x4 | 0x8 | 0x40 | 0x80 | 0x100 | 0x200  # attributes, closing, renames, creation and removal
 _DONT_FOLLOW, _MASK_ADD, _IGNORED, _IS_A_FOLDER = 0x2000000, 0x20000000, 0x8000, 0x40000000
@@ -28,6 +30,10 @@ class Watch:
         self._events = select.poll()
         if not self._is_blind:
             self._events.register(self._descriptor, select.POLLIN)
+
+    def close(self) -> None:
+        with suppress(OSError):
+            os.close(self._descriptor)
 
     def add(self, path: str, kinds: int = _CHANGES | _ITSELF) -> None:
         """A file, or a folder with the files directly in it."""
