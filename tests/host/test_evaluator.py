@@ -14,7 +14,7 @@ from evoring.evaluate import pool as pool_module
 from evoring.evaluate import slot
 from evoring.evaluate.channel import PARENT_CACHE_BYTES
 from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.inputs import changed
+from evoring.evaluate.fingerprints import changed
 from evoring.evaluate.jobs import JobQueue
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity, problem_identity

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.inputs import is_checkpoint
+from evoring.evaluate.names import is_checkpoint
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.samples import Samples
 from evoring.evaluate.workspace import Workspace

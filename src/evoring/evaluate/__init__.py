@@ -10,6 +10,7 @@ In the worker: `worker_main` loads the problem, or inherits it if `sharing` allo
 (`inheritance`). `surroundings` undoes what an evaluation has changed, and `blame` knows a disk's errors.
 `worker` is the job loop and `channel` its input and output. `problem` calls the user's code, wrapped by
 `seeding` if the run starts from an export, while `inputs` notes what `audit` sees it read.
+That draws on `declared`, `names`, `scripts` and `unread`, and gives `fingerprints`.
 `trial` is `evoring.trial()`, with `checkpoints`, `provenance` and `rungs`. `scratch` notes shared files.
 
 `devices` gives each worker its GPUs. Both sides share `protocol`, `arena` and `spool`.

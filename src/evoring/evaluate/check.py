@@ -29,6 +29,7 @@ import msgspec
 
 from evoring.evaluate import clashes
 from evoring.evaluate.contents import Digests
+from evoring.evaluate.fingerprints import Fingerprints, changed, is_torn, last_states
 from evoring.evaluate.hashing import (
     BROKEN_ADVICE,
     advice_for,
@@ -40,7 +41,7 @@ from evoring.evaluate.hashing import (
     with_news,
     with_unread_additions,
 )
-from evoring.evaluate.inputs import LATE_FILES, Fingerprints, changed, is_torn, last_states
+from evoring.evaluate.inputs import LATE_FILES
 from evoring.evaluate.margins import Margins
 from evoring.evaluate.problem import ANY_SCORE, is_close
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed

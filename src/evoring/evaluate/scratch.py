@@ -18,7 +18,7 @@ from contextlib import suppress
 from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import digest, file_clock_ns
-from evoring.evaluate.inputs import is_checkpoint, portable_name
+from evoring.evaluate.names import is_checkpoint, portable_name
 
 MOST_FILES = 256  # of each kind, in one evaluation
 MOST_CLAIMS = 32

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.contents import some_of
-from evoring.evaluate.inputs import HIDDEN
+from evoring.evaluate.names import HIDDEN
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.protocol import OUTPUT, SCRATCH, UNSURE, Hash, Hashed
 from evoring.evaluate.workspace import WRITTEN, Workspace

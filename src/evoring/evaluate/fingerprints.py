@@ -1,0 +1,51 @@
+"""What a worker tells its peer about its inputs with each result.
+
+A *fingerprint* is 8 bytes: 4 name an input, and 4 its state. The first stands for the machine, the environment and
+every file that was read while the problem loaded. An input that changed under one evaluation has two fingerprints.
+A change only ever leads to a check, so a needless one costs an evaluation or two.
+"""
+
+import sys
+
+from evoring.evaluate import workspace
+from evoring.evaluate.contents import digest
+from evoring.model.record import SETUP
+
+VOLATILE = frozenset((  # these differ from one launch to the next
+    "EVORING_PEER", "EVORING_PEER_PID", "EVORING_SLOT", "EVORING_TRIALS", "EVORING_TRIALS_SCRATCH", "EVORING_CHECK",
+    "CUDA_VISIBLE_DEVICES", "_", "OLDPWD", "PWD", "SHLVL", "TERM", "TMP", "TMPDIR", "TMUX", "TMUX_PANE",
+    "SSH_AUTH_SOCK", "SSH_CLIENT", "SSH_CONNECTION", "SSH_TTY", "XDG_SESSION_ID", "DBUS_SESSION_BUS_ADDRESS",
+    "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "PBS_JOBID", "LSB_JOBID", "SLURM_JOBID", "SLURM_JOB_ID",
+    "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID", workspace.VARIABLE,
+    "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS",
+    "EVORING_ZONE", "EVORING_USES", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK",
+))  # fmt: skip
+
+Fingerprints = tuple[bytes, ...]
+
+
+def changed(inputs: Fingerprints, known: Fingerprints) -> bool:
+    """A file that is read for the first time is no change."""
+    passed = set(known)
+    new = [each[: len(SETUP)] for each in inputs if each not in passed]
+    return not {SETUP, *(each[: len(SETUP)] for each in passed)}.isdisjoint(new) or bool(new and is_torn(inputs))
+
+
+def last_states(inputs: Fingerprints) -> Fingerprints:
+    return tuple({each[: len(SETUP)]: each for each in inputs}.values())
+
+
+def is_torn(inputs: Fingerprints) -> bool:
+    """Whether an input changed under the evaluation."""
+    return len(last_states(inputs)) < len(inputs)
+
+
+def versions() -> dict[str, str]:
+    """Of the packages that this process has imported."""
+    names = sys.modules.keys() - sys.stdlib_module_names - {"evoring", "msgspec"}
+    modules = {name: getattr(sys.modules[name], "__dict__", {}) for name in sorted(names) if name.isidentifier()}
+    return {name: str(each["__version__"]) for name, each in modules.items() if "__version__" in each}
+
+
+def fingerprint(name: str, state: object) -> bytes:
+    return digest(name) + digest(state)

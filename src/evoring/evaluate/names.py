@@ -1,0 +1,67 @@
+"""The names of undeclared files, which are the same on every machine, and which files do not count as data."""
+
+import os
+import re
+import sys
+from collections.abc import Iterable, Iterator
+
+from evoring.evaluate import audit, contents, snapshot
+from evoring.evaluate.contents import SUBFOLDERS, listing_of
+from evoring.evaluate.protocol import SCRATCH_PREFIX, TRIALS
+from evoring.model.search import ProblemSettings
+
+_MACHINES = ("/etc/", "/usr/", "/lib/", "/bin/", "/run/", os.path.join(sys.prefix, "bin", ""))
+HIDDEN = re.compile(r"/\.[^./]")  # such folders hold settings and caches
+
+
+def portable_name(path: str, home: str) -> str:
+    """A file in or near the project moves with it."""
+    near = os.path.relpath(path, home)
+    return path if near.startswith("../../../") else near
+
+
+def is_checkpoint(path: str) -> bool:
+    trials = os.environ.get(TRIALS)
+    return f"/{SCRATCH_PREFIX}" in path or bool(trials and path.startswith((trials, os.path.realpath(trials))))
+
+
+def above(name: str) -> Iterator[str]:
+    while (name := os.path.dirname(name)).strip("./"):
+        yield name
+
+
+class Names:
+    def __init__(self, settings: ProblemSettings, root: str | None, folder: str, has_snapshot: bool) -> None:
+        """`root` is the peer's workspace, and `folder` is where the problem works."""
+        self._project, self._root, self._folder, self._has_snapshot = settings.path_of("."), root, folder, has_snapshot
+        declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
+        self._exempt = tuple(f"{each}/" for path in declared for each in (path, os.path.realpath(path)))
+        self._chosen: set[str] = set()  # in hidden folders outside the project, by the problem's own code
+
+    def exempt(self, paths: Iterable[str]) -> None:
+        self._exempt += tuple(f"{path}/" for path in paths)
+
+    def choose(self, name: str) -> None:
+        self._chosen.update((name, listing_of(name), *(each + SUBFOLDERS for each in above(name))))
+
+    def is_machines(self, path: str) -> bool:
+        return (path.startswith(_MACHINES) and not path.startswith(f"{self._project}/")) or audit.is_installed(path)
+
+    def path_of(self, name: str) -> str:
+        return os.path.normpath(os.path.join(self._project, name))
+
+    def is_hidden(self, name: str) -> bool:
+        """Among settings and caches. A project without a snapshot may keep its data in a hidden folder of its own."""
+        if not HIDDEN.search(f"/{name}") or name in self._chosen:
+            return False
+        is_users = self.path_of(name).startswith(os.path.expanduser("~/."))
+        return self._has_snapshot or name.startswith(("/", "../")) or is_users
+
+    def name_of(self, path: str) -> str | None:
+        """None for a file that the run accounts for: it is in the snapshot, private, declared or a checkpoint."""
+        if self._root and path.startswith(self._root):
+            if (real := os.path.realpath(path)).startswith(self._root) or f"/{snapshot.STORE}/" in real:
+                return None
+            path = self.path_of(os.path.relpath(path, self._folder))
+        is_exempt = f"{path}/".startswith(self._exempt) or f"/{snapshot.STORE}/" in path or is_checkpoint(path)
+        return None if is_exempt or not path.isprintable() else portable_name(path, self._project)
