@@ -252,3 +252,20 @@ def test_a_machine_that_has_left_and_returns_does_not_import_again(monkeypatch, 
     (left,), (_, back) = events(run, "left"), events(run, "joined", 0)
     assert left.time < back.time and all(each.time < left.time for each in events(run, "importing"))
     assert any(each.peer == 0 and each.begin > back.time for each in run.history.all(Evaluation))
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_no_rank_is_exact_at_or_below_an_old_leader_that_no_folder_holds(monkeypatch, is_lost):
+    read, third, gaps = Part.read, [], {}
+
+    def without_the_third(part, item):
+        third[:] = third or [part.seal.ranking()[-3][:2]]
+        return None if is_lost and item.id == third[0][1] else read(part, item)
+
+    def look(stage, machines):
+        gaps.update((id, node.index.coverage.gap) for id, node in evolving(machines[4:]).items())
+
+    monkeypatch.setattr(Part, "read", without_the_third)
+    run = watch(fork(3, 4), look, every_s=0.1, must_pass=not is_lost)
+    assert events(run, "finished") and len(gaps) == 3
+    assert all(gap == third[0] if is_lost else gap < third[0] for gap in gaps.values())

@@ -35,6 +35,7 @@ _LINES = {
     "importing": "Importing {results:,} results from {folder}.",
     "import_read": "Has read {folder}: {kept:,} kept, {rescored:,} scored again, {failed:,} failed, {dropped:,} "
     "dropped, {unreadable:,} unreadable.",
+    "import_lacks": "Warning: no old folder holds {leaders:,} of the old leaders. No rank from {best} down is exact.",
     "imported": "Has imported all that falls to it. Once every peer says so, the old folders may go.",
     "disk_rebuilt": "Warning: the database has been made anew, with what could be saved of it.",
     "stopping": "Finishing up: {reason}.",

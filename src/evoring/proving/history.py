@@ -223,7 +223,8 @@ class Inherited(Item, frozen=True):
     fitness: float  # as this run scores it
     is_unchanged: bool
     archived: bool
-    is_leader: bool  # and surely on the old disks
+    is_leader: bool  # surely above that run's floor
+    is_settled: bool  # it was made long enough before that run's end to be on its disks, unless it was dropped
 
 
 class Call(Item, frozen=True):

@@ -47,8 +47,10 @@ def _left_out(facts: Facts, audit: float) -> Iterator[Breach]:
         exact = call.candidates[:ranks]
         last = inf if not ranks else exact[-1][1] * facts.sign if len(exact) == ranks else -inf
         for each in inherited:
-            if each.is_leader and each.fitness * facts.sign > last + ROUNDING and each.id not in dict(exact):
-                yield facts.breach(call.end, call.peer, f"gave a top without {each.id}, a leader of the old run")
+            is_owed = each.is_settled and (each.is_leader or each.is_unchanged)
+            if is_owed and each.fitness * facts.sign > last + ROUNDING and each.id not in dict(exact):
+                kind = "leader" if each.is_leader else "result"
+                yield facts.breach(call.end, call.peer, f"gave a top without {each.id}, a {kind} of the old run")
     for listing in facts.history.all(Listing):
         for each in (each for each in inherited if each.archived and each.id not in dict(listing.candidates)):
             yield facts.breach(listing.time, listing.peer, f"does not list {each.id}, which the old run archived")

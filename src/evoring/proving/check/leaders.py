@@ -26,7 +26,7 @@ from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.quorum import first_loss, may_have_lost_all_copies
 from evoring.proving.check.restarts import is_in_state
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Call, Evaluation, Holdings, Listing
+from evoring.proving.history import Call, Evaluation, Holdings, Inherited, Listing
 
 BEHIND_S = 5.0
 NEWS_S = 1.0  # for others to hear that a leader has its copies
@@ -138,6 +138,8 @@ class _Truth:
         self._assembled = max((time for time in facts.changes if time < self._first_trouble), default=-inf) + 0.001
         held = (each for each in facts.history.all(Evaluation) if each.found is not None)
         self._held = [(each.found or 0.0, each) for each in sorted(held, key=lambda each: -facts.score(each))]
+        dropped = (each for each in facts.history.all(Inherited) if each.is_unchanged and not each.is_leader)
+        self._old_floor = max((each.fitness * facts.sign for each in dropped), default=-inf)
         # Raising either cannot bring back what is below the floor.
         self.size = int(min(facts.values_of("archive.size", facts.setup.archive_size)))
         self._disk_mb = min(facts.values_of("archive.disk_mb", facts.setup.archive_disk_mb))
@@ -209,7 +211,8 @@ class _Truth:
     def ranks_due(self, call: Call, results: list[Evaluation]) -> int:
         """As many of the best as fit into the leaders' least share of each segment, down to one that has been lost.
 
-        What had no room in the ring as it once was is gone for good. But a ring that shrinks keeps as many as it had.
+        What had no room in the ring as it once was is gone for good, and so is what the run before a fork had no room
+        for. But a ring that shrinks keeps as many as it had.
         """
         facts = self._facts
         configs = facts.epochs.during(call.begin - SETTLE_S, call.end)
@@ -231,7 +234,7 @@ class _Truth:
             before = self._that_fit(call, results, [time for time in sizes if time < shrunk[0]])
             owed = max(owed, before[: max(had, default=0)], key=len)
         lost = self._best_lost(call) if len(owed) > call.exact_to else -inf
-        return min(sum(score > lost for score in owed), self.size)
+        return min(sum(score > max(lost, self._old_floor) for score in owed), self.size)
 
     def _that_fit(self, call: Call, results: list[Evaluation], times: list[float]) -> list[float]:
         """The scores of the results that are owed, and had room in the ring as it was at each of these times."""

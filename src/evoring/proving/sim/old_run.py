@@ -56,7 +56,7 @@ class OldRun:
         results = {e.id: (e.fitness, e.end) for e in reversed(history.all(Evaluation)) if e.fitness is not None}
         floor = sorted((fitness * sign for fitness, _ in results.values()), reverse=True)[:LEADERS][-1]
         self.results = {
-            id: Inherited(id, fitness - bonus, not bonus, id in archived, fitness * sign > floor and is_old)
+            id: Inherited(id, fitness - bonus, not bonus, id in archived, fitness * sign > floor, is_old)
             for id, (fitness, end) in results.items()
             for is_old in [end < ended_s - BEHIND_S]
         }

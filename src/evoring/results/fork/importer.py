@@ -64,6 +64,7 @@ class _Importer:
                 continue
             if intake.imports.starts and not intake.imports.owed(intake.ctx.run_file.fork):
                 intake.note(Imports(is_settled=True))
+            await intake.doubt_the_absent()
             intake.set_importing(False)
             self._say_if_imported()
             if intake.is_open:

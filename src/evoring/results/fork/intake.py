@@ -10,6 +10,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Literal
 
+from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
 from evoring.peer.membership import peerset
@@ -19,9 +20,9 @@ from evoring.peer.ports import WITHDRAWN, Failed
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
-from evoring.peer.storage.leaders import Coverage
+from evoring.peer.storage.leaders import Coverage, Rank
 from evoring.peer.waiting import until
-from evoring.results.seal.seal import Board, Seal
+from evoring.results.seal.seal import Seal
 
 LOOK_S = 0.1
 RETRY_S = 2.0
@@ -54,6 +55,7 @@ class Intake:
         self.peer = node.ctx.me
         self.slots = node.breeder.slots
         self.scored_here = node.migration.imported
+        self.expected: set[Rank] = set()  # the leaders that old indexes name, while their scores are kept
         self.needs_disk_mb = 0  # while it waits for room
         # By part: how many items are left, and a digest of their order. It is saved with the islands, so a restart
         # from any disk or copy goes on from where that state was saved.
@@ -65,7 +67,7 @@ class Intake:
         self._changed = asyncio.Event()
         self._results_before = self._results()
         self._submitted: dict[bytes, None] = {}
-        node.register.listeners += [self._changed.set, self._heed_a_stop]
+        node.register.listeners += [self._changed.set, self._heed_a_stop, self._hold_the_finish]
         node.ctx.rpc.serve(Inherit, self._on_inherit)
         node.ctx.rpc.serve(HasMember, lambda request, _: request.id in node.state.islands)
         node.ctx.rpc.serve(InheritHistory, self._on_inherit_history)
@@ -135,11 +137,27 @@ class Intake:
             await until(self._node.register.listeners, lambda: budgets() <= OLD_ARCHIVE_SHARE)
             self.needs_disk_mb = 0
 
-    def inherit_the_gap(self, board: Board) -> None:
-        """The old ring dropped what was below its floor, though this one may have room for it."""
-        (score, id), index = board.floor, self._node.index
-        index.coverage = index.coverage.merge(Coverage(gap=max(board.gap, (score, id[:-1]))))
+    def doubt_up_to(self, rank: Rank) -> None:
+        """No list is exact from there down."""
+        index = self._node.index
+        index.coverage = index.coverage.merge(Coverage(gap=rank))
         index.save_soon()
+
+    async def doubt_the_absent(self) -> None:
+        """Once all is imported. An `expected` leader that no part has brought was lost with all its holders."""
+        node, ended = self._node, self.ctx.ring_time()
+        while not self.is_open:
+            least = max(node.index.coverage.gap, (node.register.run_state.floor.score, b"\xff" * ID_BYTES))
+            self.expected = {rank for rank in self.expected if rank > least and not node.index.get(rank[1])}
+            if not self.expected:
+                return
+            outcome, best = node.leader_poll.outcome, max(self.expected)
+            if outcome.began > ended and (outcome.unsure < best or outcome.missing):  # so it is not on its way
+                self.log("import_lacks", leaders=len(self.expected), best=best[1].hex())
+                self.doubt_up_to(best)
+                await node.leader_poll.poll()
+            await asyncio.sleep(LOOK_S)
+            await self.await_a_turn()
 
     def note_known(self, ids: Iterable[bytes]) -> None:
         """So that no peer is granted them by this one."""
@@ -199,7 +217,7 @@ class Intake:
             await asyncio.shield(node.migration.send_with_receipt(record))
             return "added"
         node.outbox.post(record, late=rescore is None)  # a new score has its usual time to get its copies
-        while not homes and record.id in node.outbox.records:
+        while (not homes or node.outbox.rank(record) in self.expected) and record.id in node.outbox.records:
             await asyncio.sleep(LOOK_S)
         return "added"
 
@@ -251,6 +269,10 @@ class Intake:
         state = self._node.state
         members = state.islands.records.values() if id in state.islands else ()
         return next((record for record in members if record.id == id), state.outbox.records.get(id))
+
+    def _hold_the_finish(self) -> None:
+        if self.expected and not self.is_open:
+            self._node.state.is_importing = True
 
     def _heed_a_stop(self) -> None:
         for id in list(self._submitted) if self._node.register.cuts_imports_short else ():

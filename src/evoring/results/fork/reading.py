@@ -47,7 +47,9 @@ class Reader:
         intake.progress[name], self._counts = (left + 1, digest), Counter()
         intake.note(Imports(keeps=bool(left) and self._may_keep(part)))
         if self._keeps_the_ranking(part):
-            intake.inherit_the_gap(part.seal.board)
+            board = part.seal.board  # the old ring dropped what was below its floor, though this one may have room
+            intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])))
+            intake.expected.update(each[:2] for each in board.leaders if part.has_copies)
         intake.log("importing", folder=where, results=left, rescoring=not self._may_keep(part))
         largest = max((each.size_bytes for each in part.seal.results.values()), default=1)
         to_feed = 2 * intake.slots * len(intake.members) // max(1, readers)  # its share of the ring's evaluators
