@@ -123,6 +123,53 @@ async def test_a_file_that_the_problem_makes_only_once_is_there_for_each_evaluat
         assert await scores(pool, *[f"{once}, shell('touch out'), {read}"] * 4) == [5] * 4
 
 
+@pytest.mark.parametrize(
+    "write",
+    [
+        "shell('touch out run_{}.txt')",
+        "shell('mkdir {0}; touch {0}/out')",
+        "shell('mktemp -p .')",
+        "Path(__import__('tempfile').mkdtemp(dir='.'), 'out').touch()",
+        "Path(str(__import__('uuid').uuid4())).touch()",
+    ],
+)
+@on_uvloop
+async def test_files_with_new_names_are_cleared_and_cost_no_worker(home, write):
+    with a_pool(home, ALONE) as pool:
+        (first,) = await scores(pool, look := "os.getpid() * 100 + len(os.listdir())")
+        assert await scores(pool, *(f"({look}, {write.format(x)})[0]" for x in range(30))) == [first] * 30
+
+
+@pytest.mark.parametrize(
+    ("keys", "read"), [([(1,), (2,), (3, 1)], "shell(f'cat {key}.x')"), ([(1, 2), (3, 1)], "shell(f'cat {key}.?')")]
+)
+@on_uvloop
+async def test_a_cache_with_a_file_for_each_key_is_there_when_the_problem_remembers_it(home, keys, read):
+    fill = "os.known.get(key) or os.known.update({key: Path(f'{key}.x').write_text('1')})"
+    with a_pool(home, "os.known = {}") as pool:
+        codes = (f"sum(len(({fill}, {read})[1]) for key in {each})" for each in keys)
+        assert await scores(pool, *codes) == [len(each) for each in keys]
+
+
+@pytest.mark.parametrize(
+    ("command", "name", "whole"),
+    [
+        ("printf {} >> log", "log", "0123"),
+        ("printf {} | tee -a log", "log", "0123"),
+        ("sh run.sh {}", "in/log", "0123"),
+        ("printf {} >> a", "a", "10123"),
+        ("printf x > deck; printf {} >> deck", "deck", "x3"),
+    ],
+)
+@on_uvloop
+async def test_a_log_of_the_shell_loses_no_line_and_shows_none_to_the_next_evaluation(home, command, name, whole):
+    put(home / "run.sh", 'mkdir in; cd in; LOG=log; printf $1 >> "$LOG"')
+    with a_pool(home) as pool:
+        codes = (f"shell('{command.format(x)}'), os.path.getsize('{name}')" for x in range(4))
+        sizes = await scores(pool, *codes)
+    assert sizes == sizes[:1] * 4 and kept(home, name) == [whole]
+
+
 @on_uvloop
 async def test_a_database_whose_index_is_in_memory_is_not_restored_under_it(home):
     loading = "import dbm.dumb; self.db = dbm.dumb.open('db'); self.db['a'] = '0'; self.db.sync()"
@@ -242,6 +289,14 @@ async def test_a_draft_is_renamed_into_an_output_on_another_file_system(home, mo
             code = "shell('mkdir d; printf 5 | tee x d/x'), os.replace('x', 'out/x'), Path('d').rename('out/d')"
             assert await scores(pool, f"{code}, len(os.listdir())") == [3]
     assert [each.read_text() for each in home.glob("out/**/x")] == ["5", "5"]
+
+
+@on_uvloop
+async def test_a_private_folder_in_shared_memory_keeps_a_log(home, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", "/dev/shm")
+    with a_pool(home) as pool:
+        await scores(pool, *(f"open('log', 'a').write('{x}')" for x in range(3)))
+    assert kept(home, "log") == ["012"]
 
 
 @on_uvloop

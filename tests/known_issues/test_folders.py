@@ -7,7 +7,7 @@ import pytest
 
 from tests.host.support import on_uvloop
 from tests.host.test_other_data import put
-from tests.host.test_private_folders import a_pool, scores
+from tests.host.test_private_folders import a_pool, kept, scores
 from tests.known_issues.verdict import demand, known
 
 
@@ -25,6 +25,14 @@ async def test_any_program_that_skips_links_finds_declared_files(home, command):
     with a_pool(home, inputs=("data",)) as pool:
         (found,) = await scores(pool, f"shell('{command} | wc -l')")
     demand(found == 1, f"it found {found} files")
+
+
+@known("the kernel does not say whether a program appends to a file or begins it anew")
+@on_uvloop
+async def test_an_undeclared_log_that_a_program_opens_itself_loses_no_line(home):
+    with a_pool(home) as pool:
+        await scores(pool, *(f"shell('printf {x} | dd of=log oflag=append conv=notrunc'), 0" for x in range(3)))
+    demand(kept(home, "log") == ["012"], f"it kept {kept(home, 'log')}")
 
 
 @known("the kernel renames nothing across file systems")

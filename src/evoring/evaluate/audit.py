@@ -15,6 +15,7 @@ from contextlib import contextmanager, suppress
 from types import FrameType
 from typing import Any
 
+from evoring.evaluate.appends import logs_in
 from evoring.evaluate.startup import sitecustomize
 
 OURS = os.path.join(os.path.dirname(os.path.dirname(__file__)), "")
@@ -27,7 +28,7 @@ _WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
 _SHELL = re.compile(rb"#!.*[/ ](ba|da|k|z)?sh\b")
 _REMARKS = re.compile(r"(?<!\S)#.*|\becho\s[^\n;|&`$]*")
 _GO_BETWEENS = "os", "collections.abc", "_collections_abc", "evoring.evaluate.sharing"  # they read for their caller
-_DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
+_DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring(?!-work-)")
 
 
 class Use(enum.Enum):
@@ -43,6 +44,7 @@ class Use(enum.Enum):
     RUN = enum.auto()  # a program starts in this folder
     PASS = enum.auto()  # a word of its command, which may be a path
     MENTION = enum.auto()  # a file that a shell script of that command names
+    LOG = enum.auto()  # that command or script appends to a file of this name, in some folder
     VARIABLE = enum.auto()
 
 
@@ -132,22 +134,26 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         parts = list(map(os.fsdecode, command if isinstance(command, list | tuple) else [command]))
         words = dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS])
         paths = [os.path.join(os.fsdecode(folder), word) for word in words]
+        yield from ((Use.LOG, name) for name in logs_in(" ".join(parts)))
         for index, path in enumerate(paths):  # the list grows
             yield Use.PASS if index < len(words) else Use.MENTION, path
-            named = (os.path.join(os.fsdecode(folder), word) for word in _words_of_script(path))
+            script = _script_at(path)
+            yield from ((Use.LOG, name) for name in logs_in(script))
+            mentioned = list(dict.fromkeys(_WORDS.findall(_REMARKS.sub("", script))))[:MOST_WORDS]
+            named = (os.path.join(os.fsdecode(folder), word) for word in mentioned)
             paths += [each for each in named if os.path.isfile(each) and each not in paths]
     elif not sys._getframe(2).f_code.co_filename.startswith("<frozen importlib"):
         yield _PLAIN[event], arguments[0] or "."
 
 
-def _words_of_script(path: str) -> list[str]:
-    """A shell script is a command that is kept in a file. Any other file has no words."""
+def _script_at(path: str) -> str:
+    """A shell script is a command that is kept in a file. Any other file gives no text."""
     with suppress(OSError, ValueError):
         if os.path.isfile(path) and (path.endswith(".sh") or os.access(path, os.X_OK)):
             with open(Unwatched(path), "rb") as file:
                 if _SHELL.match(text := file.read(SCRIPT_BYTES)) or path.endswith(".sh"):
-                    return list(dict.fromkeys(_WORDS.findall(_REMARKS.sub("", os.fsdecode(text)))))[:MOST_WORDS]
-    return []
+                    return os.fsdecode(text)
+    return ""
 
 
 class _Environment(type(os.environ)):  # type: ignore[misc]

@@ -314,6 +314,8 @@ class Inputs:
                 self.links.unfold_in(path)
             elif use is Use.RUN and not is_a_librarys_own(sys._getframe()):
                 self.links.unfold_all()
+        if use is Use.LOG:
+            return
         self._declared.note(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:
             self._loading[path] = state_of(path)

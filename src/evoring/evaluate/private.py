@@ -20,6 +20,7 @@ from pathlib import Path
 
 from evoring.evaluate.audit import Unwatched, Use, paused
 from evoring.evaluate.leftovers import Leftovers
+from evoring.evaluate.new_names import NewNames
 from evoring.evaluate.watch import MODIFIED, Watch
 
 TREE = "tree"
@@ -45,6 +46,8 @@ class PrivateFolder:
         self._uses: dict[str, set[Use]] = {}  # of each file, through Python, since the last `tidy`
         self._spared: set[str] = set()  # changed files that stay
         self._logs: set[str] = set()  # those that Python last opened for appending
+        self._shell_logs: set[str] = set()  # without their folders. They are cleared, since a score may come from one
+        self._new_names = NewNames()
         self.holds_state = False  # a file was updated in place, so the problem's memory may mirror it
         shutil.rmtree(slot / "loaded", ignore_errors=True)
         self.restore()
@@ -70,7 +73,9 @@ class PrivateFolder:
         self._watch_folders(found)
 
     def note(self, use: Use, path: str) -> None:
-        if path.startswith(self._prefix) and use not in (Use.REMOVE, Use.MENTION):
+        if use is Use.LOG:
+            self._shell_logs.add(os.path.basename(path))
+        elif path.startswith(self._prefix) and use not in (Use.REMOVE, Use.MENTION):
             self._uses.setdefault(name := path.removeprefix(self._prefix), set()).add(use)
             self._logs.add(name) if use is Use.APPEND else self._logs.discard(name)
 
@@ -83,6 +88,7 @@ class PrivateFolder:
         """Undoes what a call of the problem has done here, and gives the names of the files and folders concerned.
 
         A file stays while the problem holds it open for writing, and so does a log to which Python has only appended.
+        A new file may go by the name of an earlier call's; see `new_names`.
         """
         if (changes := self._watch.changes()) == {} and not self._uses:
             return ()
@@ -96,7 +102,8 @@ class PrivateFolder:
         with paused():
             files = _changed_files(found, wanted)
             spared = {name for name in files if self._is_a_log(name, uses.get(name, set()))}
-            for name in spared - self._spared:
+            appended = {name for name in files if os.path.basename(name) in self._shell_logs}
+            for name in (spared - self._spared) | {name for name in appended if Use.WRITE not in uses.get(name, ())}:
                 self._leftovers.mark_as_log(name)
             if len(spared) < len(files):
                 spared |= {path.removeprefix(self._prefix) for path in _open_for_writing(os.getpid())} & {*files}
@@ -106,7 +113,8 @@ class PrivateFolder:
             if undone:
                 self._watch.changes()  # which are our own
             self._watch_folders(found | wanted)
-        return undone
+        made = {name for name in undone if name not in wanted}
+        return {*undone} - made | self._new_names.as_repeats(made, uses.keys() - found.keys())
 
     def _is_a_log(self, name: str, uses: set[Use]) -> bool:
         """`log.1` is one, if `log` was rotated to it."""
@@ -133,8 +141,8 @@ class PrivateFolder:
             name for name in (found | wanted).keys() - staying if found.get(name, ()) != wanted.get(name, ())
         )
         files = [name for name in names if isinstance(found.get(name), tuple)]
-        restored = {name for name in files if isinstance(wanted.get(name), tuple)}
-        for name in {os.path.dirname(name) for name in names if name in found} | restored:
+        restored = {name: self._original(name) for name in files if isinstance(wanted.get(name), tuple)}
+        for name in {os.path.dirname(name) for name in names if name in found} | restored.keys():
             path = self._tree / name  # a copy of read-only data is read-only too
             path.chmod(path.stat().st_mode | (0o600 if name in restored else 0o700))
         self._leftovers.take(files, restored, has_failed)
@@ -144,15 +152,18 @@ class PrivateFolder:
             elif isinstance(entry, str):
                 os.unlink(self._tree / name)
         for name in filter(wanted.__contains__, names):
-            path, loaded = self._tree / name, self._slot / "loaded" / name
+            path = self._tree / name
             if (entry := wanted[name]) is None:
                 path.mkdir()
             elif isinstance(entry, str):
                 path.symlink_to(entry)
             else:
                 with suppress(shutil.SameFileError):
-                    shutil.copy2(loaded if loaded.exists() else self._template / name, path)
+                    shutil.copy2(self._original(name), path)
         return names
+
+    def _original(self, name: str) -> Path:
+        return loaded if (loaded := self._slot / "loaded" / name).exists() else self._template / name
 
     def _watch_anew(self) -> None:
         self._watch.add(str(self._tree))
