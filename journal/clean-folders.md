@@ -31,7 +31,8 @@ So files follow the rule for variables. An evaluation that does not repeat a cha
 | Opened for update | The worker leaves | `dbm.dumb` keeps its index in memory, and changes the same files each time, so the general rule would not notice |
 
 Cleared files are kept by name, the latest of each, which takes the room that a plain folder would. Failures used to keep every version, without limit; now the last three do.
-So a log that a program appends to keeps only its last evaluation's lines, unless it is a declared output.
+The kernel does not say whether a program appends, so a shell's `>>` log at first kept only its last lines. Now the text of commands and scripts is searched for `>>` and `tee -a`.
+Such a file is still cleared, since a score may be read from it, and its pieces are joined. Joining every file, or every `*.log`, would fill `TMPDIR` with reports that a plain folder overwrites.
 
 ## What it costs
 
@@ -42,22 +43,47 @@ Real workers and no sleep, on a busy machine, with a project of 1,000 files. One
 | Writes nothing | 140 µs | 153 µs, which is within the noise. The added call alone takes 1.1 µs |
 | Appends to a log | 350 µs | 430 µs |
 | Writes the same file | 680 µs | 980 µs |
-| Writes a file with a new name | 0.6 ms | 24 ms, for a new worker |
-| The same, in a problem that cannot be forked | 0.8 ms | 53 ms, with a load that does nothing |
+| Writes a file with a new name | 0.6 ms | 24 ms with a new worker each time; 1.1 ms as built |
+| The same, in a problem that cannot be forked | 0.8 ms | 53 ms with a load that does nothing; 1.2 ms as built |
 | Writes nothing, beside 20,000 declared files | 164 µs | 150 µs |
 | A worker's first program, beside 20,000 declared files in the project | 2 ms | 2 s, which the timeout does not count |
 
-New names are the price. Treating names that differ only in digits as one would avoid it, but a cache with a file for each key looks the same, and would be wrong in silence.
+Unique names are ordinary, so a new name counts as a repeat of a like one: the two differ in a number, or in a long part of equal length.
+A cache with a file for each key looks the same. But a call that counts on a cleared file makes fewer files, or names that file to Python or to a program, and either has it made again.
+Leaving new files in place until something opens one was rejected, because inotify does not see `os.path.exists`.
 The links of an unfolded folder are hard links to one set for each peer, so that evaluators do not multiply the inodes.
+
+## Edits that inotify does not see
+
+It misses an edit over NFS or through a mapping, but it does report each file that a process on this machine opens or reads. So the evaluator looks at those, and at the files in its `/proc/self/maps`.
+On NFS the reader's `open` should have refreshed the attributes by then. That is reasoning: the tests edit through a hard link in another folder, which is as silent, and none ran on NFS.
+Looking at all files after each program would make a 4 ms evaluation pay for thousands of files, and would miss native readers. Holding results until the next look would delay each by seconds.
+Beside 5,000 declared files, an evaluation that reads one took 395 to 558 µs in four runs, and 382 µs in one run before. Evaluators also see each other's reads, which was not measured.
+
+## Programs that skip links
+
+`find -type f` and `grep -r` found none of the declared files, and `find ../data` did not enter that link. Only the last row was built.
+
+| Option | Why not, or why |
+|---|---|
+| Hard links | They need the same file system. Each changes the ctime by which every peer knows an edit, so all would hash the data again whenever one starts |
+| One copy for each peer | Data is declared because it is too large to copy |
+| Bind mounts | They need user namespaces, which containers and some distributions forbid, so machines would score differently. Setuid programs stop working in one |
+| Refusing such commands | It must recognize the same programs as the last row, and then stops ordinary use |
+| **Scripts first in `PATH`** | They see the real arguments however deep the call is, and act only if the walk can meet linked data |
+
+`find -L` everywhere would let `-delete` follow an evaluation's own link into the user's files. So it is added only inside declared data and without `-delete`. Elsewhere `-type f` becomes `-xtype f`, which needs GNU's `find`.
+A walk starts Python, which took a `find` from 5 to 24 ms on a busy machine. A plain `grep` passes only through the shell, and took 4.7 ms with and without it.
 
 ## What has no fix here
 
 | Case | Why |
 |---|---|
-| An edit over NFS, or through a mapping, of one of many files that only a program opens | inotify sees neither. Looking at every file each time would cost a cheap function its speed, and NFS caches attributes anyway. The look for 1% of the time stays as the net |
-| `find -type f` and `grep -r` skip declared files | Only a copy, a mount or a hard link is a real file. Mounts need user namespaces. A hard link needs the same file system, and changes the ctime by which edits are known. A wrapper that adds `-L` would let `find . -delete` remove the user's data |
-| `find ../data` does not enter that link | Unfolding it would repair this spelling, and break `find ../data/ -type f`. Unfolding the project's large folders made that trade, so that small and large ones behave alike |
-| A native `rename` into an output fails with `EXDEV` | The kernel refuses it across file systems. Private folders on the project's would often be on NFS, where a stall stops every evaluation. Python's renames and `mv` work |
+| Another program skips links, or `find` tests sizes from above the data | Only a copy, a mount or a hard link is a real file |
+| A program opens its own log for appending | Its events are those of a report that is overwritten |
+| A call makes as many new files as any before, and a program also reads a remembered one whose name is not in its command | No event tells of a file that was not found. The only cure is a new worker after each new name, at 24 ms or a whole load |
+| A program that outlives evaluations keeps one of many declared files mapped, and it is edited from afar | Its reads make no event. The look for 1% of the time stays as the net |
+| A native `rename` into an output fails with `EXDEV` | The kernel refuses it across file systems, and across bind mounts too. Private folders on the project's would often be on NFS, where a stall stops every evaluation. A local stand-in for the output would not be shared while the call runs. Python's renames and `mv` work |
 
 ## Leads that were false
 

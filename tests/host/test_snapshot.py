@@ -188,16 +188,17 @@ NATIVE_MAP = (
 )
 
 
+def edit_from_afar(home):
+    """As with NFS, no event reaches the file's folder."""
+    os.link(home.parent / "data/0", home.parent / "afar")
+    with open(home.parent / "afar", "r+") as file:
+        file.write("2")
+
+
 @pytest.mark.parametrize(("read", "loading"), [(UNSEEN, "pass"), ("self.read()", NATIVE_MAP)])
 @on_uvloop
 async def test_an_edit_that_inotify_does_not_report_is_in_no_score(home, read, loading):
-    def edit():
-        """As with NFS, no event reaches the file's folder."""
-        os.link(home.parent / "data/0", home.parent / "afar")
-        with open(home.parent / "afar", "r+") as file:
-            file.write("2")
-
-    assert "data/0" in await score_after_an_edit_among_many_files(home, read, loading, edit)
+    assert "data/0" in await score_after_an_edit_among_many_files(home, read, loading, lambda: edit_from_afar(home))
 
 
 @pytest.mark.parametrize("swapped", ["data", "store", "store/one"])

@@ -8,7 +8,15 @@ import pytest
 from tests.host.support import on_uvloop
 from tests.host.test_other_data import put
 from tests.host.test_private_folders import a_pool, kept, scores
+from tests.host.test_snapshot import edit_from_afar, score_after_an_edit_among_many_files
 from tests.known_issues.verdict import demand, known
+
+MAPS_AND_SERVES = """
+import mmap, os
+data = mmap.mmap(os.open("../data/0", os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+while os.read(0, 1):
+    os.write(1, data[:1])
+"""
 
 
 @pytest.fixture
@@ -33,6 +41,27 @@ async def test_an_undeclared_log_that_a_program_opens_itself_loses_no_line(home)
     with a_pool(home) as pool:
         await scores(pool, *(f"shell('printf {x} | dd of=log oflag=append conv=notrunc'), 0" for x in range(3)))
     demand(kept(home, "log") == ["012"], f"it kept {kept(home, 'log')}")
+
+
+@known("no event tells of a file that a program has not found")
+@on_uvloop
+async def test_a_program_finds_a_remembered_file_in_a_call_that_also_makes_a_new_one(home):
+    fill = "os.known.get(key) or os.known.update({key: Path(f'{key}.x').write_text('1')})"
+    with a_pool(home, "os.known = {}") as pool:
+        codes = (f"sum(len(({fill}, shell(f'cat {{key}}.?'))[1]) for key in {keys})" for keys in ([1], [2, 1]))
+        found = await scores(pool, *codes)
+    demand(found == [1, 2], f"it scored {found}")
+
+
+@known("reading a mapping makes no event, and only the evaluator's own mappings are known")
+@on_uvloop
+async def test_an_edit_from_afar_of_a_file_that_a_lasting_program_has_mapped_is_in_no_score(home):
+    put(home / "maps.py", MAPS_AND_SERVES)
+    start = "self.p = __import__('subprocess').Popen([os.sys.executable, 'maps.py'], stdin=-1, stdout=-1, bufsize=0)"
+    read = "(self.p.stdin.write(b'?'), self.p.stdout.read(1))[1]"
+    loading = f"{start}; {read}"
+    score = await score_after_an_edit_among_many_files(home, read, loading, lambda: edit_from_afar(home))
+    demand("data/0" in score, f"it scored {score}")
 
 
 @known("the kernel renames nothing across file systems")

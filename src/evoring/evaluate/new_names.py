@@ -1,7 +1,7 @@
 """Lets a file with a new name count as a repeat of an earlier call's, so that unique names cost no new worker.
 
 A cache with a file for each key makes new names too, and the problem may remember a file that has been cleared away.
-But a call that counts on one makes fewer files than before, or names it. Either way it repeats too little.
+But a call that counts on one nearly always makes fewer files than before, or names it. Then it repeats too little.
 """
 
 import re
