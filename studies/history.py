@@ -29,7 +29,8 @@ from evoring.model.candidate import Candidate, Origin, Result, structure_id
 from evoring.model.files import write_run
 from evoring.model.record import Record, seal
 from evoring.model.search import ProblemSettings, Run, Search
-from evoring.peer.ports import Evaluate, Evaluated, History
+from evoring.peer.orders import Evaluate, Evaluated
+from evoring.peer.ports import History
 from evoring.pitch import PitchProblem
 from evoring.proving.workload import FACTORY
 

@@ -14,7 +14,7 @@ from evoring.evaluate.child import start_workers
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.surroundings import Surroundings
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import Evaluate
+from evoring.peer.orders import Evaluate
 from evoring.proving.drill.procfs import Family
 
 PROBLEM = """

@@ -21,7 +21,7 @@ from evoring.evaluate.pool import WorkerPool
 from evoring.host.disk import ThreadedDisk
 from evoring.model.record import seal
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import Bred, Breed, Evaluate
+from evoring.peer.orders import Bred, Breed, Evaluate
 
 VARIANTS = ("shipped", "wake-per-result", "no-spool", "no-parent-cache")
 

@@ -15,7 +15,7 @@ from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.samples import Samples
 from evoring.evaluate.workspace import Workspace
 from evoring.model.search import ProblemSettings, Reference
-from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluated, Failed
+from evoring.peer.orders import COMPLAINT, WITHDRAWN, Evaluated, Failed
 from tests.host.support import a_run, on_uvloop, until
 from tests.host.test_evaluator import collect
 from tests.host.test_trial import job

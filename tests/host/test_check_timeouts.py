@@ -2,7 +2,7 @@
 
 import asyncio
 
-from evoring.peer.ports import Evaluated
+from evoring.peer.orders import Evaluated
 from tests.host.support import on_uvloop
 from tests.host.test_changing_inputs import a_pool
 from tests.host.test_trial import job

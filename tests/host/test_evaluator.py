@@ -25,7 +25,7 @@ from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.record import seal
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed
+from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed
 from tests.host.support import HERE, is_alive, on_uvloop, settings, until, wait_for
 
 PID = "Result(os.getpid())"

@@ -19,7 +19,7 @@ from evoring.model.history import History, Store
 from evoring.model.record import seal
 from evoring.model.views import Cause
 from evoring.model.vitals import Build, Gauge, Vitals, outliers
-from evoring.peer.ports import Evaluate, Evaluated, Failed
+from evoring.peer.orders import Evaluate, Evaluated, Failed
 
 STRUCTURE = b'{"x":18446744073709551617}'
 

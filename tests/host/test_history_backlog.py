@@ -7,7 +7,7 @@ import os
 
 from evoring.host import history as log_module
 from evoring.model.history import FAILURES, SEGMENT, table_size
-from evoring.peer.ports import Failed
+from evoring.peer.orders import Failed
 from tests.host.test_history import add, read, session
 
 

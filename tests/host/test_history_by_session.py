@@ -11,7 +11,7 @@ from evoring.host.history import HistoryLog, find, sizes
 from evoring.model.gaps import Count
 from evoring.model.history import DESCENT, History, Store
 from evoring.model.search import IslandSettings
-from evoring.peer.ports import Evaluate, Failed
+from evoring.peer.orders import Evaluate, Failed
 from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.peer.search.state import State
 

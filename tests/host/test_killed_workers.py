@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from evoring.peer.ports import COMPLAINT, Evaluated
+from evoring.peer.orders import COMPLAINT, Evaluated
 from tests.host.support import on_uvloop
 from tests.host.test_changing_inputs import a_pool
 from tests.host.test_trial import job

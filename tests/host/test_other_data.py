@@ -20,7 +20,7 @@ from evoring.evaluate.samples import Samples
 from evoring.evaluate.workspace import Workspace
 from evoring.launch.creation import create_run
 from evoring.model.files import load_search
-from evoring.peer.ports import Evaluated
+from evoring.peer.orders import Evaluated
 from evoring.results.reference import with_reference
 from tests.host.support import on_uvloop
 from tests.host.test_trial import job

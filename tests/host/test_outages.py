@@ -8,7 +8,7 @@ import pytest
 from evoring.evaluate import blame, slot, verdicts
 from evoring.evaluate.protocol import Raised
 from evoring.evaluate.spool import Spool
-from evoring.peer.ports import COMPLAINT, Evaluated
+from evoring.peer.orders import COMPLAINT, Evaluated
 from tests.host import test_evaluator
 from tests.host.support import on_uvloop, until
 from tests.host.test_changing_inputs import a_pool

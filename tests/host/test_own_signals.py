@@ -6,7 +6,7 @@ from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.trial import NOTICE_S
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import Evaluated
+from evoring.peer.orders import Evaluated
 from tests.host.test_trial import collect, job, on_uvloop
 
 PROBLEM = """

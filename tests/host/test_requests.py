@@ -8,7 +8,7 @@ import pytest
 
 from evoring.evaluate.protocol import Hash
 from evoring.model.errors import Unsure
-from evoring.peer.ports import Failed
+from evoring.peer.orders import Failed
 from tests.host.support import on_uvloop
 from tests.host.test_evaluator import PID, a_pool, evaluate
 

@@ -10,7 +10,7 @@ import pytest
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.pool import WorkerPool
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import WITHDRAWN
+from evoring.peer.orders import WITHDRAWN
 from tests.host.test_trial import collect, job, on_uvloop, until
 
 PROBLEM = """

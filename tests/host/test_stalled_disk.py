@@ -21,7 +21,8 @@ from evoring.evaluate.spool import Spool
 from evoring.host import disk as disk_module
 from evoring.host.history import Backlog, Files
 from evoring.model.errors import Unsure
-from evoring.peer.ports import DiskError, Evaluated
+from evoring.peer.orders import Evaluated
+from evoring.peer.ports import DiskError
 from evoring.system import relay
 from tests.host.support import on_uvloop, until, wait_for
 from tests.host.test_disk import a_disk, create, put, rows

@@ -16,7 +16,7 @@ from evoring.evaluate.rungs import WINDOW, Rungs
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import WITHDRAWN, Evaluate, Evaluated
+from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated
 from tests.host.support import on_uvloop, until
 from tests.host.test_evaluator import collect
 

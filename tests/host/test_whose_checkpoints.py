@@ -1,6 +1,6 @@
 """An evaluation keeps its checkpoints through its machine's faults, and gets nobody else's."""
 
-from evoring.peer.ports import Evaluated
+from evoring.peer.orders import Evaluated
 from tests.host import test_trial
 from tests.host.support import on_uvloop
 

@@ -6,7 +6,7 @@ import pytest
 
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import Evaluated
+from evoring.peer.orders import Evaluated
 from tests.host import test_trial
 from tests.host.support import a_run, on_uvloop, until
 from tests.host.test_changing_inputs import PROBLEM, a_pool, hold, put, through

@@ -7,7 +7,7 @@ import pytest
 
 from evoring import Result
 from evoring.model.record import seal
-from evoring.peer.ports import WITHDRAWN, Failed
+from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.results.fork import intake
 
 

@@ -4,7 +4,8 @@ from random import Random
 from types import SimpleNamespace
 
 from evoring.model.search import IslandSettings
-from evoring.peer.ports import Failed, History
+from evoring.peer.orders import Failed
+from evoring.peer.ports import History
 from evoring.peer.search.state import State
 
 

@@ -9,7 +9,8 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.ports import Evaluated, History
+from evoring.peer.orders import Evaluated
+from evoring.peer.ports import History
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search.state import State

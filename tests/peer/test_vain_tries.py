@@ -4,7 +4,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from evoring.peer.ports import Failed
+from evoring.peer.orders import Failed
 from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search import failures as module
 from evoring.peer.search.retries import Retries

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from evoring.evaluate.workspace import Workspace
 from evoring.model.search import ProblemSettings
-from evoring.peer.ports import Evaluate
+from evoring.peer.orders import Evaluate
 from evoring.results.trial import do, one_evaluator
 from tests.host.support import a_run
 

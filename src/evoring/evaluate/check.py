@@ -48,7 +48,8 @@ from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.evaluate.samples import Exchange, Sample, Samples
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, Run
-from evoring.peer.ports import COMPLAINT, Evaluated, EventLog, Failed, Held, Network, PeerStopped
+from evoring.peer.orders import COMPLAINT, Evaluated, Failed, Held
+from evoring.peer.ports import EventLog, Network, PeerStopped
 
 TRIES = 3
 FINGERPRINTS = 64 + LATE_FILES

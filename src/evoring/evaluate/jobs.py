@@ -19,7 +19,7 @@ from evoring.evaluate import protocol
 from evoring.evaluate.arena import Arena, Block
 from evoring.evaluate.protocol import BREEDS, EVALUATIONS, TICKET, URGENT
 from evoring.model.record import Record
-from evoring.peer.ports import Breed, Evaluate, Job
+from evoring.peer.orders import Breed, Evaluate, Job
 
 SPARE_BYTES = 2 * 1024 * 1024  # of parents that no order names, for each worker
 SPARE_WORKERS = 16

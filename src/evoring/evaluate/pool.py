@@ -19,20 +19,8 @@ from evoring.evaluate.slot import Shared, Slot, failure_of
 from evoring.evaluate.spool import Spool
 from evoring.model.record import Record
 from evoring.model.views import InFlight
-from evoring.peer.ports import (
-    COMPLAINT,
-    WITHDRAWN,
-    Bred,
-    Breed,
-    DiskError,
-    Evaluate,
-    Evaluated,
-    Failed,
-    Job,
-    Output,
-    Spooled,
-    batch_s,
-)
+from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output, Spooled
+from evoring.peer.ports import DiskError, batch_s
 
 EARLY_S = 0.002  # by which a timer may fire before its tick
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job

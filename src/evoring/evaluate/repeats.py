@@ -3,7 +3,8 @@
 from collections import deque
 
 from evoring.evaluate.samples import Sample
-from evoring.peer.ports import WITHDRAWN, Evaluate, Evaluated, Failed, History
+from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed
+from evoring.peer.ports import History
 
 WAITING = 1000
 UNCOUNTED = 0  # the number of such a row

@@ -33,7 +33,7 @@ from evoring.model.candidate import Result
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.record import Record, seal
 from evoring.model.views import InFlight
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
 from evoring.peer.waiting import resolve, within
 from evoring.system.background import spawn
 

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from evoring.peer.ports import Evaluate, Failed
+from evoring.peer.orders import Evaluate, Failed
 
 SLOW_FAILURE_S = 60.0  # a later one counts at once, since a control would take as long and come too late to tell
 MARGIN_S = 10.0  # an evaluation that lasts this much over twice the time of the failures does not fail as they did

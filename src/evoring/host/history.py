@@ -43,7 +43,8 @@ from evoring.model.history import (
 )
 from evoring.model.views import Failure
 from evoring.model.vitals import Build, Gauge, Vitals
-from evoring.peer.ports import Evaluate, Evaluated, Failed, History, until_tick
+from evoring.peer.orders import Evaluate, Evaluated, Failed
+from evoring.peer.ports import History, until_tick
 from evoring.web import late
 
 T = TypeVar("T")

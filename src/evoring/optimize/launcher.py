@@ -39,7 +39,7 @@ from evoring.model.views import Status
 from evoring.model.vitals import ALL_FAIL
 from evoring.optimize import giving, inputs, outcome, randomness, sameness, shipping
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
-from evoring.peer.ports import Evaluated, Failed
+from evoring.peer.orders import Evaluated, Failed
 from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
 

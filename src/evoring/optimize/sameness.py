@@ -25,7 +25,7 @@ from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.optimize import inputs, outcome
 from evoring.optimize.identities import run_in
 from evoring.optimize.reports import Request
-from evoring.peer.ports import Evaluated, Failed
+from evoring.peer.orders import Evaluated, Failed
 from evoring.results.history import history_of_disks
 from evoring.results.reevaluate import Evaluator, evaluators
 

@@ -5,21 +5,17 @@ only tells people when something happened, and sets the tick. `monotonic` drives
 """
 
 import asyncio
-import math
 import sqlite3
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Protocol, TypeVar
 
-import msgspec
-
-from evoring.model.candidate import Metrics
 from evoring.model.errors import EvoringError
 from evoring.model.gaps import NO_SESSION, Descent
-from evoring.model.record import Record
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
+from evoring.peer.orders import Evaluate, Evaluated, Failed, Job, Output, Spooled
 
 T = TypeVar("T")
 
@@ -104,67 +100,11 @@ class Disk(Protocol):
         """None if there has never been one, and empty if it cannot be read."""
 
 
-class Breed(msgspec.Struct, array_like=True, tag=0, frozen=True):
-    """Call the problem's `breed`, or its `random` if there are no parents, with `Random(seed)`."""
-
-    job: int
-    seed: int
-    parents: tuple[Record, ...]
-
-
-class Evaluate(msgspec.Struct, array_like=True, tag=1, frozen=True):
-    job: int
-    id: bytes
-    structure: bytes
-    parents: tuple[Record, ...]
-    urgent: bool = False  # a client is waiting
-    peer: int = 0  # for the result's origin
-    bar: float = -math.inf  # a result with a lower score is a *loser*, which nothing would keep
-    floor: float = math.inf  # one with a higher score may be a leader, and is handed over within 0.2 s (P8)
-
-
-class Bred(msgspec.Struct, array_like=True, tag=2, frozen=True):
-    job: int
-    id: bytes
-    structure: bytes  # JSON as the problem made it; the id is that of its canonical form
-
-
-class Evaluated(msgspec.Struct, array_like=True, tag=3, frozen=True):
-    job: int
-    record: Record
-    seconds: float
-    is_loser: bool = False  # then the record has no weights
-
-
-class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
-    """A job raised, crashed its process, timed out or gave something unusable."""
-
-    job: int
-    error: str  # one line
-    traceback: str
-    seconds: float
-    infeasible: bool = False  # the problem says so, which is no failure
-    began: bool = True  # False: it has no outcome, as its machine could not evaluate
-    pruned: Metrics | None = None  # its last report, if it was; it is then `infeasible` too
-    may_be_at_fault: bool = False  # the structure, although the job has no outcome
-
-
-class Held(msgspec.Struct, frozen=True):
-    """No job's output: a result that is kept back while its evaluator is checked."""
-
-    job: int
-    record: Record
-
-
-Job = Breed | Evaluate
-Output = Bred | Evaluated | Failed | Held
-Spooled = tuple[int, Evaluated | Failed]  # after the job that the same worker had evaluated before
-
-
 class Evaluator(Protocol):
-    """Runs the user's code, once that is known to be the run's. Every job gives exactly one output.
+    """Runs the user's code, once that is known to be the run's. Every job has exactly one outcome.
 
     Its workers share one queue: urgent evaluations first, then breeding, then evaluations in the order given.
+    What is left of an order that runs far longer than expected, or whose worker ends, goes back into that queue.
     """
 
     slots: int  # how many jobs run at once
@@ -173,9 +113,6 @@ class Evaluator(Protocol):
 
     def held_failures(self) -> int:
         """How many jobs have failed, and wait for their slots to show with another job that they can evaluate."""
-
-    def breed_s(self, has_parents: bool) -> float:
-        """What making such a child has taken lately. It is infinite until one has been made."""
 
     def submit(self, jobs: Sequence[Job]) -> None:
         """Never blocks."""
@@ -200,10 +137,6 @@ class Evaluator(Protocol):
         """
 
 
-WITHDRAWN = "withdrawn"
-COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, and of a `Held`
-
-
 class EventLog(Protocol):
     def __call__(self, event: str, /, **fields: object) -> None:
         """Append one event, with the time. Never raises."""
@@ -215,7 +148,7 @@ class History:
     def add(
         self, job: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
     ) -> None:
-        """Never blocks and never raises, and nor do the next three."""
+        """`number` and `place` are those of the first row. It never blocks or raises, and nor do the next three."""
 
     def add_descent(self, peer: int, descent: Descent) -> None: ...
 

@@ -13,7 +13,7 @@ from evoring.model import limits, views
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Unsure
 from evoring.model.record import Record
 from evoring.peer.node import Node
-from evoring.peer.ports import WITHDRAWN, Failed
+from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.search.claims import Known, replicas
 from evoring.peer.waiting import within
 

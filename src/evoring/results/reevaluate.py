@@ -31,7 +31,7 @@ from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.record import Record, seal
 from evoring.model.search import Run
-from evoring.peer.ports import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output
+from evoring.peer.orders import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output
 from evoring.results.halving import field_for, measure, successive_halving
 from evoring.results.trial import do
 

@@ -15,7 +15,7 @@ from evoring.evaluate.workspace import Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
-from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Output
+from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Output
 from evoring.results.trial import do, inputs_in_words, one_evaluator, reference_from
 
 STRUCTURES = 5

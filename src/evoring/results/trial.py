@@ -23,7 +23,7 @@ from evoring.evaluate.workspace import WRITTEN, Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings, Reference, Run
-from evoring.peer.ports import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
 
 NAMES_ADVISED = 20
 _REPEATS = 2  # of random structures, and as many of bred ones

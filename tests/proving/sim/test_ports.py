@@ -5,7 +5,8 @@ from random import Random
 
 import pytest
 
-from evoring.peer.ports import WITHDRAWN, Bred, Breed, DiskDamaged, DiskError, Evaluate, Failed
+from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluate, Failed
+from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.proving.faults import BadNetwork, FullDisk
 from evoring.proving.scenario import Machines, RingSettings
 from evoring.proving.sim.disk import Disk, Health, Medium

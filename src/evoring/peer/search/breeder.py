@@ -13,19 +13,8 @@ import msgspec
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.ports import (
-    COMPLAINT,
-    WITHDRAWN,
-    Bred,
-    Breed,
-    Evaluate,
-    Evaluated,
-    Evaluator,
-    Failed,
-    Held,
-    Job,
-    batch_s,
-)
+from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Held, Job
+from evoring.peer.ports import Evaluator, batch_s
 from evoring.peer.saved.manifest import Waiting
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.claimant import Claimant

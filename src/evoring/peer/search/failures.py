@@ -22,7 +22,8 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from evoring.peer.context import Context
-from evoring.peer.ports import COMPLAINT, WITHDRAWN, Evaluate, Failed, PeerStopped
+from evoring.peer.orders import COMPLAINT, WITHDRAWN, Evaluate, Failed
+from evoring.peer.ports import PeerStopped
 from evoring.peer.rpc.calls import Request
 from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search.retries import UNCOUNTED, Retries

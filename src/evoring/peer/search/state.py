@@ -14,7 +14,7 @@ from evoring.model.gaps import Count, Descent
 from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
-from evoring.peer.ports import Evaluated, Failed, Spooled
+from evoring.peer.orders import Evaluated, Failed, Spooled
 from evoring.peer.saved.manifest import (
     Head,
     IslandStats,

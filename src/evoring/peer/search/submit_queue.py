@@ -8,7 +8,8 @@ import contextlib
 from collections.abc import Iterator
 
 from evoring.model.record import Record
-from evoring.peer.ports import WITHDRAWN, Evaluate, Evaluated, Evaluator, Failed
+from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed
+from evoring.peer.ports import Evaluator
 from evoring.peer.search.state import State
 from evoring.peer.waiting import resolve
 

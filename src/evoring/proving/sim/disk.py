@@ -15,7 +15,8 @@ from typing import Any, TypeVar
 from evoring.evaluate.check import Passes
 from evoring.evaluate.samples import Samples
 from evoring.host.disk import LOOK_S, STALLED_LOOKS
-from evoring.peer.ports import DiskDamaged, DiskError, Spooled
+from evoring.peer.orders import Spooled
+from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.peer.storage.errors import translate
 from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, UnreadableDisk, disk_error
 from evoring.proving.sim.cpu import COMMIT_S

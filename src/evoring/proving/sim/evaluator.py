@@ -21,19 +21,8 @@ from evoring.evaluate.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, structure_id
 from evoring.model.record import SETUP, Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference
-from evoring.peer.ports import (
-    COMPLAINT,
-    WITHDRAWN,
-    Bred,
-    Breed,
-    Evaluate,
-    Evaluated,
-    Failed,
-    Job,
-    Output,
-    Spooled,
-    batch_s,
-)
+from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output, Spooled
+from evoring.peer.ports import batch_s
 from evoring.proving.history import Child, Evaluation, Item
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.loop import Loop

@@ -16,7 +16,7 @@ from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.node import Node
-from evoring.peer.ports import WITHDRAWN, Failed
+from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
