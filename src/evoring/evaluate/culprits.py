@@ -17,7 +17,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Se
 import msgspec
 
 from evoring.peer.orders import Evaluate, Failed, Job
-from evoring.peer.search.breeder import FATAL_RESTARTS, SUSPECT_RESTARTS
+from evoring.peer.search.suspects import FATAL_RESTARTS, SUSPECT_RESTARTS
 from evoring.system.background import spawn
 
 REMEMBERED = 1000

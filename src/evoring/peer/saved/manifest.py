@@ -92,7 +92,7 @@ class VersionVector(Message, frozen=True):
 class Waiting(Message, frozen=True):
     """A child that has been bred but not evaluated."""
 
-    number: int  # of its job and its claim; grows within a session
+    number: int  # of its evaluation's job, or one that no job has
     id: bytes
     structure: bytes
     parents: tuple[bytes, ...]  # refs
@@ -177,6 +177,7 @@ class Head(Message, frozen=True):
     pruned: int = 0
     to_retry: tuple[bytes, ...] = ()  # refs; see `search/retries.py`
     tallies: dict[int, tuple[int, ...]] = msgspec.field(default_factory=dict)  # see `search/tallies.py`
+    job_bits: int = 16  # a job whose number is further above `last_job` than fits in these is of another session
 
 
 class Manifest(Message, frozen=True):

@@ -13,18 +13,16 @@ A peer that cannot evaluate passes its structures to one that can.
 """
 
 import asyncio
-import enum
 import itertools
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from msgspec.structs import replace
 
 from evoring.peer.context import Context
-from evoring.peer.orders import COMPLAINT, WITHDRAWN, Evaluate, Failed
+from evoring.peer.orders import COMPLAINT, WITHDRAWN, Failed
 from evoring.peer.ports import PeerStopped
-from evoring.peer.rpc.calls import Request
 from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search.retries import UNCOUNTED, Retries
 from evoring.peer.waiting import AutoResetEvent, now
@@ -38,18 +36,6 @@ TRIES_IN_LINE = 3  # before a child is set aside, which loses its parents
 PATIENCE_S = 3600.0
 SHORT_PATIENCE_S = 60.0  # when a client or the end of the search waits for the structure
 DOUBTED = 10_000  # structures whose first vain try is remembered
-
-
-class Taken(enum.IntEnum):
-    YES = 0  # the receiver has saved the structures as its own
-    NOT_NOW = 1
-    FAILS_TOO = 2
-
-
-class TakeOver(Request[Taken], frozen=True):
-    """Structures that the sender cannot evaluate."""
-
-    structures: list[Waiting]
 
 
 class Failures:
@@ -105,7 +91,7 @@ class Failures:
         """Without a child, it is a failure of breeding or of starting an evaluator."""
         if failure.error == WITHDRAWN:
             return
-        self.log(waiting, failure)
+        self.log(failure, *((waiting.id, waiting.structure) if waiting else ()))
         self.in_a_row -= self._vain_tries.pop(waiting.id, 0) if waiting else 0
         if waiting:
             self._note_outcome(waiting.id)
@@ -139,9 +125,7 @@ class Failures:
 
         The try counts as the machine's failure, unless the structure fails in the end, which then counts once.
         """
-        if failure.error == WITHDRAWN:
-            return False
-        self.log(waiting, failure)
+        self.log(failure, waiting.id, waiting.structure)
         # A structure in doubt that has failed before says nothing new about the machine.
         if not (failure.may_be_at_fault and (waiting.id in self._tries_in_line or self._is_kept(waiting.id))):
             self._vain_tries[waiting.id] += 1
@@ -157,12 +141,14 @@ class Failures:
         self.to_retry.add(waiting, UNCOUNTED)
         return True
 
-    def note_success(self, id: bytes) -> None:
+    def note_successes(self, ids: Collection[bytes]) -> None:
         self._has_worked_here = True
         self._vain_tries.clear()
-        self.in_a_row = 0
-        self._note_outcome(id)
-        self.to_retry.pop(id)
+        self.in_a_row = self._outage_tries = 0
+        if self._tries_in_line or self.to_retry:
+            for id in sorted(self._tries_in_line.keys() & ids | self.to_retry.among(ids)):
+                self._note_outcome(id)
+                self.to_retry.pop(id)
         if self.to_retry and now() > self._next_probe:
             self._next_probe = now() + self._probe_gap_s
             self._probe_gap_s = min(2 * self._probe_gap_s, LONGEST_REST_S)
@@ -192,9 +178,8 @@ class Failures:
             self.to_retry.add(waiting, UNCOUNTED)
             self.due.append(waiting)
 
-    def log(self, job: Waiting | Evaluate | None, failure: Failed) -> None:
+    def log(self, failure: Failed, id: bytes | None = None, structure: bytes | None = None) -> None:
         """Alone, for a client's structure: its failure says nothing about the problem."""
-        id, structure = (job.id, job.structure) if job else (None, None)
         self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
         if failure.job != COMPLAINT:
             self._ctx.history.add_failure(self._ctx.me, id, structure, failure)

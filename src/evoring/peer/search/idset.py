@@ -1,26 +1,24 @@
-"""A bounded set of ids that forgets the coldest first, at 8 bytes an id."""
+"""A bounded set of ids that forgets the coldest first. It takes them in batches."""
 
-MARK_BYTES = 8
-BUCKET_BYTES = 32 * MARK_BYTES
+import itertools
+from collections.abc import Iterable
 
 
 class IdSet:
-    """Each bucket is a string of marks, the most recently used first. A full one loses its tail."""
+    def __init__(self, least: int) -> None:
+        """It remembers between that many and half as many again."""
+        self.ids: dict[bytes, None] = {}  # the coldest first
+        self._least = least
 
-    def __init__(self, buckets: int) -> None:
-        self.buckets: dict[int, bytes] = {}
-        self._bucket_count = buckets
+    def touch(self, ids: Iterable[bytes]) -> set[bytes]:
+        """Those that are here, which become the warmest."""
+        known = list(filter(self.ids.__contains__, ids))
+        for id in known:
+            self.ids[id] = self.ids.pop(id)
+        return set(known)
 
-    def touch(self, id: bytes) -> bool:
-        """Whether the id is here. If so it becomes the warmest of its bucket."""
-        known = id[-MARK_BYTES:] in self.buckets.get(self._bucket(id), b"")
-        if known:
-            self.add(id)
-        return known
-
-    def add(self, id: bytes) -> None:
-        bucket, mark = self._bucket(id), id[-MARK_BYTES:]
-        self.buckets[bucket] = (mark + self.buckets.get(bucket, b"").replace(mark, b""))[:BUCKET_BYTES]
-
-    def _bucket(self, id: bytes) -> int:
-        return int.from_bytes(id[5:8]) % self._bucket_count
+    def add(self, ids: Iterable[bytes]) -> None:
+        """An id that is already here gets no warmer."""
+        self.ids.update(dict.fromkeys(ids))
+        if len(self.ids) > self._least * 1.5:
+            self.ids = dict.fromkeys(itertools.islice(self.ids, len(self.ids) - self._least, None))

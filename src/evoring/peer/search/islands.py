@@ -15,15 +15,16 @@ or outdone by a whole population. An id is on one island at most, so a migrant t
 """
 
 import bisect
-import itertools
 import math
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from random import Random
 
 from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.model.search import FOUNDERS, IslandSettings
+from evoring.peer.orders import Parents
 from evoring.peer.saved.manifest import EMPTY_SLOT, IslandStats
 
 OPEN = 0
@@ -65,7 +66,8 @@ class Islands:
         self._rng = rng
         self._least_best = -math.inf
         self._children = 0
-        self._turns = itertools.count()
+        self._turn = 0
+        self._best_scores: dict[str, float] = {}  # of the `bests`
         self._draw_in = self._draw_gap = DRAW_AGAIN
         self.configure(settings)
 
@@ -79,7 +81,7 @@ class Islands:
         self.count, self.population = settings.count, settings.population
         self.slots: list[bytes] = [EMPTY_SLOT] * (self.count * self.population)  # refs, island after island
         self.records: dict[bytes, Record] = {}  # by ref
-        self._ids: set[bytes] = set()
+        self._lineages: dict[bytes, str] = {}  # of the members, by id
         self._islands: list[Island] = [
             Island(IslandStats(self._founders if at else self.population)) for at in range(self.count)
         ]
@@ -88,7 +90,10 @@ class Islands:
             self.resume(island, stats, members)
 
     def __contains__(self, id: bytes) -> bool:
-        return id in self._ids
+        return id in self._lineages
+
+    def among(self, ids: Iterable[bytes]) -> set[bytes]:
+        return set(filter(self._lineages.__contains__, ids))
 
     def size(self, island: int) -> int:
         return len(self._islands[island].ranking)
@@ -126,69 +131,95 @@ class Islands:
         each = self._islands[island]
         return len(each.ranking) < (each.stats.size if island else self._founders)
 
-    def next_island(self) -> int:
-        """Islands that start full are for breadth: all are filled first, and they then take equal turns."""
-        are_full = self._founders == self.population
+    def in_turn(self) -> Sequence[int]:
+        """The islands that may get the next children. Those that start full are for breadth: all are filled first."""
         if self.is_starting:
-            if lacking := list(filter(self.lacks_founders, range(self.count if are_full else 1))):
-                return self._rng.choice(lacking)
+            first = range(self.count if self._founders == self.population else 1)
+            if lacking := list(filter(self.lacks_founders, first)):
+                return lacking
             self.is_starting = False
-        if are_full:
-            return next(self._turns) % self.count
-        stall = self._islands[OPEN].stats.children
-        if self.count > 1 and self._rng.random() * (stall + STALLED) < SHELTERED_SHARE * stall:
-            return self._rng.randrange(1, self.count)
-        return OPEN
+        return range(self.count)
 
-    def parents(self, island: int) -> tuple[Record, ...]:
-        """Two tournament winners, the better first; then as many of the best as the settings ask for."""
-        each, settings, records, slots = self._islands[island], self._settings, self.records, self.slots
+    def next_islands(self, children: int) -> list[int]:
+        """One for each child. Islands that start full take equal turns."""
+        islands, random, count = self.in_turn(), self._rng.random, self.count
+        if self.is_starting:
+            return self._rng.choices(islands, k=children)
+        if self._founders == self.population or count == 1:
+            self._turn += children
+            return [turn % count for turn in range(self._turn - children, self._turn)]
+        stall = self._islands[OPEN].stats.children
+        share = SHELTERED_SHARE * stall / (stall + STALLED)
+        return [1 + int(random() * (count - 1)) if random() < share else OPEN for _ in range(children)]
+
+    def parents(self, island: int, children: int) -> list[Parents]:
+        """For each child two tournament winners, the better first; then as many of the best as the settings ask for."""
+        each, records, slots = self._islands[island], self.records, self.slots
         ranking = each.ranking
         among = len(ranking) if island else min(len(ranking), self._founders + each.stats.children // STALL_PER_PARENT)
-        one, other = ranking[-self._winner(among)], ranking[-self._winner(len(ranking))]
-        winners = [one, other] if one > other else [other, one]
-        return tuple([records[slots[slot]] for _, slot in winners + ranking[: 1 - settings.parents : -1]])
+        winners = zip(self._winners(among, children), self._winners(len(ranking), children), strict=True)
+        ranks = [(one, other) if one < other else (other, one) for one, other in winners]
+        pairs: list[Parents] = [
+            (records[slots[ranking[-one][1]]], records[slots[ranking[-other][1]]]) for one, other in ranks
+        ]
+        best = tuple([records[slots[slot]] for _, slot in ranking[: 1 - self._settings.parents : -1]])
+        return [pair + best for pair in pairs] if best else pairs
 
     def bars(self) -> tuple[float, ...]:
         """The score that it takes to enter each island."""
         return tuple([each.bar for each in self._islands])
 
-    def bar(self, island: int, parents: Sequence[Record], saved_bars: Sequence[float]) -> float:
-        """A child with a lower score would enter no island and lead no lineage.
+    def bars_for(
+        self, islands: Sequence[int], parents: Sequence[Parents], saved_bars: Sequence[float], floor: float
+    ) -> list[float]:
+        """For each child: with a lower score it would enter no island, lead no lineage and be under the floor.
 
         That must also hold after a crash, which takes away the migrants that came since the islands were saved.
         """
         if len(saved_bars) != self.count:
-            return -math.inf
-        known = self.bests.get(parents[0].lineage) if parents else None
-        bar = known.fitness * self._sign if known else self._least_best
-        for each in (OPEN, island % self.count):
-            bar = min(bar, self._islands[each].bar, saved_bars[each])
-        return bar
+            return [-math.inf] * len(islands)
+        to_enter = list(map(min, self.bars(), saved_bars))
+        by_island = {island: min(to_enter[island % self.count], to_enter[OPEN], floor) for island in set(islands)}
+        to_lead = [self._best_scores.get(lineage, self._least_best) for lineage in self._lineages_of(parents)]  # type: ignore[arg-type]
+        return list(map(min, map(by_island.__getitem__, islands), to_lead))
 
-    def add_result(self, island: int, record: Record, parents: Sequence[Record], is_loser: bool = False) -> bool:
-        """A child whose island has been restarted since must not take the new lineage's place."""
-        if parents:
-            self._children += 1
-            success, share = (record.fitness - parents[0].fitness) * self._sign > 0, self.success_share or 0.0
-            self.success_share = share + (success - share) / min(self._children, SUCCESS_WINDOW)
-        if island >= self.count or (island and parents and record.lineage not in self._islands[island].lineages):
-            island = OPEN
-        if not is_loser:
-            self.note_best(record)
-        entered = not is_loser and self.add(island, record)
-        self.note_attempt(island)
-        return entered
+    def add_results(
+        self, islands: Sequence[int], parents: Sequence[Parents], fitness: Sequence[float], kept: Mapping[int, Record]
+    ) -> None:
+        """Of several children, in columns. All that are not in `kept`, by their place, are losers."""
+        sign = self._sign
+        if beats := [(each - pair[0].fitness) * sign > 0 for each, pair in zip(fitness, parents, strict=True) if pair]:
+            self._children += len(beats)
+            older = max(self._children - len(beats), 0) / self._children
+            older = older if self._children <= SUCCESS_WINDOW else (1 - 1 / SUCCESS_WINDOW) ** len(beats)
+            self.success_share = older * (self.success_share or 0.0) + (1 - older) * sum(beats) / len(beats)
+        if any(islands):
+            # A child whose island has been restarted since must not take the new lineage's place.
+            all_islands, count = self._islands, self.count
+            islands = [
+                at if at and at < count and (lineage is None or lineage in all_islands[at].lineages) else OPEN
+                for at, lineage in zip(islands, self._lineages_of(parents), strict=True)
+            ]
+        attempts = Counter(islands)
+        for place, record in kept.items():
+            self.note_best(record, lineage := record.lineage)
+            self.add(islands[place], record, lineage)
+        for island, children in attempts.items():
+            self.note_attempts(island, children)
 
-    def note_attempt(self, island: int) -> None:
-        """A child was spent on it, or bred in vain."""
+    def add_result(self, island: int, record: Record, parents: Parents) -> None:
+        self.add_results([island], [parents], [record.fitness], {0: record})
+
+    def note_attempts(self, island: int, children: int = 1) -> None:
+        """So many were spent on it, or bred in vain."""
         each = self._islands[island % self.count]
-        each.stats.children += 1
+        each.stats.children += children
         if each is not self._islands[OPEN] and each.stats.children >= each.stats.review_at:
             self._review(island % self.count)
 
-    def add(self, island: int, record: Record) -> bool:
-        if record.id in self._ids:
+    def add(self, island: int, record: Record, lineage: str | None = None) -> bool:
+        """Its lineage may be given, which saves decoding it."""
+        if record.id in self._lineages:
             return False
         each, score = self._islands[island], record.fitness * self._sign
         ranking, displaced = each.ranking, None
@@ -199,15 +230,15 @@ class Islands:
         elif score >= ranking[0][0]:  # a tie enters, so that a population can drift across a plateau
             displaced = self._remove(slot := ranking.pop(0)[1])
         else:
-            return island != OPEN and self.add(OPEN, record)
-        self._ids.add(record.id)
+            return island != OPEN and self.add(OPEN, record, lineage)
+        self._lineages[record.id] = lineage = record.lineage if lineage is None else lineage
         self.slots[slot] = ref = record.ref
         self.records[ref] = record
         bisect.insort(ranking, (score, slot))
         if island:
-            each.lineages.add(record.lineage)
+            each.lineages.add(lineage)
             if displaced:
-                self.add(OPEN, displaced)
+                self.add(OPEN, *displaced)
         return True
 
     def inherit(self, island: int | None, record: Record) -> None:
@@ -227,9 +258,9 @@ class Islands:
             return None
         return range((group - reach) * size, (group + 1 + reach) * size)
 
-    def is_time_to_draw(self) -> bool:
-        """Asked after each child. Draws come at growing intervals while they bring nothing."""
-        self._draw_in -= 1
+    def is_time_to_draw(self, results: int = 1) -> bool:
+        """Asked after every batch of results. Draws come at growing intervals while they bring nothing."""
+        self._draw_in -= results
         if self._draw_in > 0 or not self._settings.draw_every:
             return False
         self._draw_in = self._draw_gap = min(2 * self._draw_gap or 1, self._settings.draw_every)
@@ -238,16 +269,16 @@ class Islands:
     def draw_again_soon(self) -> None:
         self._draw_in = self._draw_gap = min(DRAW_AGAIN, self._settings.draw_every)
 
-    def note_best(self, record: Record) -> None:
+    def note_best(self, record: Record, lineage: str | None = None) -> None:
         """The best of a lineage was made on some peer. So all peers together have those of the leading lineages."""
-        score, bests = record.fitness * self._sign, self.bests
+        score, scores = record.fitness * self._sign, self._best_scores
         if score <= self._least_best:
             return
-        if (known := bests.get(lineage := record.lineage)) is None or score > known.fitness * self._sign:
-            bests[lineage] = record
-        if len(bests) > min(LINEAGES, len(self.slots)):
-            worst = min(bests, key=lambda each: bests[each].fitness * self._sign)
-            self._least_best = bests.pop(worst).fitness * self._sign
+        if score > scores.get(lineage := record.lineage if lineage is None else lineage, -math.inf):
+            self.bests[lineage], scores[lineage] = record, score
+        if len(scores) > min(LINEAGES, len(self.slots)):
+            del self.bests[worst := min(scores, key=scores.__getitem__)]
+            self._least_best = scores.pop(worst)
 
     def _review(self, island: int) -> None:
         """Compares only differences of scores, so no scale of fitness is assumed."""
@@ -262,14 +293,20 @@ class Islands:
         size = min(self.population, int(self._founders / (1 - self._rng.random())))
         self._islands[island] = Island(IslandStats(size))
         for _, slot in reversed(each.ranking):
-            self.add(OPEN, self._remove(slot))
+            self.add(OPEN, *self._remove(slot))
 
-    def _remove(self, slot: int) -> Record:
+    def _remove(self, slot: int) -> tuple[Record, str]:
+        """Gives the member and its lineage."""
         record = self.records.pop(self.slots[slot])
         self.slots[slot] = EMPTY_SLOT
-        self._ids.remove(record.id)
-        return record
+        return record, self._lineages.pop(record.id)
 
-    def _winner(self, among: int) -> int:
-        """A rank, from 1. The largest of k uniform draws is one draw to the power 1/k."""
-        return max(1, among - int(among * self._rng.random() ** (1 / self._settings.tournament)))
+    def _lineages_of(self, parents: Sequence[Parents]) -> list[str | None]:
+        """Of each child, unless it founds one."""
+        known = self._lineages.get
+        return [(known(pair[0].id) or pair[0].lineage) if pair else None for pair in parents]
+
+    def _winners(self, among: int, count: int) -> list[int]:
+        """Ranks, from 1. The largest of k uniform draws is one draw to the power 1/k."""
+        random, power = self._rng.random, 1 / self._settings.tournament
+        return [among - int(among * random() ** power) or 1 for _ in range(count)]

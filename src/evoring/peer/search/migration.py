@@ -92,8 +92,8 @@ class Migration:
         self._sorted_at = -math.inf
         return self._receipts.setdefault(record.id, asyncio.get_running_loop().create_future())
 
-    def now_and_then(self) -> None:
-        if self._state.islands.is_time_to_draw() and not self._drawing:
+    def now_and_then(self, results: int) -> None:
+        if self._state.islands.is_time_to_draw(results) and not self._drawing:
             self._drawing = True
             self._ctx.spawn(self._draw_a_better_one())
 

@@ -44,12 +44,15 @@ class Repeats:
         return (self._in_a_row >= MANY) + self.stuck
 
     def parents_from(self, island: int) -> int | None:
-        """The island to take the parents of this island's next child from, or None for a random structure."""
-        islands, rng = self._islands, self._ctx.rng
-        is_filling = islands.lacks_founders(island) and self._random_in_a_row < MANY
-        if is_filling or not islands.records or (self._in_a_row >= MANY and rng.random() < 0.5):
+        """The island to take the parents of this island's next children from, or None for random structures."""
+        islands = self._islands
+        if not islands.records or (islands.lacks_founders(island) and self._random_in_a_row < MANY):
             return None
         return island if islands.size(island) else max(range(islands.count), key=islands.size)
+
+    def with_parents(self, children: int) -> int:
+        """After many repeats, a coin decides for each child whether it is a random structure after all."""
+        return children if self._in_a_row < MANY else self._ctx.rng.getrandbits(children).bit_count()
 
     def note_new(self, at_random: bool) -> None:
         self._in_a_row = self._infeasible = self._in_progress = 0
@@ -60,7 +63,7 @@ class Repeats:
         self, island: int, at_random: bool, is_infeasible: bool = False, is_in_progress: bool = False
     ) -> None:
         if not at_random:
-            self._islands.note_attempt(island)
+            self._islands.note_attempts(island)
         self._in_a_row += 1
         self._random_in_a_row += at_random
         self._infeasible += is_infeasible

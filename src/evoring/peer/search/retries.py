@@ -5,7 +5,7 @@ candidates are. Only the latest grows, so a commit and a delta carry little.
 """
 
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 import msgspec
 
@@ -49,6 +49,9 @@ class Retries:
         pack.size_bytes, pack.record = pack.size_bytes + len(waiting.structure) + OVERHEAD_BYTES, None
         while sum(each.size_bytes for each in self._packs[1:]) >= KEPT_BYTES:
             del self._packs[0]
+
+    def among(self, ids: Collection[bytes]) -> set[bytes]:
+        return {id for pack in self._packs for id in pack.retries.keys() & ids}
 
     def retries_of(self, id: bytes) -> int | None:
         return next((pack.retries[id][1] for pack in self._packs if id in pack.retries), None)

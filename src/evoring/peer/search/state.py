@@ -5,8 +5,7 @@ Random state is not part of it. Each incarnation draws a new stream, so no strea
 
 import math
 from collections import deque
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -14,7 +13,7 @@ from evoring.model.gaps import Count, Descent
 from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
-from evoring.peer.orders import Evaluated, Failed, Spooled
+from evoring.peer.orders import Failed, Parents, Spooled
 from evoring.peer.saved.manifest import (
     Head,
     IslandStats,
@@ -27,20 +26,15 @@ from evoring.peer.saved.manifest import (
     Waiting,
     Watermark,
 )
+from evoring.peer.search.child import Child
+from evoring.peer.search.idset import IdSet
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.peer.search.retries import Retries
 from evoring.peer.search.tallies import Tallies, Tally
 
-JOB_BITS = 16
+JOB_BITS = 28  # for the numbers that a session uses between two commits
+TRIED = 10_000
 MOST_FINISHED = 50_000  # while the disk takes no commit
-
-
-@dataclass(slots=True)
-class Child:
-    parents: tuple[Record, ...]
-    waiting: Waiting
-    turn: float = math.inf  # in the evaluator's queue
-    was_granted: bool = False
 
 
 class State:
@@ -50,6 +44,7 @@ class State:
         self.inherited: list[Child] = []  # children that wait to be claimed: those of earlier sessions, or put off
         self.submitted: set[int] = set()  # the jobs of clients that are under way
         self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and the id
+        self.tried = IdSet(TRIED)  # not saved; it spares the owners of popular structures
         self.outbox = outbox
         self.to_retry = Retries()
         self.is_restored = False
@@ -80,25 +75,36 @@ class State:
     def _tally(self) -> Tally:
         return self.failures, self.infeasible, self.pruned
 
-    def new_number(self) -> int:
-        self._next_number += 1
-        return self._next_number
+    def new_number(self, count: int = 1) -> int:
+        """The first of so many, for jobs or for a claim."""
+        self._next_number += count
+        return self._next_number - count + 1
 
-    def add_child(self, waiting: Waiting, parents: tuple[Record, ...]) -> Child:
-        child = self.children[waiting.id] = Child(parents, waiting)
+    def add_child(self, waiting: Waiting, parents: Parents) -> Child:
+        child = self.children[waiting.id] = Child.of(waiting, parents, self.new_number())
         return child
 
-    def count_evaluation(self, output: Evaluated | Failed) -> None:
-        self.made += 1
-        self.evaluations += 1
-        if isinstance(output, Failed):
-            self._count_failure(output)
+    def forget(self, ids: Sequence[bytes]) -> None:
+        """Children that have been counted, or that wait elsewhere from now on."""
+        for id in ids:
+            del self.children[id]
+        self.tried.add(ids)
+        for id in ids:
+            self.note_finished(id)
+
+    def count_results(self, count: int) -> None:
+        self.made += count
+        self.evaluations += count
+
+    def count_failure(self, failure: Failed) -> None:
+        self.count_results(1)
+        self._tally_failure(failure)
 
     def note_finished(self, id: bytes) -> None:
         """Once it is counted. See `recent`."""
         self.finished.append((self.made, id))
 
-    def _count_failure(self, failure: Failed) -> None:
+    def _tally_failure(self, failure: Failed) -> None:
         self.infeasible += failure.infeasible
         self.pruned += failure.pruned is not None
         self.failures += not failure.infeasible
@@ -110,11 +116,14 @@ class State:
         bests = {record.ref: record for record in self.islands.bests.values()}
         to_retry = self.to_retry.records()
         other_refs = {ref: record for ref, record in (outbox | bests | to_retry).items() if ref not in members}
-        for child in self.children.values():
-            for ref in child.waiting.parents:
-                if ref not in members:
-                    other_refs[ref] = child.parents[child.waiting.parents.index(ref)]
-        waiting = tuple([child.waiting for child in sorted(self.children.values(), key=lambda child: child.turn)])
+        children = sorted(self.children.values(), key=lambda child: child.job or math.inf)
+        waiting = tuple([child.waiting for child in children])
+        parents = {
+            ref: record
+            for child, each in zip(children, waiting, strict=True)
+            for ref, record in zip(each.parents, child.parents, strict=True)
+        }
+        other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
         stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported, self.folder)
         head = Head(
             stamp,
@@ -135,8 +144,9 @@ class State:
             self.pruned,
             to_retry=tuple(to_retry),
             tallies=self._tallies.by_session(self._tally, stamp.vector),
+            job_bits=JOB_BITS,
         )
-        settled = min([each.number for each in waiting], default=self._next_number + 1)
+        settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
             Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
         )
@@ -157,8 +167,7 @@ class State:
         for waiting in snapshot.manifest.head.waiting:
             is_new = waiting.id not in self.children and waiting.id not in self.islands
             if is_new and all(ref in records for ref in waiting.parents):
-                renumbered = msgspec.structs.replace(waiting, number=self.new_number())
-                self.inherited.append(self.add_child(renumbered, tuple(records[ref] for ref in waiting.parents)))
+                self.inherited.append(self.add_child(waiting, tuple(records[ref] for ref in waiting.parents)))
 
     def merge_members(self, snapshot: SavedState) -> None:
         head, records = snapshot.manifest.head, snapshot.records
@@ -185,29 +194,27 @@ class State:
         under_way = {*head.submitted, *(child.number for child in head.waiting)}
 
         def is_unsaved(job: int) -> bool:
-            return job in under_way or 0 < job - head.last_job < 1 << JOB_BITS
+            return job in under_way or 0 < job - head.last_job < 1 << head.job_bits
 
-        unsaved = {output.job: output for _, output in spool if is_unsaved(output.job)}
-        if any(output.job in unsaved and is_unsaved(before) and before not in unsaved for before, output in spool):
+        unsaved = {each.job: each for each in spool if is_unsaved(each.job)}
+        if any(each.job in unsaved and is_unsaved(each.previous) and each.previous not in unsaved for each in spool):
             return False
         before_them = self._tally
-        unsaved = {job: output for job, output in unsaved.items() if not isinstance(output, Failed) or output.began}
-        for output in unsaved.values():
-            if isinstance(output, Failed):  # its child, if that was saved, is evaluated again
-                self._count_failure(output)
+        made = [each for each in unsaved.values() if not isinstance(each.outcome, Failed) or each.outcome.began]
+        for each in made:
+            if isinstance(each.outcome, Failed):  # its child, if that was saved, is evaluated again
+                self._tally_failure(each.outcome)
                 continue
-            record, child = output.record, self.children.pop(output.record.id, None)
-            self.note_finished(record.id)
-            self.to_retry.pop(record.id)
-            if not output.is_loser:
-                self.islands.add_result(child.waiting.island if child else OPEN, record, child.parents if child else ())
+            child = self.children.pop(each.id, None)
+            self.note_finished(each.id)
+            self.to_retry.pop(each.id)
+            if record := each.outcome:
+                self.islands.add_result(child.island if child else OPEN, record, child.parents if child else ())
                 self.outbox.post(record, late=True)
-        self.inherited = [child for child in self.inherited if child.waiting.id in self.children]
+        self.inherited = [child for child in self.inherited if child.id in self.children]
         last = manifest.version
         self._tallies.credit(last.session, before_them, self._tally)
-        later = msgspec.structs.replace(
-            last, step=last.step + bool(unsaved), evaluations=last.evaluations + len(unsaved)
-        )
+        later = msgspec.structs.replace(last, step=last.step + bool(made), evaluations=last.evaluations + len(made))
         self._descend_from(msgspec.structs.replace(manifest.head.stamp.vector, current=later))
         return True
 

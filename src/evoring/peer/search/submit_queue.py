@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import Iterator
 
 from evoring.model.record import Record
-from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed
+from evoring.peer.orders import WITHDRAWN, Evaluate, Failed
 from evoring.peer.ports import Evaluator
 from evoring.peer.search.state import State
 from evoring.peer.waiting import resolve
@@ -49,18 +49,18 @@ class SubmitQueue:
     def withdraw(self, id: bytes | None = None) -> None:
         """That structure, or all of the clients', unless the evaluation has begun."""
         orders = (self.waiting | self.begun).values()
-        jobs = [each.job for each in orders if each.id == id or (id is None and each.job in self._of_clients)]
+        jobs = [each.job for each in orders if id in each.ids or (id is None and each.job in self._of_clients)]
         for job in [job for job in jobs if job in self.waiting]:
-            self.end(Failed(job, WITHDRAWN, "", 0.0))
+            self.end(job, Failed(job, WITHDRAWN, "", 0.0))
         if jobs:
             self._evaluator.withdraw(jobs)
 
-    def end(self, output: Evaluated | Failed) -> None:
+    def end(self, job: int, outcome: Record | Failed) -> None:
         for orders in (self.waiting, self.begun):
-            orders.pop(output.job, None)
-        self._of_clients.discard(output.job)
-        self._state.submitted.discard(output.job)
-        resolve(self._outcomes.pop(output.job), output.record if isinstance(output, Evaluated) else output)
+            orders.pop(job, None)
+        self._of_clients.discard(job)
+        self._state.submitted.discard(job)
+        resolve(self._outcomes.pop(job), outcome)
 
     def _begin(self, order: Evaluate) -> None:
         self.begun[order.job] = order

@@ -1,0 +1,88 @@
+"""Picks parents, has the evaluator breed from them, and drops the structures that this peer already knows."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from evoring.peer.context import Context
+from evoring.peer.orders import Bred, Breed, Failed, Parents
+from evoring.peer.search.child import Child
+from evoring.peer.search.failures import Failures
+from evoring.peer.search.pace import Pace
+from evoring.peer.search.repeats import Repeats
+from evoring.peer.search.state import State
+
+
+class Breeding:
+    def __init__(self, ctx: Context, state: State, pace: Pace, repeats: Repeats, failures: Failures) -> None:
+        self.jobs: dict[int, tuple[Breed, Sequence[int]]] = {}  # each one's order, with the islands of that
+        self._ctx = ctx
+        self._state = state
+        self._pace = pace
+        self._repeats = repeats
+        self._failures = failures
+
+    def order(self, room: float, room_for_bred: int, has_idle_slots: bool) -> list[Breed]:
+        """Enough that `room` children are under way, but few if they would have parents, or are slow to breed."""
+        state, pace, repeats = self._state, self._pace, self._repeats
+        under_way = len(self.jobs) + len(state.children)
+        if under_way >= room:
+            return []
+        sources = {island: repeats.parents_from(island) for island in state.islands.in_turn()}
+        kinds = {source is not None for source in sources.values()} | ({False} if repeats.dryness else set())
+        most = min(room, room_for_bred) if True in kinds else room
+        count = int(min(most - under_way, min(map(pace.most_breeding, kinds)) - len(self.jobs)))
+        at_random: list[int] = []
+        bred: list[int] = []
+        parents: list[Parents] = []
+        for island, children in Counter(state.islands.next_islands(count)).items():
+            with_parents = 0 if (source := sources[island]) is None else repeats.with_parents(children)
+            at_random += [island] * (children - with_parents)
+            if source is not None:
+                bred += [island] * with_parents
+                parents += state.islands.parents(source, with_parents)
+        largest = max(1, math.ceil(count / pace.slots) if has_idle_slots else count)
+        return self._cut(at_random, [()] * len(at_random), room, largest) + self._cut(bred, parents, room, largest)
+
+    def _cut(self, islands: list[int], parents: list[Parents], room: float, largest: int) -> list[Breed]:
+        orders = []
+        size = min(self._pace.children_per_order(bool(parents[0]), room), largest) if parents else 1
+        for start in range(0, len(parents), size):
+            some = parents[start : start + size]
+            orders.append(order := Breed(self._state.new_number(len(some)), self._ctx.rng.getrandbits(63), some))
+            self.jobs.update(dict.fromkeys(order.jobs, (order, islands[start : start + size])))
+        return orders
+
+    def on_failure(self, failure: Failed) -> None:
+        order, islands = self.jobs.pop(failure.job)
+        offset = failure.job - order.job
+        if failure.infeasible:
+            self._repeats.note_repeat(islands[offset], at_random=not order.parents[offset], is_infeasible=True)
+        else:
+            self._failures.note(None, failure)
+
+    def on_bred(self, outputs: Iterable[Bred]) -> list[Child]:
+        """The children that are new here. They are now part of the state, and share the number of one claim."""
+        state, number = self._state, self._state.new_number()
+        children: list[Child] = []
+        for bred in outputs:
+            if bred.job not in self.jobs:
+                continue  # a job of an earlier incarnation
+            order, islands = self.jobs[bred.job]
+            for job in bred.jobs:
+                del self.jobs[job]
+            start = bred.job - order.job
+            parents = order.parents[start:] if len(order.parents[0]) <= 2 else [p[:2] for p in order.parents[start:]]
+            children += map(Child, bred.ids, bred.structures, parents, islands[start:], itertools.repeat(number))
+            self._pace.note_breeding(bool(parents[0]), len(bred.ids), bred.seconds)
+            self._pace.structure_bytes = max(self._pace.structure_bytes, *map(len, bred.structures))
+        new = {child.id: child for child in children}
+        known = state.children.keys() & new.keys() | state.islands.among(new)
+        for id in known | state.tried.touch([id for id in new if id not in known] if known else new):
+            del new[id]
+        state.children.update(new)
+        if len(new) < len(children):
+            for child in [child for child in children if new.get(child.id) is not child]:
+                self._repeats.note_repeat(child.island, not child.parents, is_in_progress=child.id in state.children)
+        return list(new.values())

@@ -1,0 +1,33 @@
+"""A structure that has been bred, and has no outcome yet."""
+
+import msgspec
+
+from evoring.peer.orders import Parents
+from evoring.peer.saved.manifest import Waiting
+
+
+class Child(msgspec.Struct, eq=False, gc=False):
+    """It is a struct, so that `map` makes a batch of them from columns without running any Python."""
+
+    id: bytes
+    structure: bytes
+    parents: Parents
+    island: int
+    number: int  # of its claim, which the children of one batch share; it grows within a session
+    restarts: int = 0  # this and the next are as in `Waiting`
+    has_advanced: bool = False
+    job: int = 0  # of its latest evaluation in this session
+    was_granted: bool = False
+
+    @classmethod
+    def of(cls, waiting: Waiting, parents: Parents, number: int) -> "Child":
+        return cls(
+            waiting.id, waiting.structure, parents, waiting.island, number, waiting.restarts, waiting.has_advanced
+        )
+
+    @property
+    def waiting(self) -> Waiting:
+        refs = tuple([parent.ref for parent in self.parents])
+        return Waiting(
+            self.job or self.number, self.id, self.structure, refs, self.island, self.restarts, self.has_advanced
+        )

@@ -1,0 +1,125 @@
+"""Counts what the evaluator gives back, and takes it into the history, the outbox and the islands.
+
+Losers are taken in bulk. Only a result that may be kept, a failure or a submit is handled by itself.
+"""
+
+from collections.abc import Iterable
+
+from evoring.model.record import Record
+from evoring.peer.context import Context
+from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed
+from evoring.peer.search.child import Child
+from evoring.peer.search.evaluations import Evaluations
+from evoring.peer.search.failures import Failures
+from evoring.peer.search.migration import Migration
+from evoring.peer.search.pace import Pace
+from evoring.peer.search.passing_on import HAND_OVER_S, PassingOn
+from evoring.peer.search.repeats import Repeats
+from evoring.peer.search.state import State
+from evoring.peer.search.submit_queue import SubmitQueue
+
+
+class Outcomes:
+    def __init__(
+        self,
+        ctx: Context,
+        state: State,
+        evaluations: Evaluations,
+        submits: SubmitQueue,
+        pace: Pace,
+        repeats: Repeats,
+        failures: Failures,
+        passing_on: PassingOn,
+        migration: Migration,
+    ) -> None:
+        self._ctx = ctx
+        self._state = state
+        self._evaluations = evaluations
+        self._submits = submits
+        self._pace = pace
+        self._repeats = repeats
+        self._failures = failures
+        self._passing_on = passing_on
+        self._migration = migration
+
+    def on_results(self, outputs: Iterable[Evaluated]) -> None:
+        """Jobs of an earlier incarnation are ignored, here and below."""
+        children: list[Child] = []
+        fitness: list[float] = []
+        seconds: list[float] = []
+        kept: dict[int, Record] = {}  # by place in those
+        for output in outputs:
+            if output.job in self._evaluations:
+                order, some = self._evaluations.end(output.jobs)
+                self._count(order, output)
+                for offset, record in output.kept.items():
+                    kept[len(children) + offset] = record
+                children += some
+                fitness += output.fitness
+                seconds += output.seconds
+            elif submitted := self._submits.begun.get(output.job):
+                self._count(submitted, output)
+                self._state.islands.note_best(output.kept[0])
+                self._submits.end(output.job, output.kept[0])
+        if children:
+            self._take_in(children, fitness, seconds, kept)
+
+    def _count(self, order: Evaluate, output: Evaluated) -> None:
+        ctx, state, outbox = self._ctx, self._state, self._state.outbox
+        ctx.history.add(order, output, state.evaluations + 1, ctx.session, state.made + 1)
+        state.count_results(len(output.fitness))
+        # On a full core an evaluator may wait long for its turn to hand a result over (P8).
+        due = ctx.wall_clock() - HAND_OVER_S if output.kept and ctx.health.is_crowded else 0.0
+        for offset, record in output.kept.items():
+            outbox.post(record, waited_s=max(0.0, due - output.began[offset] - output.seconds[offset]))
+        for job in output.jobs if outbox.expected else ():
+            outbox.expected.pop(order.ids[job - order.job], None)
+
+    def _take_in(
+        self, children: list[Child], fitness: list[float], seconds: list[float], kept: dict[int, Record]
+    ) -> None:
+        ids, parents = [child.id for child in children], [child.parents for child in children]
+        self._state.forget(ids)
+        if all(parents):
+            self._pace.note_evaluations(True, seconds)
+        else:
+            for kind in (False, True):
+                self._pace.note_evaluations(kind, [s for s, p in zip(seconds, parents, strict=True) if bool(p) == kind])
+        self._failures.note_successes(ids)
+        self._repeats.note_new(at_random=False)  # they may have children that nobody has tried
+        self._state.islands.add_results([child.island for child in children], parents, fitness, kept)
+        self._migration.now_and_then(len(children))
+
+    def on_failure(self, failure: Failed) -> None:
+        state, failures, child = self._state, self._failures, None
+        if failure.job in self._evaluations:
+            order, (child,) = self._evaluations.end(range(failure.job, failure.job + 1))
+        elif failure.job in self._submits.begun:
+            order = self._submits.begun[failure.job]
+        else:
+            return
+        id = order.ids[failure.job - order.job]
+        is_stuck = self._repeats.stuck and not self._passing_on.others_may_work
+        failure = failures.with_patience(id, failure, child is not None, is_stuck)
+        if was_made := failure.began and failure.error != WITHDRAWN:
+            state.count_failure(failure)
+            self._ctx.history.add(order, failure, state.evaluations, self._ctx.session, state.made)
+        state.outbox.expected.pop(id, None)
+        if child is None:
+            if was_made and not failure.infeasible:
+                failures.log(failure, id, order.structures[0])
+            self._submits.end(failure.job, failure)
+        elif was_made:
+            self._on_failed(child, failure)
+        else:
+            self._passing_on.put_off(child, failure)
+
+    def _on_failed(self, child: Child, failure: Failed) -> None:
+        self._state.forget([child.id])
+        self._pace.note_evaluations(bool(child.parents), [failure.seconds])
+        if child.parents:
+            self._state.islands.note_attempts(child.island)
+        if failure.infeasible:
+            self._failures.note_successes([child.id])
+        else:
+            self._failures.note(child.waiting, failure)

@@ -1,0 +1,83 @@
+"""How many children a peer has under way, and how many of them go into one order.
+
+A child that is bred far ahead has stale parents, and one that is bred too late leaves an evaluator idle. A large order
+costs the peer less for each child, but only one worker can take it.
+"""
+
+import math
+import statistics
+from collections.abc import Sequence
+
+from evoring.peer.context import Context
+from evoring.peer.ports import batch_s
+from evoring.peer.search.islands import Islands
+
+AHEAD_BATCHES = 3.5  # a child is bred in one, claimed in the next, and queued in the third
+AHEAD_JOBS = 2  # for the whole peer
+MAX_AHEAD_JOBS = 256  # for each evaluator
+MAX_AHEAD_BYTES = 2_000_000  # of structures, which travel in every manifest
+BREEDING_AHEAD_S = 0.5  # for each evaluator. Breeding goes first, so more would keep the children from being evaluated
+LOW_S = 0.4
+SLOW_S = 0.25
+ORDER_S = 0.02
+ORDERS_AHEAD = 3  # for each evaluator, if the children suffice
+LEAST_S = 1e-4  # that a job counts as taking
+
+
+class Pace:
+    def __init__(self, ctx: Context, islands: Islands, slots: int) -> None:
+        self.slots = slots
+        self.structure_bytes = 1  # the largest so far
+        self._ctx = ctx
+        self._islands = islands
+        # Both are by whether the child has parents, or a cheap fill would queue minutes of stale children.
+        self._evaluation_s = {False: 1.0, True: 1.0}
+        self._breeding_s = {False: math.inf, True: math.inf}
+
+    @property
+    def cost_s(self) -> float:
+        """Of an evaluation of the kind that is now being bred."""
+        return self._evaluation_s[not self._islands.is_starting]
+
+    def note_evaluations(self, has_parents: bool, seconds: Sequence[float]) -> None:
+        if seconds:
+            estimate_s, sample_s = self._evaluation_s[has_parents], max(statistics.fmean(seconds), LEAST_S)
+            kept = (0.5 if sample_s > estimate_s else 0.7) ** len(seconds)
+            self._evaluation_s[has_parents] = sample_s + (estimate_s - sample_s) * kept
+
+    def note_breeding(self, has_parents: bool, children: int, seconds: float) -> None:
+        estimate_s, sample_s = self._breeding_s[has_parents], max(seconds / children, LEAST_S)
+        older_s = 0.0 if estimate_s == math.inf else (estimate_s - sample_s) * 0.75**children
+        self._breeding_s[has_parents] = sample_s + older_s
+
+    def ahead(self, has_parents: bool = False) -> int:
+        """How many children may be under way, or how many of them may have parents.
+
+        The evaluators share what is spare, and quick ones are held to a part of the population. On a swamped peer slow
+        ones wait for each child, which eases the load.
+        """
+        slots, cost_s = self.slots, self._evaluation_s[True] if has_parents else self.cost_s
+        if cost_s >= SLOW_S and self._ctx.health.is_swamped:
+            return slots
+        jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))
+        jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
+        most = 8 * slots + len(self._islands.slots) // 4
+        return min(jobs, most, max(MAX_AHEAD_BYTES // self.structure_bytes, 2 * slots))
+
+    def most_breeding(self, has_parents: bool) -> int:
+        return math.ceil(self.slots * max(1.0, BREEDING_AHEAD_S / self._breeding_s[has_parents]))
+
+    def runs_low(self, evaluations: int) -> bool:
+        queued = evaluations - self.slots
+        return queued * self.cost_s < LOW_S * self.slots or queued <= self.slots
+
+    def evaluations_per_order(self, room: float) -> int:
+        """`room` is how many children may be under way, so orders shrink to one as a budget runs out."""
+        return max(1, int(self._order_s(room) / self.cost_s))
+
+    def children_per_order(self, has_parents: bool, room: float) -> int:
+        """Quick children are bred together, while their code is in the cache, also if their evaluations are slow."""
+        return max(1, int(self._order_s(room) / self._breeding_s[has_parents]))
+
+    def _order_s(self, room: float) -> float:
+        return min(ORDER_S, room * self.cost_s / (ORDERS_AHEAD * self.slots))
