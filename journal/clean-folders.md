@@ -62,7 +62,9 @@ Beside 5,000 declared files, an evaluation that reads one took 395 to 558 µs in
 
 ## Programs that skip links
 
-`find -type f` and `grep -r` found none of the declared files, and `find ../data` did not enter that link. Only the last row was built.
+`find -type f` and `grep -r` found none of the declared files, and `find ../data` did not enter that link. Only the last row was built, after reasoning about the others.
+A trial in the shell then confirmed two of them. A hard link changed the file's ctime, and was refused across file systems.
+A bind mount in a user namespace did show `find` a real file. But a rename into it failed with `EXDEV` even on one file system, and `rm -r` on the private folder deleted the real data.
 
 | Option | Why not, or why |
 |---|---|
