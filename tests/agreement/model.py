@@ -7,7 +7,8 @@ the model allows more than the peers do, and leaves out what cannot help an adve
 - Gossip can bring an asker any state that was ever written. So a peer holds only what it has synced for a vote, and an
   old disk is an empty one that gossip fills again. A round without a quorum is gossip too.
 - A read quorum of the committee may answer a read of any state that is not joint, whether or not that was committed.
-- A proposer that may skip the write-back of a best may also make it, as the finish does. If it skips, it forgets it.
+- A proposer that may skip the write-back of a best may also make it, as the finish does. If it skips, it forgets it,
+  unless the round was joint.
 - A restart that loses nothing only keeps a peer from voting, as does a message that is lost.
 - Crash vectors only make peers abstain. A peer abstains from a round if it has restarted since the round began, or has
   registered the restart of one who had voted in it. Nobody inherits a vector.
@@ -198,7 +199,8 @@ class Model:
         if not asker.writes_back and asker.read != asker.known:
             yield world._replace(askers=(*world.askers, Asker(asker.role, asker.count, asker.read, asker.read, True)))
         if asker.writes_back or states.may_skip_the_write_back(asker.known, asker.read):
-            yield self._advance(world, asker)
+            is_joint = not states.real[asker.known].agreement.transferred and not asker.writes_back
+            yield self._advance(world, asker._replace(known=self.brought_across(asker)) if is_joint else asker)
 
     def _advance(self, world: World, asker: Asker) -> World:
         states = self.states
@@ -211,6 +213,10 @@ class Model:
             written=world.written | {following},
             breach=TWO_CONFIGS * any(each.epoch == new.epoch and each.version != new.version for each in decided),
         )
+
+    def brought_across(self, asker: Asker) -> int:
+        """A joint round writes no best back. What it has read goes to the new voters together with `transferred`."""
+        return asker.read
 
     def _wait(self, world: World, asker: Asker) -> Iterator[Step]:
         """Answers to many rounds add up. In the first pass, `voted` are those that have registered the restart."""

@@ -84,7 +84,8 @@ class States:
         return self.number(self.real[one].merge(self.real[other]))
 
     def _may_skip_the_write_back(self, written: int, read: int) -> bool:
-        return self.real[written].dominates(self.real[written].due_without_scores(self.real[read]))
+        state = self.real[written]
+        return state.dominates(state.due_without_scores(self.real[read], self.configs[state.agreement.version]))
 
     def promise(self, known: int, count: int) -> int:
         agreement = replace(self.real[known].agreement, promised=(count, 0))

@@ -29,7 +29,7 @@ def ignoring_higher_promises(self, number, config, propose):
     return ADVANCE(replace(self, promised=min(self.promised, number)), number, config, propose)
 
 
-def never_writing_back_the_best(self, read):
+def never_writing_back_the_best(self, read, config):
     return replace(read, best=self.best, floor=self.floor)
 
 
@@ -48,7 +48,7 @@ LOST_DISK = Scene(3, best=True, restarts=1)
 BUGS = {
     "no joint quorum": (Agreement, "electorates", lambda self, config: (config.voters,), REPLACEMENT),
     "transferred at once": (Agreement, "on", classmethod(lambda cls, config: cls(config.version)), REPLACEMENT),
-    "a joint round skips the best": (RunState, "due_without_scores", never_writing_back_the_best, REPLACEMENT),
+    "the best is not brought across": (Model, "brought_across", lambda self, asker: asker.known, REPLACEMENT),
     "the accepted proposal is ignored": (Agreement, "advance", ignoring_the_accepted, SHORT["two proposers"]),
     "a higher promise is ignored": (Agreement, "advance", ignoring_higher_promises, SHORT["two proposers"]),
     "no crash vector": (Model, "register", lambda self, world, peer, restarted: world, LOST_DISK),
@@ -62,6 +62,12 @@ BUGS = {
         lambda self, world, asker, known: False,
         SHORT["a best loses any disks, and they say so"],
     ),
+    "a founder's best is not written back": (
+        RunState,
+        "due_without_scores",
+        never_writing_back_the_best,
+        SHORT["a founder is joined and loses its disk"],
+    ),
     "a founder catches up alone": (
         RunState,
         "must_answer",
@@ -70,7 +76,8 @@ BUGS = {
     ),
 }
 BREACHES = {
-    "a joint round skips the best": {BEST_FELL},
+    "the best is not brought across": {BEST_FELL},
+    "a founder's best is not written back": {BEST_FELL},
     "the accepted proposal is ignored": {TWO_CONFIGS},
     "a higher promise is ignored": {TWO_CONFIGS},
     "no crash vector": {BEST_FELL},
@@ -90,7 +97,7 @@ def test_a_planted_bug_is_found(name, monkeypatch):
 
 
 def test_the_scenes_have_proposers_that_skip_the_write_back_of_a_best():
-    model = Model(REPLACEMENT)
+    model = Model(SHORT["a founder is joined and loses its disk"])
     asked, answers = model.states.may_skip_the_write_back, set()
     model.states.may_skip_the_write_back = lambda *states: answers.add((states, asked(*states))) or asked(*states)
     explore(model)

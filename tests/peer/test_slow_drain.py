@@ -2,12 +2,14 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from evoring.peer.change.command import Command
-from evoring.proving.faults import SlowDisk
+from evoring.proving.faults import Join, SlowDisk, Terminate
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
 from tests.peer.test_history_copies import SMALL
-from tests.peer.watched import calm, events, evolving
+from tests.peer.watched import calm, events, evolving, watch
 
 
 def drain_on_slow_disks_s():
@@ -25,3 +27,17 @@ def drain_on_slow_disks_s():
 
 def test_a_best_that_keeps_moving_does_not_double_the_rounds_of_a_drain():
     assert drain_on_slow_disks_s() < 52
+
+
+def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back():
+    assert drain_on_slow_disks_s() < 35
+
+
+def notice_while_a_ring_on_slow_disks_grows(**changes):
+    slow, join = SlowDisk(at_s=0, victims="everyone", sync_s=2.0), Join(at_s=5, victims=(8, 9, 10))
+    notice = Terminate(at_s=13, victims=(1, 2), leave_within_s=30)
+    return watch(replace(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice)), **changes))
+
+
+def test_a_peer_leaves_within_its_notice_while_a_ring_on_slow_disks_grows():
+    assert len(events(notice_while_a_ring_on_slow_disks_grows(), "left")) == 2

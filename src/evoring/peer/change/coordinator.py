@@ -29,7 +29,7 @@ from evoring.peer.quorum.reconfigure import ABANDONED_S, Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request
-from evoring.peer.rpc.hubs import Hub, ask_hub
+from evoring.peer.rpc.hubs import Hub, ask_hub, usual_hub
 from evoring.peer.waiting import Batcher, now
 
 SPACING_S = 0.05
@@ -39,6 +39,7 @@ LONGEST_WAIT_SPACINGS = 3
 ANSWER_S = 1.5
 ASKERS_AT_ONCE = 100  # a whole wave learns of an epoch together, and its requests would overflow the hub's socket
 STAGGER_S = 0.04
+SLOW_DISK_S = 1.0
 LONG_DOWN_S = 2.0  # a peer that was wrongly declared down has refuted that by then
 
 
@@ -80,7 +81,22 @@ class Coordinator:
         self._has_failed = False  # in its last attempt at a change
         self._asking: set[Application | None] = set()  # in the background
         self._turn = asyncio.Lock()
+        self._looked_ahead_in: Version | None = None
         ctx.rpc.serve(Settle, self._on_request)
+        register.listeners.append(self._look_ahead)
+
+    @property
+    def _has_slow_disks(self) -> bool:
+        return self._ctx.store.patience_s > SLOW_DISK_S
+
+    def _look_ahead(self) -> None:
+        """A leaver's or a newcomer's next epoch is bound to come. On slow disks its hub prepares for that meanwhile."""
+        ctx, config = self._ctx, self._ctx.config
+        if self._looked_ahead_in != config.version and self._register.run_state.agreement.is_at_rest:
+            self._looked_ahead_in = config.version
+            is_bound_to_change = self._has_slow_disks and config.everyone - (config.staying & config.voters)
+            if is_bound_to_change and self._register.caught_up and usual_hub(ctx, Hub.MEMBERS) == ctx.me:
+                self._reconfigurer.promise_ahead()
 
     @property
     def _lull_s(self) -> float:
@@ -171,6 +187,7 @@ class Coordinator:
     async def _settle(self, askers: list[None]) -> bool:
         async with self._turn:
             if not self._is_settled or self._seems_due():
+                await self._await_other_leavers()
                 await self._await_a_lull()
                 self._askers.clear()
                 try:
@@ -181,6 +198,12 @@ class Coordinator:
                     return False
             self._has_failed = False
         return True
+
+    async def _await_other_leavers(self) -> None:
+        """On slow disks a notice has time for only one removal, which waits a little for those who are nearly done."""
+        ends = now() + self._ctx.store.patience_s
+        while self._has_slow_disks and now() < ends and {Wish.GO, Wish.LEAVE} <= set(self._wishes().values()):
+            await asyncio.sleep(SPACING_S)
 
     async def _await_a_lull(self) -> None:
         began, next_step_s = now(), 0.0
@@ -235,4 +258,10 @@ class Coordinator:
         return peerset.of(row.peer for row in rows if row and row.down_s >= LONG_DOWN_S)
 
     def _wishes(self) -> dict[int, Wish]:
-        return {row.peer: row.wish for row in self._ctx.members.table() if row.wish}
+        """On slow disks, an epoch that only grants votes would take a third of a notice. They wait for its next one."""
+        members = self._ctx.members
+        wishes = {row.peer: row.wish for row in members.table() if row.wish}
+        handing_over = (peer for peer in members.config.everyone - members.config.staying if members.is_alive(peer))
+        if self._has_slow_disks and any(wishes.get(peer) == Wish.LEAVE for peer in handing_over):
+            return {peer: wish for peer, wish in wishes.items() if wish != Wish.VOTE}
+        return wishes

@@ -5,7 +5,8 @@ restart like the rest, and an acceptor has no logic of its own. A proposer write
 that quorum had (`Register.read_with_writeback`), and asks `advance` what to write next:
 
 1. *transferred*, if the epoch is new. Until then a quorum is a majority of the previous voters and of the present ones,
-   so that round has brought the run state across, and has told the previous voters that their epoch is over;
+   so that round has read their run state, and has told the previous voters that their epoch is over. What it has read
+   needs no writing back first, with one exception, since it is part of every state that says *transferred*;
 2. its promise;
 3. its proposal: the config that was last accepted, or its own if there is none;
 4. the next epoch, if nobody has promised more meanwhile.

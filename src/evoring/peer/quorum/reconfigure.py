@@ -30,6 +30,7 @@ class Reconfigurer:
         self._register = register
         self._turn = asyncio.Lock()
         self._had_a_quorum = True  # in its last round
+        self._ahead: RunState | None = None  # as it was when this peer promised ahead of its next change
         self._promised: Number = (0, 0)
         self._promised_at = self._promised_since = now()  # the latest promise, and the first since a pause
         register.listeners.append(self._note_a_promise)
@@ -63,12 +64,36 @@ class Reconfigurer:
     @property
     def _has_begun(self) -> bool:
         agreement = self._register.run_state.agreement
+        if self._ahead and self._ahead.agreement == agreement:
+            return False
         return not agreement.is_at_rest or (agreement.promised > (0, 0) and not self.promises_lead_nowhere)
 
     @property
     def _delay_s(self) -> float:
         """What a step may take beyond the usual. This peer's disk stands for the others'."""
         return self._ctx.health.slack_s + 2 * self._ctx.store.write_s
+
+    def promise_ahead(self) -> None:
+        """Has the first round of this peer's next change synced before that is due, as in Multi-Paxos.
+
+        To the voters it is a change that pauses after its promise. Only one change takes the number.
+        """
+        if self._turn.locked():
+            self._promise_if_idle()  # it goes with the last round of the change that is ending
+        self._ctx.spawn(self._spread_a_promise())
+
+    def _promise_if_idle(self) -> None:
+        agreement = self._register.run_state.agreement
+        if agreement.is_at_rest and agreement.promised == (0, 0):
+            self._promise()
+            self._ahead = self._register.run_state
+
+    async def _spread_a_promise(self) -> None:
+        """The first round keeps it out of the last proposer's, who would have to write it back."""
+        is_busy = self._turn.locked
+        if not is_busy() and await self._register.read_with_writeback(with_scores=False) and not is_busy():
+            self._promise_if_idle()
+            await self._register.quorum_round()
 
     async def change(self, propose: Propose, present: PeerSet = NOBODY) -> Config:
         """Gives a config that has the change, and that the previous voters are not needed for any more.
@@ -80,12 +105,16 @@ class Reconfigurer:
         register, deadline = self._register, now() + CHANGE_S
         async with self._turn:
             mine: Config | None = None
-            number, back_off_s = self._promise(), BACK_OFF_S * (1 + self._ctx.members.size / 100)
+            ahead, self._ahead = self._ahead, None
+            ahead = ahead if ahead and ahead.agreement == register.run_state.agreement else None
+            number = ahead.agreement.promised if ahead else self._promise()
+            back_off_s = BACK_OFF_S * (1 + self._ctx.members.size / 100)
             while now() < deadline + CHANGE_WRITES * (self._ctx.store.patience_s + 2 * self._ctx.health.slack_s):
                 is_decided = mine is not None and self._ctx.config.descends_from(mine)
                 thorough = bool(present) or (register.run_state.agreement.is_at_rest and not is_decided)
-                began = now()
-                committed = await register.read_with_writeback(thorough, True, present, self._needs_scores(present))
+                began, with_scores = now(), self._needs_scores(present)
+                scores_of, ahead = None if with_scores else ahead, None
+                committed = await register.read_with_writeback(thorough, True, present, with_scores, scores_of)
                 self._had_a_quorum = committed is not None
                 if committed is None:
                     raise register.no_majority()
@@ -109,7 +138,7 @@ class Reconfigurer:
         raise Unsure("other changes kept coming first; try again")
 
     def _needs_scores(self, present: PeerSet) -> bool:
-        """A recovery and the finish must have the latest best. No other change reads it."""
+        """A recovery and the finish must have the latest best. New voters get it with `transferred`."""
         return bool(present) or not self._register.awaited
 
     async def _give_way(self, longest_s: float) -> None:

@@ -311,23 +311,36 @@ class Register:
         raise self.no_majority()
 
     async def read_with_writeback(
-        self, thorough: bool = False, caught_up: bool = False, present: PeerSet = NOBODY, with_scores: bool = True
+        self,
+        thorough: bool = False,
+        caught_up: bool = False,
+        present: PeerSet = NOBODY,
+        with_scores: bool = True,
+        scores_of: RunState | None = None,
     ) -> Committed | None:
         """Run state that a majority has synced, and that cover all that were settled before. None without a majority.
 
         `thorough` also waits for the rest of the live peers. `caught_up` counts only caught-up voters. With `present`,
         all of those peers must agree, the votes of the others are taken as given, and lost disks count again.
         Without `with_scores`, a newer best or floor is not written back, which would take a second round of syncs.
+        With `scores_of`, the first round writes those of that earlier state, so that it may need no sync at all.
         """
         deadline = now() + READ_S
         read: RunState | None = None
         busy = b""
         for attempt in range(ROUNDS_PER_READ):
             written, config, electorates = self.run_state, self._ctx.config, self._ctx.members.electorates
+            if scores_of and attempt == 0:
+                written = replace(written, best=scores_of.best, floor=scores_of.floor)
             is_known = written == self.last_committed and written.agreement.transferred
             by_digest = caught_up and not thorough and attempt == 0 and is_known
             replies = await self.quorum_round(
-                caught_up, by_digest=by_digest, thorough=thorough, retry=attempt > 0, accepts_losses=bool(present)
+                caught_up,
+                by_digest=by_digest,
+                thorough=thorough,
+                retry=attempt > 0,
+                accepts_losses=bool(present),
+                written=written,
             )
             if present:
                 counted = self._ctx.members.counted
@@ -339,7 +352,7 @@ class Register:
             elif self.has_quorum(replies, caught_up):
                 if read is None or read.agreement.version != config.version:
                     read = written.merge_across_epochs(replies.answer.run_state or written)
-                due = read if with_scores else written.due_without_scores(read)
+                due = read if with_scores else written.due_without_scores(read, config)
                 if written.dominates(self._trimmed(due)):
                     if self.has_quorum(replies, caught_up=True):
                         self.last_committed = self._trimmed(self.last_committed.merge_across_epochs(written))
@@ -369,11 +382,12 @@ class Register:
         retry: bool = False,
         registers_incarnations: bool = False,
         accepts_losses: bool = False,
+        written: RunState | None = None,
     ) -> Replies[Votes]:
         """Nobody counts as agreeing if the voters have changed meanwhile."""
         members = self._ctx.members
         news, electorates = members.new_incarnations(float("inf") if retry else NEW_INCARNATION_S), members.electorates
-        run_state = self.run_state.digest() if by_digest else self.run_state
+        run_state = self.run_state.digest() if by_digest else written or self.run_state
         quorum_round = QuorumRound(
             members.config.version, members.incarnations_digest, news, run_state, registers_incarnations, accepts_losses
         )

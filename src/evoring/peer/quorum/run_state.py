@@ -144,12 +144,15 @@ class RunState(Message, frozen=True):
         retired, done, ran_out = (peerset.pack(peerset.unpack(each) & peers) for each in sets)
         return msgspec.structs.replace(self, retired=retired, done=done, ran_out=ran_out)
 
-    def due_without_scores(self, read: "RunState") -> "RunState":
+    def due_without_scores(self, read: "RunState", config: Config) -> "RunState":
         """What an asker that has no use for the best or the floor must write back, after a round that wrote this.
 
-        A joint round brings them across to the new voters, so there they are due all the same.
+        New voters get them together with *transferred*. A sole voter's are due all the same, as its disk may be lost
+        from then on.
         """
-        return msgspec.structs.replace(read, best=self.best, floor=self.floor) if self.agreement.transferred else read
+        if not self.agreement.transferred and len(peerset.unpack(config.previous_voters)) == 1:
+            return read
+        return msgspec.structs.replace(read, best=self.best, floor=self.floor)
 
     def dominates(self, other: "RunState") -> bool:
         return self.merge(other) == self

@@ -32,8 +32,12 @@ class Hub(enum.IntEnum):
     SHARES = 6
 
 
+def usual_hub(ctx: Context, hub: Hub) -> int:
+    return next(_trusted(ctx, hub), ctx.me)
+
+
 async def ask_hub(ctx: Context, hub: Hub, request: Request[Reply], hedge_s: float, timeout_s: float) -> Reply | None:
-    health, usual = ctx.health, next(_trusted(ctx, hub), ctx.me)
+    health, usual = ctx.health, usual_hub(ctx, hub)
     tries = round(timeout_s / max(RETRY_S, hedge_s / TRIES_PER_HEDGE)) if health.loss_s and not health.is_crowded else 1
     calls = (ctx.rpc.call(peer, request, timeout_s / tries, tries) for peer in _in_turn(ctx, hub))
 
