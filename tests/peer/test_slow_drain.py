@@ -1,10 +1,14 @@
 """A drain is two changes of config and a hand-over, and each of their steps waits for the disks."""
 
 import asyncio
+import contextvars
 
 from msgspec.structs import replace
 
 from evoring.peer.change.command import Command
+from evoring.peer.membership.members import Wish
+from evoring.peer.quorum.register import Register
+from evoring.peer.waiting import now
 from evoring.proving.faults import Join, SlowDisk, Terminate
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
@@ -29,8 +33,26 @@ def test_a_best_that_keeps_moving_does_not_double_the_rounds_of_a_drain():
     assert drain_on_slow_disks_s() < 52
 
 
-def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back():
-    assert drain_on_slow_disks_s() < 35
+def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back(monkeypatch):
+    quorum_round, read, waits = Register.quorum_round, Register.read_with_writeback, []
+    changing = contextvars.ContextVar("changing", default=False)
+
+    async def note_the_caller(register, *arguments, **options):
+        changing.set(len(arguments) > 3)  # only a change says whether it needs the scores
+        return await read(register, *arguments, **options)
+
+    async def note_a_wait(register, *arguments, **options):
+        began, wishes = now(), {row.wish for row in register._ctx.members.table()}
+        is_removal = Wish.GO in wishes or len(register._ctx.config.members) == 6
+        replies = await quorum_round(register, *arguments, **options)
+        if changing.get() and is_removal and now() - began > 1 and not register.run_state.stop_reason:
+            waits.append(now() - began)
+        return replies
+
+    monkeypatch.setattr(Register, "read_with_writeback", note_the_caller)
+    monkeypatch.setattr(Register, "quorum_round", note_a_wait)
+    drain_on_slow_disks_s()
+    assert len(waits) == 3  # the proposal, the joint round, and `transferred`
 
 
 def notice_while_a_ring_on_slow_disks_grows(**changes):

@@ -43,12 +43,16 @@ class Priority(enum.IntEnum):
     """The most urgent comes first."""
 
     LAST_COPY = 0  # acknowledged entries that no other holder has confirmed
-    ENTRIES = 1  # other acknowledged entries
-    FIRST_COPY = 2  # of a change to a peer's islands, or the islands of a peer that is restarting
-    LATE_COPIES = 3  # further copies of islands, which have yielded for long enough
-    LEADERS = 4
-    FURTHER_COPIES = 5  # of islands, and of the best
-    HISTORY = 6
+    LATE_FIRST_COPY = 1  # no holder has had a current copy of this peer's islands for some seconds
+    ENTRIES = 2  # other acknowledged entries
+    FIRST_COPY = 3  # of a change to a peer's islands, or the islands of a peer that is restarting
+    LATE_COPIES = 4  # further copies of islands, which have yielded for long enough
+    LEADERS = 5
+    FURTHER_COPIES = 6  # of islands, and of the best
+    HISTORY = 7
+
+
+OF_ISLANDS = Priority.LATE_FIRST_COPY, Priority.FIRST_COPY, Priority.LATE_COPIES, Priority.FURTHER_COPIES
 
 
 class Credit:
@@ -101,7 +105,9 @@ class Uplink:
         return min(max(UNASKED_S * self.bytes_per_s, LEAST_BATCH_BYTES), UNASKED_BYTES)
 
     def room_bytes(self, priority: Priority, receiver: int) -> int:
-        return self._room_bytes(priority, self._path_to(receiver))
+        room_bytes = self._room_bytes(priority, path := self._path_to(receiver))
+        is_a_guess = path.measured_at == -math.inf and priority >= Priority.LEADERS  # which must not block the link
+        return min(room_bytes, int(self.unasked_bytes)) if is_a_guess else room_bytes
 
     def _path_to(self, receiver: int) -> Path:
         if (path := self._paths.get(receiver)) and now() - path.measured_at < MEASURED_FOR_S:
@@ -117,7 +123,7 @@ class Uplink:
     def _room_bytes(self, priority: Priority, path: Path) -> int:
         more_urgent = (each for each in Priority if each < priority)
         yields = now() < path.full_until and any(self._active[p] or now() < self._active_until[p] for p in more_urgent)
-        share = FIRST_COPY_SHARE if priority == Priority.FIRST_COPY else YIELDING_SHARE
+        share = FIRST_COPY_SHARE if priority in (Priority.LATE_FIRST_COPY, Priority.FIRST_COPY) else YIELDING_SHARE
         return path.slot_bytes // (share if yields else 1)
 
     @contextlib.contextmanager
@@ -129,7 +135,7 @@ class Uplink:
 
     def note_batch(self, receiver: int, size_bytes: int, took_s: float, priority: Priority) -> None:
         """Takes the time from sending a batch until its receiver reported it. A small batch says little of the link."""
-        if priority in (Priority.FIRST_COPY, Priority.LATE_COPIES, Priority.FURTHER_COPIES):
+        if priority in OF_ISLANDS:
             used_s, self._carried_at = max(min(took_s, now() - self._carried_at), 1e-6), now()
             kept = 0.5 ** (size_bytes / HALF_LIFE_BYTES + used_s / HALF_LIFE_S)
             self._carried = kept * self._carried[0] + size_bytes, kept * self._carried[1] + used_s

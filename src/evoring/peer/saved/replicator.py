@@ -22,6 +22,7 @@ for none (P7).
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 from collections.abc import Awaitable, Callable
@@ -59,6 +60,7 @@ LAGGING_S = 6.0
 UNSAVED_S = 10.0
 FALLING_BEHIND_S = 10.0
 OUTDATED_S = 5.0
+FIRST_COPY_S = 3.5
 
 
 class _Taken(NamedTuple):
@@ -212,7 +214,7 @@ class Replicator:
         healthy = filter(self._is_healthy, uncopied)
         first = max(healthy, key=lambda peer: (self._is_remote(peer), taken_at.get(peer, float("-inf"))), default=None)
         if holder == first:
-            return Priority.FIRST_COPY
+            return Priority.LATE_FIRST_COPY if taken_at and now() - newest > FIRST_COPY_S else Priority.FIRST_COPY
         return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
 
     async def run(self) -> None:
@@ -373,6 +375,8 @@ class Replicator:
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
+            if self._last_room[1] <= 0 and now() - began > DELTA_S:
+                self.hurry.set()  # it has missed its turn
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.pop(holder, None)
             self._overdue.pop(holder, None)
@@ -386,7 +390,7 @@ class Replicator:
 
     async def _offer_delta(self, holder: int, delta: Delta, note: Callable[[Stored], None]) -> Stored | None:
         ctx, size_bytes, once_within_s = self._ctx, sum(len(record.body) for record in delta.records), 0.0
-        if size_bytes > self._uplink.unasked_bytes or holder in self._overdue or ctx.health.loss_s:
+        if is_pulled := size_bytes > self._uplink.unasked_bytes or holder in self._overdue or ctx.health.loss_s:
             delta = replace(delta, records=[])
         elif size_bytes:
             once_within_s = transfer_timeout_s(size_bytes)
@@ -396,7 +400,9 @@ class Replicator:
             doubt.cancel()
             note(news)
 
-        stored = await self._offers.make(holder, delta, on_news, once_within_s)
+        # Less urgent transfers yield from the offer on, or the holder's first pull would wait behind them.
+        with self._uplink.used_by(self.priority_of(holder)) if is_pulled and size_bytes else contextlib.nullcontext():
+            stored = await self._offers.make(holder, delta, on_news, once_within_s)
         doubt.cancel()
         if stored is None and size_bytes:
             self._overdue[holder] = None
