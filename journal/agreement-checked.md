@@ -74,17 +74,18 @@ The tests plant each, and require a breach.
 
 ## Skipping the write-back of a best
 
-A change of config that has no use for the best does not write a newer one back, except in a joint round (`RunState.due_without_scores`). That came after the model, whose proposers always wrote back. Now they call the real rule,
+A change of config that has no use for the best does not write a newer one back, except in a sole voter's joint round (`RunState.due_without_scores`). That came after the model, whose proposers always wrote back. Now they call the real rule,
 and may do either. One that skips also forgets the best, which allows more than the peers do.
 
-The rule is sound. A best that a read has returned is on a majority already, so only a change of voters needs to move it, and the joint round does. With that exception taken out, the best falls, and that stays as a planted bug.
+The rule is sound. A best that a read has returned is on a majority already, so only a change of voters needs to move it, and [`transferred` carries what the joint round has read](slow-disks.md#fewer-rounds-for-a-leave). If the proposer forgets that, or the exception is taken out, the best falls. Both stay as planted bugs.
 The scenes above that have both a change and a best were counted before this. These were run again, or are new:
 
 | Peers | Scene | Lost disks | States |
 |---|---|---|---|
-| 4 | A voter is replaced while a best is written | 0 | 19,441 |
+| 4 | A voter is replaced while a best is written | 0 | 20,892 |
 | 3 | A founder is joined by two, and a best | 1 | 22,703 |
-| 5 | Two voters are replaced, and a best | 0 | 36,438 |
+| 5 | Two voters are replaced, and a best | 0 | 40,332 |
+| 4 | A replacement and a best | 1 | 2,592,679 |
 | 3 | A change of a setting, and a best | 2 | 203,659 |
 | 4 | A replacement and a best | 1 | 2,402,601 |
 

@@ -8,7 +8,7 @@ A busy disk is always in a sync, so each write waits for up to two. What counts 
 
 ## What helped
 
-**A change of config no longer writes back a best that has moved.** A quorum read repeats its round until all that it read is synced. While a search improves, the best or the floor moves during every round, so each step of Paxos took two. Only new voters, a recovery and the finish need those two values. This took a drain from 12 rounds in a row to 7.
+**A change of config no longer writes back a best that has moved.** A quorum read repeats its round until all that it read is synced. While a search improves, the best or the floor moves during every round, so each step of Paxos took two. Only a founder's first voters, a recovery and the finish need those two values. This took a drain from 12 rounds in a row to 7.
 
 **The window of deliveries widens further for slow disks,** to 1,024 entries or 8 MB, and grows ninefold in a round. It also widens at once if the peer's own disk is slow, since after a cut no holder has answered yet.
 
@@ -21,6 +21,25 @@ A busy disk is always in a sync, so each write waits for up to two. What counts 
 | All three disks slow, after a cut of 45 s | 42 to 44 | 29 to 38 |
 | The same without a cut | Not run | 29 to 41, with the last two attempts below |
 
+## Fewer rounds for a leave
+
+A trace of the 42 s of a drain showed a promise and a proposal (9 s), the hand-over (11 s), another promise and proposal (10 s), and three rounds to bring the state across (11 s).
+
+- **The joint round writes no best back.** What it has read is part of every state that says `transferred`, so it reaches the new voters with that. The [model](agreement-checked.md) refuted the first version in 12 steps: a founder's disk counts as spare from `transferred` on. A sole voter's best is therefore still written back.
+- **The hub promises ahead** while anyone is leaving or waits for a vote, if its disk is slow. To the voters that is a proposer that pauses after its promise, so Paxos is unchanged. The change's first round then writes nothing new, and needs no sync.
+- **Votes wait for a leaver with notice,** since their epoch took 10 s of its 30.
+- **A removal waits for one round for other leavers,** since a notice has no time for a second.
+
+| Simulated | Before | After |
+|---|---|---|
+| The drain above, of which the first change saves one round and the second another | 42 s | 33 s |
+| The same on six other seeds | 40 to 49 s | 30 to 40 s |
+| Syncs of 2 s, three peers joining, and two with 30 s of notice: how many of 24 left, on 12 seeds, with the first two changes | Not run; 4 of 12 on six seeds | 6 |
+| With the third | | 13 |
+| With the fourth | | 16 |
+
+**Rejected: promises that are not synced.** A peer catches up after every restart, so this looked free. But after a power cut, a proposal whose promises were all forgotten could arrive late, and outrank a config that was decided meanwhile.
+
 ## What failed
 
 - **Holding other writes back between the votes of a change,** so that each vote would find an idle disk. The simulated drain took 41 s either way, and a real one took 64 s in place of 41, as the hand-over's writes were held too. The commit is "Try holding other writes back between the votes of a change".
@@ -30,4 +49,7 @@ A busy disk is always in a sync, so each write waits for up to two. What counts 
 
 ## What is left
 
-The aim was a drain within 30 s, and it is missed. Seven rounds of votes and two of hand-over remain, at 4 to 5 s each. A finish on disks that are all slow is alike, with or without a backlog. A proposer that kept its promise from one epoch to the next, as in Multi-Paxos, would save two rounds. A separate file for votes might halve the others, unless the device itself is what is slow. Neither was tried.
+The aim was a drain within 30 s, and it is missed. Five rounds of votes and two of hand-over remain, at 3 to 5 s each, and a notice of 30 s is still often too short. The first promise could go if every change went through a hub that always held one.
+The hand-over could take one round if a leaver stopped taking results when it saw the proposal.
+
+A finish on disks that are all slow is unchanged. Of 37 s after a cut, the last peer took 21 s to be done, the reports took 7 s to sync, and Paxos took 9 s. A separate file for votes might halve each round, unless the device itself is what is slow. It was not tried.

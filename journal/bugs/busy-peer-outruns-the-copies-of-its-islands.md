@@ -6,13 +6,13 @@
 
 **Cause.** A peer stopped only if no disk at all saved its work, and its own did. Each delta took longer than the last, since it held all that was made meanwhile.
 
-**Fix.** Once it has sent over 1 MB at a time, a peer breeds nothing while its newest copy is over 1.5 s old. That holds only while copies move: some holder has confirmed one, or asked for a further batch, in the last 15 s.
+**Fix.** At first, a peer that had sent over 1 MB at a time bred nothing while its newest copy was over 1.5 s old. [Admission](#results-that-each-fill-the-link) has replaced that rule.
 
 **Test.** `tests/peer/test_narrow_uplinks.py`, `test_a_peer_does_not_outrun_the_copies_of_its_islands`. Simulated, the newest copy was up to 37 s old before the fix.
 
 **Cost.** Such a peer evaluates only as fast as its link carries one copy in good time.
 
-**What is left.** The copy is late by about 1.5 s for each time that three copies of the results exceed the link, and by what was bred ahead. So a peer that makes them ten times too fast can still date its state over 15 s back, though only a few seconds of work are lost.
+**What the first rule left.** The copy was late by about 1.5 s for each time that three copies of the results exceed the link, and by what was bred ahead. So a peer that makes them ten times too fast could still date its state over 15 s back, though only a few seconds of work are lost.
 
 **Tried and failed.** The first fix made the peer rest for up to 15 s after a late copy had been *confirmed*. While that copy was under way it bred flat out, so a model that tested the fix still lost 81 s at 30 Mbit/s.
 Rejected: to go by the age of the newest copy alone. A peer that is cut off would then stand idle, and gain nothing by it.
@@ -23,14 +23,45 @@ That case still costs much: with weights of 150 KB, five results a second and ho
 
 ## Results that each fill the link
 
-This is open. Four real peers with three evaluators each made results of 12 MiB in 1 s (slept), on a machine whose cores were overloaded. With links capped at 150 Mbit/s, a peer that lost its disk resumed from state that was 29 s old,
+Four real peers with three evaluators each made results of 12 MiB in 1 s (slept), on a machine whose cores were overloaded. With links capped at 150 Mbit/s, a peer that lost its disk resumed from state that was 29 s old,
 with 4 of its 18 evaluations (one run). At 1 Gbit/s the state was 30 s old in one run of two. In the capped run, evaluations went on for about 20 s after the first results, and then stopped. A late copy stops only the breeding, and the children that were bred ahead are still evaluated.
 
-`tests/known_issues/test_narrow_links.py` simulates it with results of 400 KB. One fix was tried: a peer whose copy is late withdraws its queued children each second, and begins none of them.
+It was simulated with results of 400 KB. One fix was tried first: a peer whose copy is late withdraws its queued children each second, and begins none of them.
 
 | Link | Greatest age of the newest copy, and evaluations in 50 s | With the withdrawal |
 |---|---|---|
 | 0.8 MB/s | 19 s, 39 | 14 s, 35 |
 | 0.4 MB/s | 42 s, 19 | 37 s, 11 |
 
-It was not kept, because the queue is only a part of the cause: 11 results cross the narrower link in 11 s. The rest has not been traced. Migrants, leaders and further copies share that link with the first copy.
+It was not kept, because the queue is only a part of the cause: 11 results cross the narrower link in 11 s. A trace of one peer's uplink, by priority and second, showed the rest. For most of 25 s the first copy got 32 KB of the link's 400 KB a second, or less.
+
+| Cause | Fix |
+|---|---|
+| A leader of up to 500 KB was sent without credit. Hedges kept 3 to 7 s of them in the queue, so every batch seemed slow and slots shrank to their least | Only what the link carries in 0.1 s goes without credit |
+| Nothing bounded the results under way | `saved/admission.py`: what healthy holders lack, and what is under way will add, must cross the link in 4 s. If too much was begun, the queue is withdrawn |
+| A version that gained only a migrant did not count as a first copy. It took 13 s at a sixteenth of a slot, and blocked its holder | Any version newer than every confirmed one does |
+| Further copies yielded to leaders for 30 s, and evaluation stood still meanwhile | After 5 s they go first |
+| The first copy yielded a sixteenth of a slot to entries, and leaders took the link before its first pull | It yields half. Leaders yield from its offer on, and after 3.5 s so do entries that have two copies |
+
+A plain limit on the evaluations under way would idle a machine whose evaluations are long. So each counts only until the link could have carried its result, which spaces their starts and thereby their ends.
+The speed is that of the islands' own batches. To time whole offers would take one holder's slow disk for a narrow link.
+
+These are the greatest ages of any peer's newest copy, simulated, over four or eight seeds. Each row adds to the one above.
+
+| Change | 0.2 MB/s | 0.4 MB/s | 0.8 MB/s |
+|---|---|---|---|
+| None (one peer, one seed) | Not run | 42 s | 19 s |
+| Credit, admission, and half a slot | 38 to 78 s | 17 to 31 s | 12 to 18 s |
+| Migrants, and late further copies | 37 to 39 s | 14 to 17 s | 8 to 12 s |
+| Leaders yield from the offer on, and start with small batches | 22 to 35 s | 10 to 19 s | Not run |
+| Entries yield to a late first copy | 18 to 28 s | 9 to 14 s | Not run |
+
+On real peers with results of 12 MiB and links of 1 Gbit/s, the reproduction passes (one run).
+
+**Tried and failed.** With the first copy always above entries, 14 entries missed their 30 s at 40% packet loss. With a whole slot beside the last copies of entries, those took over 44 s in place of 30.
+At first a holder without any copy did not count, so a peer ran flat out for 20 s after a cut. Beginning only one evaluation for each evaluator until the first result gained 2 s at 0.4 MB/s, and would slow every start.
+
+### What is left
+
+The greatest ages are those of the start, when six or seven results are made before their size is known, and nothing has measured the link. `tests/known_issues/test_narrow_links.py` has that at 0.2 MB/s. Replies to draws of migrants still go without credit.
+Nothing slows the migrants that a peer takes in, or clients' submits. On a full link the *oldest* of the three copies was 15 to 30 s behind, and up to 95 s at 0.2 MB/s. The peer begins nothing meanwhile.

@@ -3,9 +3,10 @@
 import asyncio
 import contextvars
 
-from msgspec.structs import replace
+import msgspec
 
 from evoring.peer.change.command import Command
+from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Wish
 from evoring.peer.quorum.register import Register
 from evoring.peer.waiting import now
@@ -55,11 +56,11 @@ def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_ba
     assert len(waits) == 3  # the proposal, the joint round, and `transferred`
 
 
-def notice_while_a_ring_on_slow_disks_grows(**changes):
+def test_no_epoch_only_grants_votes_while_peers_with_notice_hand_over_on_slow_disks():
     slow, join = SlowDisk(at_s=0, victims="everyone", sync_s=2.0), Join(at_s=5, victims=(8, 9, 10))
     notice = Terminate(at_s=13, victims=(1, 2), leave_within_s=30)
-    return watch(replace(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice)), **changes))
-
-
-def test_a_peer_leaves_within_its_notice_while_a_ring_on_slow_disks_grows():
-    assert len(events(notice_while_a_ring_on_slow_disks_grows(), "left")) == 2
+    run = watch(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice)))
+    configs = [msgspec.convert(event.fields["config"], Config, str_keys=True) for event in events(run, "decided")]
+    leaving = next(config for config in configs if not {1, 2} & set(config.staying) and {1, 2} <= set(config.voters))
+    assert set(leaving.everyone - leaving.voters), "some newcomers wait for a vote"
+    assert not {1, 2} <= set(next(config for config in configs if config.epoch > leaving.epoch).voters)
