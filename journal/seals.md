@@ -45,7 +45,7 @@ A fourth [waited for a member that no longer existed](bugs/backup-waits-for-a-me
 
 A member that has been down since before the losses still makes a backup incomplete, until it is started or retired.
 
-**A paused peer** cost 30 s for each request that met it: a real backup took 60 and 91 s in two tests. A short timeout would fail on slow disks. So the client now asks on the side whether the peer is alive, as it does for commands, and gives up on a silent one after 5 s for the rest of the round.
+**A paused peer** cost 30 s for each request that met it: a real backup took 60 and 91 s in two tests. A short timeout would fail on slow disks. So the client now asks on the side whether the peer is alive, as it does for commands, and gives up on a silent one after 5 s for the rest of the round. A backup of 6 peers then took 5.9 s for 1.1, and 15.9 s if the paused peer was the first address given.
 
 An incomplete backup gets its own seal beside the last whole one. Otherwise an hourly job would replace a good backup with a bad one in the very outage that it is for.
 
@@ -61,7 +61,7 @@ Measured with `tests/ring/backup_at_scale.py` and variants of it, once each. Eva
 
 So it keeps up with an ordinary link, and not with a fast local disk. There the 3 cores were the limit: a megabyte cost the client 5.5 ms and the peers 4.7. An hourly backup costs a one-core peer about 0.003 points. While the first one runs, it takes 3 to 8% of that core.
 
-The 24 peers were also backed up four times while one was killed every 2 s, one in four with its disk. Each backup was whole, after 6 to 16 s. The last was restored on 5 peers in 25 s, with all 63 acknowledged submits and an exact top 1,000.
+The 24 peers were also backed up four times while one was killed every 2 s, one in four with its disk. Each backup was whole, after 6 to 16 s. The last was restored on 5 peers in 25 s, with all 63 acknowledged submits and an exact top 1,000. A repeat on 4 cores, after the fixes above, took 8 to 10 s for each backup and 21 s for the restore.
 
 ## The restore
 
