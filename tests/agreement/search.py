@@ -27,9 +27,9 @@ class Symmetry:
     def __init__(self, model: Model) -> None:
         scene, self._peers = model.scene, model.peers
         named = [range(scene.voters), scene.retired, *(ids for change in scene.changes for ids in change)]
-        if any(change.pass_over for change in scene.changes):
+        if any(change.committee for change in scene.changes):
             voters = peerset.of(range(scene.voters))
-            named += [committee(voters), *(committee(voters, peerset.of(each.pass_over)) for each in scene.changes)]
+            named += [committee(voters), *(committee(voters, peerset.of(each.committee)) for each in scene.changes)]
         self._kinds = [tuple(peer in ids for ids in named) for peer in model.peers]
         self._places = sorted(model.peers, key=self._kinds.__getitem__)
         self._bits = functools.cache(lambda sets: [tuple(each >> peer & 1 for each in sets) for peer in model.peers])

@@ -28,12 +28,12 @@ class Change(NamedTuple):
 
     promote: tuple[int, ...] = ()
     remove: tuple[int, ...] = ()
-    pass_over: tuple[int, ...] = ()  # for the committee; a change without any restores the usual one
+    committee: tuple[int, ...] = ()  # a change without any restores the usual one
 
     def of(self, config: Config, name: str) -> Config:
         changed = config.changed(self.promote, voter=True).without(self.remove)
         return replace(
-            changed, settings=config.settings | {name: True}, passed_over=peerset.pack(peerset.of(self.pass_over))
+            changed, settings=config.settings | {name: True}, committee=peerset.pack(peerset.of(self.committee))
         )
 
 

@@ -19,7 +19,8 @@ def scene(monkeypatch):
     monkeypatch.setattr(quorums, "READ_QUORUM", VOTERS // 2)
     monkeypatch.setattr(quorums, "SPARE", 0)
     quorums.committee.cache_clear()
-    yield Scene(VOTERS, changes=(Change(pass_over=tuple(quorums.committee(peerset.of(range(VOTERS))))),), best=True)
+    others = (voters := peerset.of(range(VOTERS))) - quorums.committee(voters)
+    yield Scene(VOTERS, changes=(Change(committee=tuple(quorums.committee(others))[:1]),), best=True)
     quorums.committee.cache_clear()
 
 

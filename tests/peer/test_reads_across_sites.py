@@ -1,6 +1,7 @@
 """Reads wait for the peers that they ask, however far away, and poll the ring only when the best has changed."""
 
 from collections import Counter
+from random import Random
 
 import msgspec
 import pytest
@@ -10,7 +11,7 @@ from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.quorum.best import BestReader
-from evoring.peer.quorum.committee import committee, next_passed_over
+from evoring.peer.quorum.committee import committee, meets_every_read_quorum, next_committee
 from evoring.proving.faults import Fault
 from evoring.proving.history import Call
 from evoring.proving.workload import Shape
@@ -51,7 +52,7 @@ def test_with_a_few_peers_far_away_get_names_every_holder_and_the_committee_conf
 
 
 def test_the_committee_passes_over_a_site_for_as_long_as_it_is_down(monkeypatch):
-    passed_over = []
+    named = []
     cut = [{"kind": "partition", "at_s": 1, "for_s": 28, "victims": list(range(16))}]
     _, polls = read(
         monkeypatch,
@@ -59,10 +60,10 @@ def test_the_committee_passes_over_a_site_for_as_long_as_it_is_down(monkeypatch)
         0.06,
         40,
         cut,
-        lambda nodes: 47 in nodes and passed_over.append(nodes[47].ctx.config.passed_over),
+        lambda nodes: 47 in nodes and named.append(peerset.unpack(nodes[47].ctx.config.committee)),
     )
     assert sum(polls[second] for second in range(20, 28)) <= 3
-    assert peerset.pack(peerset.of(range(16))) in passed_over and not passed_over[-1]
+    assert any(len(each) == 24 and min(each) >= 16 for each in named) and not named[-1]
 
 
 @pytest.mark.parametrize(
@@ -71,7 +72,27 @@ def test_the_committee_passes_over_a_site_for_as_long_as_it_is_down(monkeypatch)
 )
 def test_only_a_large_and_lasting_loss_in_a_large_ring_changes_the_committee(voters, down, long_down, is_passed_over):
     voters, down, long_down = (peerset.of(range(count)) for count in (voters, down, long_down))
-    passed_over = next_passed_over(voters, NOBODY, down, long_down)
-    assert passed_over == (down if is_passed_over else NOBODY)
-    assert len(committee(voters, passed_over) - passed_over) == 24
-    assert next_passed_over(voters, passed_over, down, long_down) == passed_over
+    named = next_committee(voters, NOBODY, down, long_down, lambda _: "")
+    assert bool(named) == is_passed_over and not named & down
+    assert len(committee(voters, named)) == 24
+    assert next_committee(voters, named, down, long_down, lambda _: "") == named
+
+
+@pytest.mark.parametrize("zones", [2, 3, 6, 8])
+def test_each_zone_has_its_share_of_the_committee(zones):
+    for seed in range(20):
+        zone_of = [str(peer % zones) for peer in range(240)]
+        Random(seed).shuffle(zone_of)
+        voters = peerset.of(range(240))
+        named = next_committee(voters, NOBODY, NOBODY, NOBODY, zone_of.__getitem__)
+        assert set(Counter(zone_of[peer] for peer in committee(voters, named)).values()) == {24 // zones}
+        assert meets_every_read_quorum(peerset.of(peer for peer in voters if zone_of[peer] != "0"), voters, named)
+
+
+def test_a_committee_with_a_former_voter_gives_way_to_another_that_is_up():
+    voters, down = peerset.of(range(600)), peerset.of(range(200))
+    named = next_committee(voters, NOBODY, down, down, lambda _: "")
+    voters -= peerset.of([max(named)])
+    assert not committee(voters, named) - voters
+    following = next_committee(voters, named, down, NOBODY, lambda _: "")
+    assert committee(voters, following) == following and not following & down

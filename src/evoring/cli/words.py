@@ -253,7 +253,8 @@ def _copies(status: Status) -> str:
     rest = (
         "" if lost and not status.missing_copies else missing + files + " that live peers know of" * bool(status.absent)
     )
-    return "; ".join(filter(None, (f"{status.copies} of each archive entry", lost, rest)))
+    at_risk = f"every known copy of {status.entries_at_risk:,} is in one zone" if status.entries_at_risk else ""
+    return "; ".join(filter(None, (f"{status.copies} of each archive entry", lost, at_risk, rest)))
 
 
 def _token(status: Status) -> str:

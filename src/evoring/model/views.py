@@ -267,6 +267,7 @@ class Status(View, frozen=True):
     lost_entries: int = 0  # an estimate of the acknowledged entries that have no copy on any member
     zones: tuple[Zone, ...] = ()  # none if no member has a label
     lost_zone: LostZone | None = None
+    entries_at_risk: int = 0  # acknowledged entries whose known copies are all in one zone
 
     @property
     def absent(self) -> list[int]:

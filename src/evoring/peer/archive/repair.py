@@ -85,6 +85,22 @@ class Repair(Keeper[Span, Version]):
                 missing += len(segment.entries)
         return missing
 
+    def entries_at_risk(self) -> int:
+        """Acknowledged entries whose known copies are in one zone. The first holder that has a segment counts it."""
+        ctx, count = self._ctx, 0
+        for span, segment in (
+            self._archive.segments.items() if len(ctx.config.zones) > 1 or ctx.config.lost_zone else ()
+        ):
+            unable = self._unable(span) - {ctx.me}
+            sure = [
+                peer
+                for peer in self.holders(span)
+                if peer not in unable and (peer == ctx.me or self._confirmation(span, peer))
+            ]
+            if sure[:1] == [ctx.me] and len(set(map(ctx.config.zone_of, sure))) == 1:
+                count += segment.archived
+        return count
+
     def are_enough(self, span: Span, holders: list[int]) -> bool:
         """For an acknowledgement: all the copies, and in two zones unless only one can be reached or has room (P9)."""
         willing = [*holders, *set(self.holders(span)) - self._unable(span)] if len(holders) > 1 else holders

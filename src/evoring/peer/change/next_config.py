@@ -17,7 +17,7 @@ from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.membership.place import NOWHERE, Place
 from evoring.peer.membership.totals import Account
-from evoring.peer.quorum.committee import next_passed_over
+from evoring.peer.quorum.committee import next_committee
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message
 
@@ -88,10 +88,10 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     if removed:
         following = removing(following, list(removed), list(removed & retired), seen.totals)
     following = lost_zones.forgotten_if_replaced(following)
-    passed_over = peerset.unpack(config.passed_over)
-    if (wanted := next_passed_over(voters, passed_over, voters - seen.up, seen.long_down)) != passed_over:
-        following = replace(following, passed_over=peerset.pack(wanted))
     following = following.placed(seen.places) if seen.places else following
+    named = peerset.unpack(config.committee)
+    if (wanted := next_committee(voters, named, voters - seen.up, seen.long_down, following.zone_of)) != named:
+        following = replace(following, committee=peerset.pack(wanted))
     return _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
 
 

@@ -105,8 +105,8 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     skips: int = 0  # no longer used
     generation: int = 0  # each `recover` draws another at random
     origins: tuple[tuple[int, int], ...] = ()  # the latest generations that led here, each with its last epoch that did
-    passed_over: bytes = b""  # voters that are kept out of the committee; see `quorum.committee`
-    previously_passed_over: bytes = b""
+    committee: bytes = b""  # empty if it follows from the ids of the voters; see `quorum.committee`
+    previous_committee: bytes = b""
     lost_zone: LostZone | None = None
 
     @classmethod
@@ -237,7 +237,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
             epoch=epoch,
             ancestors=ancestors,
             previous_voters=peerset.pack(before.voters),
-            previously_passed_over=before.passed_over,
+            previous_committee=before.committee,
         )
 
     def joined(self, newcomers: Iterable[Newcomer]) -> "Config":

@@ -42,7 +42,7 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
     @classmethod
     def on(cls, config: Config) -> "Agreement":
         has_same_voters = peerset.unpack(config.previous_voters) in (NOBODY, config.voters)
-        return cls(config.version, transferred=has_same_voters and config.passed_over == config.previously_passed_over)
+        return cls(config.version, transferred=has_same_voters and config.committee == config.previous_committee)
 
     @property
     def is_at_rest(self) -> bool:
@@ -72,6 +72,6 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
         return (config.voters,) if self.transferred else (config.voters, peerset.unpack(config.previous_voters))
 
     def committees(self, config: Config) -> list[tuple[PeerSet, PeerSet]]:
-        """A quorum meets the committee of each electorate, which is given with the voters that it passes over."""
-        passed_over = map(peerset.unpack, (config.passed_over, config.previously_passed_over))
-        return list(zip(self.electorates(config), passed_over, strict=False))
+        """A quorum meets the committee of each electorate, which is given with the one that its config names."""
+        named = map(peerset.unpack, (config.committee, config.previous_committee))
+        return list(zip(self.electorates(config), named, strict=False))

@@ -365,7 +365,7 @@ class Register:
         """The last committed run state, if a read quorum has it and nothing newer. It asks only the committee."""
         members, run_state = self._ctx.members, self.last_committed
         voters, electorates = members.config.voters, members.electorates
-        asked = committee(voters, peerset.unpack(members.config.passed_over)) & members.up & self.required_voters
+        asked = committee(voters, peerset.unpack(members.config.committee)) & members.up & self.required_voters
         needed = read_quorum(voters)
         if run_state != self.run_state or not run_state.agreement.transferred or len(asked) < needed:
             return None

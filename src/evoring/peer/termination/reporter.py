@@ -127,6 +127,7 @@ class ProgressReporter:
             settled_claims=self._replicator.settled_claims,
             missing_copies=self._repair.missing_copies(),
             missing_files=self._history.missing_copies,
+            entries_at_risk=self._repair.entries_at_risk(),
             disk_fails=ctx.store.trouble is not None,
             outcome=OUTCOMES.index(report.outcome),
             started=ctx.began,

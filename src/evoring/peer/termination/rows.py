@@ -56,6 +56,7 @@ class Row(Message, frozen=True, gc=False):
     reported: float = 0.0  # when, by the ring's clock
     cells_held: tuple[Cells, ...] = ()  # for this and the next, see `archive.losses`
     doubts_its_segment: bool = False
+    entries_at_risk: int = 0  # whose known copies are in one zone
 
     @property
     def totals(self) -> Totals:
