@@ -43,13 +43,15 @@ Real workers and no sleep, on a busy machine, with a project of 1,000 files. One
 | Writes nothing | 140 µs | 153 µs, which is within the noise. The added call alone takes 1.1 µs |
 | Appends to a log | 350 µs | 430 µs |
 | Writes the same file | 680 µs | 980 µs |
-| Writes a file with a new name | 0.6 ms | 24 ms with a new worker each time; 1.1 ms as built |
+| Writes a file with a new name, and runs no program | 0.6 ms | 24 ms with a new worker each time; 1.1 ms as built |
 | The same, in a problem that cannot be forked | 0.8 ms | 53 ms with a load that does nothing; 1.2 ms as built |
 | Writes nothing, beside 20,000 declared files | 164 µs | 150 µs |
 | A worker's first program, beside 20,000 declared files in the project | 2 ms | 2 s, which the timeout does not count |
 
 Unique names are ordinary, so a new name counts as a repeat of a like one: the two differ in a number, or in a long part of equal length.
 A cache with a file for each key looks the same. But a call that counts on a cleared file makes fewer files, or names that file to Python or to a program, and either has it made again.
+That rule first covered every call, and gave a wrong score: a call made one new file, while `cat 1.?` missed a remembered one. No event tells of a file that a program has not found.
+So a call that runs a program and leaves a new name now costs a new worker, 24 ms or a whole load. A folder in `outputs` or from `tempfile` avoids that. Native code in the worker could miss a file in the same way; no such case is known.
 Leaving new files in place until something opens one was rejected, because inotify does not see `os.path.exists`.
 The links of an unfolded folder are hard links to one set for each peer, so that evaluators do not multiply the inodes.
 
@@ -83,7 +85,6 @@ A walk starts Python, which took a `find` from 5 to 24 ms on a busy machine. A p
 |---|---|
 | Another program skips links, or `find` tests sizes from above the data | Only a copy, a mount or a hard link is a real file |
 | A program opens its own log for appending | Its events are those of a report that is overwritten |
-| A call makes as many new files as any before, and a program also reads a remembered one whose name is not in its command | No event tells of a file that was not found. The only cure is a new worker after each new name, at 24 ms or a whole load |
 | A program that outlives evaluations keeps one of many declared files mapped, and it is edited from afar | Its reads make no event. The look for 1% of the time stays as the net |
 | A native `rename` into an output fails with `EXDEV` | The kernel refuses it across file systems, and across bind mounts too. Private folders on the project's would often be on NFS, where a stall stops every evaluation. A local stand-in for the output would not be shared while the call runs. Python's renames and `mv` work |
 

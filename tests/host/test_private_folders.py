@@ -123,12 +123,17 @@ async def test_a_file_that_the_problem_makes_only_once_is_there_for_each_evaluat
         assert await scores(pool, *[f"{once}, shell('touch out'), {read}"] * 4) == [5] * 4
 
 
+@pytest.mark.parametrize("command", ["touch out run_{}.txt", "mkdir {0}; touch {0}/out", "mktemp -p ."])
+@on_uvloop
+async def test_a_programs_files_with_new_names_are_cleared(home, command):
+    with a_pool(home, ALONE) as pool:
+        (first,) = await scores(pool, look := "len(os.listdir())")
+        assert await scores(pool, *(f"({look}, shell('{command.format(x)}'))[0]" for x in range(6))) == [first] * 6
+
+
 @pytest.mark.parametrize(
     "write",
     [
-        "shell('touch out run_{}.txt')",
-        "shell('mkdir {0}; touch {0}/out')",
-        "shell('mktemp -p .')",
         "Path(__import__('tempfile').mkdtemp(dir='.'), 'out').touch()",
         "Path(str(__import__('uuid').uuid4())).touch()",
     ],
@@ -141,7 +146,12 @@ async def test_files_with_new_names_are_cleared_and_cost_no_worker(home, write):
 
 
 @pytest.mark.parametrize(
-    ("keys", "read"), [([(1,), (2,), (3, 1)], "shell(f'cat {key}.x')"), ([(1, 2), (3, 1)], "shell(f'cat {key}.?')")]
+    ("keys", "read"),
+    [
+        ([(1,), (2,), (3, 1)], "shell(f'cat {key}.x')"),
+        ([(1, 2), (3, 1)], "shell(f'cat {key}.?')"),
+        ([(1,), (2, 1)], "shell(f'cat {key}.?')"),
+    ],
 )
 @on_uvloop
 async def test_a_cache_with_a_file_for_each_key_is_there_when_the_problem_remembers_it(home, keys, read):

@@ -43,16 +43,6 @@ async def test_an_undeclared_log_that_a_program_opens_itself_loses_no_line(home)
     demand(kept(home, "log") == ["012"], f"it kept {kept(home, 'log')}")
 
 
-@known("no event tells of a file that a program has not found")
-@on_uvloop
-async def test_a_program_finds_a_remembered_file_in_a_call_that_also_makes_a_new_one(home):
-    fill = "os.known.get(key) or os.known.update({key: Path(f'{key}.x').write_text('1')})"
-    with a_pool(home, "os.known = {}") as pool:
-        codes = (f"sum(len(({fill}, shell(f'cat {{key}}.?'))[1]) for key in {keys})" for keys in ([1], [2, 1]))
-        found = await scores(pool, *codes)
-    demand(found == [1, 2], f"it scored {found}")
-
-
 @known("reading a mapping makes no event, and only the evaluator's own mappings are known")
 @on_uvloop
 async def test_an_edit_from_afar_of_a_file_that_a_lasting_program_has_mapped_is_in_no_score(home):

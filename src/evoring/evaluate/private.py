@@ -48,6 +48,7 @@ class PrivateFolder:
         self._logs: set[str] = set()  # those that Python last opened for appending
         self._shell_logs: set[str] = set()  # without their folders. They are cleared, since a score may come from one
         self._new_names = NewNames()
+        self._has_run_a_program = False  # since the last `tidy`
         self.holds_state = False  # a file was updated in place, so the problem's memory may mirror it
         shutil.rmtree(slot / "loaded", ignore_errors=True)
         self.restore()
@@ -73,6 +74,7 @@ class PrivateFolder:
         self._watch_folders(found)
 
     def note(self, use: Use, path: str) -> None:
+        self._has_run_a_program |= use is Use.RUN
         if use is Use.LOG:
             self._shell_logs.add(os.path.basename(path))
         elif path.startswith(self._prefix) and use not in (Use.REMOVE, Use.MENTION):
@@ -90,6 +92,7 @@ class PrivateFolder:
         A file stays while the problem holds it open for writing, and so does a log to which Python has only appended.
         A new file may go by the name of an earlier call's; see `new_names`.
         """
+        has_run_a_program, self._has_run_a_program = self._has_run_a_program, False
         if (changes := self._watch.changes()) == {} and not self._uses:
             return ()
         uses, self._uses = self._uses, {}
@@ -113,6 +116,8 @@ class PrivateFolder:
             if undone:
                 self._watch.changes()  # which are our own
             self._watch_folders(found | wanted)
+        if has_run_a_program:  # it may have looked for a cleared file, and no event tells of one that was not found
+            return undone
         made = {name for name in undone if name not in wanted}
         return {*undone} - made | self._new_names.as_repeats(made, uses.keys() - found.keys())
 
