@@ -319,7 +319,7 @@ def test_it_shows_each_zone_and_the_one_that_is_lost(page, small):
     visit(page, small)
     rows = [
         "closthad 5\N{EN DASH}",
-        "<b>a</b>needed for a majority6 / 648",
+        "<b>a</b>must stay up6 / 648",
         "(no label)can be lost3 / 312",
         "dmostly down1 / 34",
     ]

@@ -65,7 +65,7 @@ function showZones({ zones = [], lost_zone: lost, margin }, isLive) {
   const verdict = ({ peers, up, is_outlasted: isOutlasted }) => {
     if (!isLive || margin < 0) return badge("unknown", "not known");
     if (2 * up < peers) return badge("down", up ? "mostly down" : "down");
-    return isOutlasted ? badge("up", "can be lost") : badge("degraded", "needed for a majority");
+    return isOutlasted ? badge("up", "can be lost") : badge("degraded", "must stay up");
   };
   const row = (zone) => [zone.name, named(zone.name), verdict(zone), `${count(zone.up)} / ${count(zone.peers)}`, count(zone.evaluators)];
   const gone = lost ? [[`/${lost.name}`, named(lost.name), badge("down", "lost"), `had ${count(lost.peers)}`, "–"]] : [];
