@@ -113,3 +113,12 @@ groups:
           severity: warning
         annotations:
           summary: Run {{ $labels.run }} has retired a zone that is neither back nor replaced; see `evoring status`.
+
+      - alert: EvoringEntriesInOneZone
+        # After a zone is lost or comes back, copies take a while to move.
+        expr: min by (run) (evoring_ring_entries_at_risk) > 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: Entries of run {{ $labels.run }} have been in one zone only for 30 minutes; see `evoring status`.

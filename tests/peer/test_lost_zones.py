@@ -9,6 +9,7 @@ from evoring.cli import words
 from evoring.model.health import health
 from evoring.model.search import MemberSettings
 from evoring.peer import status
+from evoring.peer.change import standing_order
 from evoring.peer.change.lost_zones import may_retire
 from evoring.peer.change.next_config import Seen, next_config
 from evoring.peer.membership import peerset
@@ -186,3 +187,21 @@ def test_the_status_tells_of_each_zone_and_its_advice_works():
     scraped = metrics.render(metrics.Readings(said[round(run.zero_s) + 19][1], lost), "r", 0.0).decode()
     for line in ('lost{run="r",zone="zone0"} 2', 'outlasted{run="r",zone="zone3"} 0', 'up{run="r",zone="zone1"} 2'):
         assert f"evoring_ring_zone_{line}" in scraped
+
+
+@pytest.mark.parametrize("is_recovering", [False, True])
+def test_a_peer_that_is_cut_off_as_it_retires_one_zone_adds_none_to_what_the_others_retire(monkeypatch, is_recovering):
+    """The first zone returns at that very moment, so that the other side has a majority and knows of no order."""
+
+    def cuts(at_s, zone):
+        first = Partition(at_s=1, for_s=at_s - 1, victims=(8, 9))
+        second = Partition(at_s=at_s, for_s=20, victims=(2 * zone, 2 * zone + 1))
+        restarts = [Terminate(at_s=4, for_s=1, victims=(2, 3, 4, 5, 6))] * is_recovering
+        return zoned(10, 5, first, second, *restarts, duration_s=45)
+
+    monkeypatch.setattr(standing_order, "ACTORS", 1)
+    order = events(run := watch(cuts(20, 1)), "retired")[0]
+    run, configs = followed(cuts(order.time - run.zero_s - 3e-4, order.peer // 2))
+    assert events(run, "retired")[0].time == order.time
+    assert min(len(config.zones) for config in configs) == 4
+    assert set(configs[-1].retired) == {order.peer, order.peer ^ 1}

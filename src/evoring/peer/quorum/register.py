@@ -482,7 +482,9 @@ class Register:
     def _carried_over_to(self, config: Config) -> RunState:
         before, settings = self._ctx.config, configured(self._ctx.run_file, config.settings).archive
         takes_part = self._ctx.me in config.by_id and config.has_inherited(before.generation, before.epoch)
-        return self.run_state.carried_over(before, config, settings, takes_part)
+        carried = self.run_state.carried_over(before, config, settings, takes_part)
+        # A retirement that no other peer has heard of may be of a second zone; see `change.standing_order`.
+        return replace(carried, retired=b"") if config.lost_zone and config.is_retired(self._ctx.me) else carried
 
     def _trimmed(self, run_state: RunState) -> RunState:
         return run_state.among(self._ctx.members.counted)
