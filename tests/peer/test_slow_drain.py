@@ -3,10 +3,10 @@
 import asyncio
 import contextvars
 
-import msgspec
+from msgspec.structs import replace
 
 from evoring.peer.change.command import Command
-from evoring.peer.membership.config import Config
+from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.membership.members import Wish
 from evoring.peer.quorum.register import Register
 from evoring.peer.waiting import now
@@ -56,11 +56,22 @@ def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_ba
     assert len(waits) == 3  # the proposal, the joint round, and `transferred`
 
 
-def test_no_epoch_only_grants_votes_while_peers_with_notice_hand_over_on_slow_disks():
+def test_votes_wait_while_peers_with_notice_hand_over_on_slow_disks(monkeypatch):
+    wishes_of, is_vote_considered = Coordinator._wishes, []
+
+    def note(coordinator):
+        members, wishes = coordinator._ctx.members, wishes_of(coordinator)
+        wished = {row.peer: row.wish for row in members.table()}
+        is_handing_over = any(wished.get(peer) == Wish.LEAVE and not members.stays(peer) for peer in (1, 2))
+        if is_handing_over and coordinator._has_slow_disks and 8 in wished:  # as if a newcomer had just caught up
+            rows = [replace(row, wish=Wish.VOTE) if row.peer == 8 else row for row in members.table()]
+            with monkeypatch.context() as patch:
+                patch.setattr(type(members), "table", lambda _: rows)
+                is_vote_considered.append(8 in wishes_of(coordinator))
+        return wishes
+
+    monkeypatch.setattr(Coordinator, "_wishes", note)
     slow, join = SlowDisk(at_s=0, victims="everyone", sync_s=2.0), Join(at_s=5, victims=(8, 9, 10))
     notice = Terminate(at_s=13, victims=(1, 2), leave_within_s=30)
-    run = watch(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice)))
-    configs = [msgspec.convert(event.fields["config"], Config, str_keys=True) for event in events(run, "decided")]
-    leaving = next(config for config in configs if not {1, 2} & set(config.staying) and {1, 2} <= set(config.voters))
-    assert set(leaving.everyone - leaving.voters), "some newcomers wait for a vote"
-    assert not {1, 2} <= set(next(config for config in configs if config.epoch > leaving.epoch).voters)
+    watch(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice)))
+    assert is_vote_considered and not any(is_vote_considered)
