@@ -28,12 +28,12 @@ class Change(NamedTuple):
 
     promote: tuple[int, ...] = ()
     remove: tuple[int, ...] = ()
-    pass_over: tuple[int, ...] = ()  # for the committee; a change without any restores the usual one
+    committee: tuple[int, ...] = ()  # a change without any restores the usual one
 
     def of(self, config: Config, name: str) -> Config:
         changed = config.changed(self.promote, voter=True).without(self.remove)
         return replace(
-            changed, settings=config.settings | {name: True}, passed_over=peerset.pack(peerset.of(self.pass_over))
+            changed, settings=config.settings | {name: True}, committee=peerset.pack(peerset.of(self.committee))
         )
 
 
@@ -84,7 +84,8 @@ class States:
         return self.number(self.real[one].merge(self.real[other]))
 
     def _may_skip_the_write_back(self, written: int, read: int) -> bool:
-        return self.real[written].dominates(self.real[written].due_without_scores(self.real[read]))
+        state = self.real[written]
+        return state.dominates(state.due_without_scores(self.real[read], self.configs[state.agreement.version]))
 
     def promise(self, known: int, count: int) -> int:
         agreement = replace(self.real[known].agreement, promised=(count, 0))

@@ -1,13 +1,20 @@
 """A drain is two changes of config and a hand-over, and each of their steps waits for the disks."""
 
 import asyncio
+import contextvars
+
+from msgspec.structs import replace
 
 from evoring.peer.change.command import Command
-from evoring.proving.faults import SlowDisk
+from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.membership.members import Wish
+from evoring.peer.quorum.register import Register
+from evoring.peer.waiting import now
+from evoring.proving.faults import Join, SlowDisk, Terminate
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow
 from tests.peer.test_history_copies import SMALL
-from tests.peer.watched import calm, events, evolving
+from tests.peer.watched import calm, events, evolving, watch
 
 
 def drain_on_slow_disks_s():
@@ -25,3 +32,46 @@ def drain_on_slow_disks_s():
 
 def test_a_best_that_keeps_moving_does_not_double_the_rounds_of_a_drain():
     assert drain_on_slow_disks_s() < 52
+
+
+def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back(monkeypatch):
+    quorum_round, read, waits = Register.quorum_round, Register.read_with_writeback, []
+    changing = contextvars.ContextVar("changing", default=False)
+
+    async def note_the_caller(register, *arguments, **options):
+        changing.set(len(arguments) > 3)  # only a change says whether it needs the scores
+        return await read(register, *arguments, **options)
+
+    async def note_a_wait(register, *arguments, **options):
+        began, wishes = now(), {row.wish for row in register._ctx.members.table()}
+        is_removal = Wish.GO in wishes or len(register._ctx.config.members) == 6
+        replies = await quorum_round(register, *arguments, **options)
+        if changing.get() and is_removal and now() - began > 1 and not register.run_state.stop_reason:
+            waits.append(now() - began)
+        return replies
+
+    monkeypatch.setattr(Register, "read_with_writeback", note_the_caller)
+    monkeypatch.setattr(Register, "quorum_round", note_a_wait)
+    drain_on_slow_disks_s()
+    assert len(waits) == 3  # the proposal, the joint round, and `transferred`
+
+
+def test_votes_wait_while_peers_with_notice_hand_over_on_slow_disks(monkeypatch):
+    wishes_of, is_vote_considered = Coordinator._wishes, []
+
+    def note(coordinator):
+        members, wishes = coordinator._ctx.members, wishes_of(coordinator)
+        wished = {row.peer: row.wish for row in members.table()}
+        is_handing_over = any(wished.get(peer) == Wish.LEAVE and not members.stays(peer) for peer in (1, 2))
+        if is_handing_over and coordinator._has_slow_disks and 8 in wished:  # as if a newcomer had just caught up
+            rows = [replace(row, wish=Wish.VOTE) if row.peer == 8 else row for row in members.table()]
+            with monkeypatch.context() as patch:
+                patch.setattr(type(members), "table", lambda _: rows)
+                is_vote_considered.append(8 in wishes_of(coordinator))
+        return wishes
+
+    monkeypatch.setattr(Coordinator, "_wishes", note)
+    slow, join = SlowDisk(at_s=0, victims="everyone", sync_s=2.0), Join(at_s=5, victims=(8, 9, 10))
+    notice = Terminate(at_s=13, victims=(1, 2), leave_within_s=30)
+    watch(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice)))
+    assert is_vote_considered and not any(is_vote_considered)

@@ -5,7 +5,8 @@ restart like the rest, and an acceptor has no logic of its own. A proposer write
 that quorum had (`Register.read_with_writeback`), and asks `advance` what to write next:
 
 1. *transferred*, if the epoch is new. Until then a quorum is a majority of the previous voters and of the present ones,
-   so that round has brought the run state across, and has told the previous voters that their epoch is over;
+   so that round has read their run state, and has told the previous voters that their epoch is over. What it has read
+   needs no writing back first, with one exception, since it is part of every state that says *transferred*;
 2. its promise;
 3. its proposal: the config that was last accepted, or its own if there is none;
 4. the next epoch, if nobody has promised more meanwhile.
@@ -41,7 +42,7 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
     @classmethod
     def on(cls, config: Config) -> "Agreement":
         has_same_voters = peerset.unpack(config.previous_voters) in (NOBODY, config.voters)
-        return cls(config.version, transferred=has_same_voters and config.passed_over == config.previously_passed_over)
+        return cls(config.version, transferred=has_same_voters and config.committee == config.previous_committee)
 
     @property
     def is_at_rest(self) -> bool:
@@ -71,6 +72,6 @@ class Agreement(msgspec.Struct, array_like=True, frozen=True):
         return (config.voters,) if self.transferred else (config.voters, peerset.unpack(config.previous_voters))
 
     def committees(self, config: Config) -> list[tuple[PeerSet, PeerSet]]:
-        """A quorum meets the committee of each electorate, which is given with the voters that it passes over."""
-        passed_over = map(peerset.unpack, (config.passed_over, config.previously_passed_over))
-        return list(zip(self.electorates(config), passed_over, strict=False))
+        """A quorum meets the committee of each electorate, which is given with the one that its config names."""
+        named = map(peerset.unpack, (config.committee, config.previous_committee))
+        return list(zip(self.electorates(config), named, strict=False))
