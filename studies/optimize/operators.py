@@ -43,8 +43,8 @@ def search(
         if len(queue) == under_way or len(seen) == evaluations:
             islands.add_result(*queue.popleft())
             continue
-        island = islands.next_island()
-        parents = () if islands.lacks_founders(island) else islands.parents(island)
+        (island,) = islands.next_islands(1)
+        parents = () if islands.lacks_founders(island) else islands.parents(island, 1)[0]
         bred = problem.breed([seen[each.id] for each in parents], rng) if parents else problem.random(rng)
         if (id := structure_id(bred)) not in seen:
             structure, origin = msgspec.json.encode(bred), Origin(0, 0, "", parents[0].lineage if parents else id.hex())

@@ -23,8 +23,8 @@ class NoRestarts(Today):
 
 
 class EqualShares(Today):
-    def next_island(self) -> int:
-        return self._rng.randrange(self.count)
+    def next_islands(self, children: int) -> list[int]:
+        return self._rng.choices(range(self.count), k=children)
 
 
 class SteadyDraws(Today):

@@ -13,8 +13,8 @@ class Today(Islands):
         super().__init__(IslandSettings(**settings), 1.0, rng)
 
     def plan(self) -> tuple[int, tuple[Any, ...]]:
-        island = self.next_island()
-        return island, () if self.lacks_founders(island) else self.parents(island)
+        (island,) = self.next_islands(1)
+        return island, () if self.lacks_founders(island) else self.parents(island, 1)[0]
 
     def is_sheltered(self, ring: Ring, me: int) -> bool:
         return bool(self.sheltered_group(me, 1, len(ring.peers)))

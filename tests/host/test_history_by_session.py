@@ -36,7 +36,7 @@ class Process:
 
     def make(self, count, has_rows=True):
         for _ in range(count):
-            self.state.count_evaluation(output := Failed(0, "raised", "", 0.0))
+            self.state.count_failure(output := Failed(0, "raised", "", 0.0))
             if has_rows:
                 job = Evaluate(0, bytes(16), b"{}", (), peer=0)
                 self.log.add(job, output, self.state.evaluations, self.session, self.state.made)

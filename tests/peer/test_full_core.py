@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.rpc.health import Health
-from evoring.peer.search.breeder import Breeder
+from evoring.peer.search.outcomes import Outcomes
 from tests.peer.test_waiting import run
 from tests.peer.watched import calm, watch
 
@@ -44,10 +44,10 @@ def test_one_pause_is_no_full_core():
 
 
 def test_a_result_that_was_handed_over_late_is_overdue_by_its_true_age(monkeypatch):
-    on_evaluated, post, overdue = Breeder._on_evaluated, Outbox.post, []
+    on_results, post, overdue = Outcomes.on_results, Outbox.post, []
 
-    def hand_over_late(breeder, output):
-        asyncio.get_running_loop().call_later(2, on_evaluated, breeder, output)
+    def hand_over_late(outcomes, outputs):
+        asyncio.get_running_loop().call_later(2, on_results, outcomes, list(outputs))
 
     def note_post(outbox, record, **named):
         post(outbox, record, **named)
@@ -55,7 +55,7 @@ def test_a_result_that_was_handed_over_late_is_overdue_by_its_true_age(monkeypat
             overdue.append(outbox.best_overdue() >= outbox.rank(record))
 
     lag_always(monkeypatch, 0.03)
-    monkeypatch.setattr(Breeder, "_on_evaluated", hand_over_late)
+    monkeypatch.setattr(Outcomes, "on_results", hand_over_late)
     monkeypatch.setattr(Outbox, "post", note_post)
     watch(calm(3, duration_s=10, settle_s=5), must_pass=False)
     assert overdue and all(overdue)

@@ -29,8 +29,8 @@ def process(session, *versions):
 
 def fail(state, times):
     for _ in range(times):
-        state.count_evaluation(Failed(0, "raised", "", 0.0))
-        state.count_evaluation(Failed(0, "pruned", "", 0.0, infeasible=True, pruned={}))
+        state.count_failure(Failed(0, "raised", "", 0.0))
+        state.count_failure(Failed(0, "pruned", "", 0.0, infeasible=True, pruned={}))
     return state.snapshot(())
 
 

@@ -14,7 +14,7 @@ def test_the_best_of_the_island_follow_the_two_winners():
         islands = Islands(IslandSettings(count=1, parents=parents), -1, Random(0))
         for number in (3, 0, 5, 1, 4, 2):
             islands.add(0, seal(structure_id(number), canonical(number), (), Result(number)))
-        first, second, *rest = [record.fitness for record in islands.parents(0)]
+        first, second, *rest = [record.fitness for record in islands.parents(0, 1)[0]]
         assert first <= second
         assert rest == expected
 

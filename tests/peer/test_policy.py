@@ -32,8 +32,8 @@ def evolve(islands, children, fitness):
     """Gives each result with its island. `fitness(island, parents)` scores a child."""
     made = []
     for _ in range(children):
-        island = islands.next_island()
-        parents = () if islands.lacks_founders(island) else islands.parents(island)
+        (island,) = islands.next_islands(1)
+        parents = () if islands.lacks_founders(island) else islands.parents(island, 1)[0]
         made.append((island, result(fitness(island, parents), parents)))
         islands.add_result(*made[-1], parents)
     return made
@@ -61,7 +61,7 @@ def test_a_stalled_open_island_breeds_from_more_members_and_leaves_most_children
         islands.add_migrant(result(fitness))
 
     def least_first_parent():
-        return min(islands.parents(OPEN)[0].fitness for _ in range(500))
+        return min(parents[0].fitness for parents in islands.parents(OPEN, 500))
 
     assert least_first_parent() == 192
     made = evolve(islands, 8000, lambda island, parents: -rng.random())
@@ -81,9 +81,9 @@ def test_a_sheltered_island_is_restarted_only_if_it_is_too_slow_to_catch_up(pace
 def test_a_child_that_was_under_way_during_a_restart_does_not_take_over_the_new_lineage():
     islands = Islands(IslandSettings(count=2, population=8), 1, Random(0))
     evolve(islands, 16, lambda island, parents: 0)
-    parents = islands.parents(1)
+    (parents,) = islands.parents(1, 1)
     while islands.size(1):
-        islands.note_attempt(1)
+        islands.note_attempts(1)
     islands.add_result(1, late := result(5, parents), parents)
     assert islands.members(1) == []
     assert islands.members(OPEN)[0] == late

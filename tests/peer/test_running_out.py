@@ -16,11 +16,11 @@ def test_a_last_child_that_is_granted_is_evaluated(monkeypatch):
         state = breeder._state
         if state.inherited:
             last.append(child := state.inherited[0])
-            state.inherited, state.children = [child], {child.waiting.id: child}
+            state.inherited, state.children = [child], {child.id: child}
             breeder._repeats._in_a_row = STUCK
             state.outbox._register.merge(RunState(exhausted=True))
         await run_breeder(breeder)
 
     monkeypatch.setattr(Breeder, "run", run_out)
     run = watch(calm(peers=1, faults=(Kill(at_s=1, for_s=1, victims=(0,)),), duration_s=4))
-    assert last[0].waiting.id.hex() in {each.id for each in run.history.all(Evaluation)}
+    assert last[0].id.hex() in {each.id for each in run.history.all(Evaluation)}

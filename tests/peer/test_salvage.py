@@ -9,7 +9,7 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.orders import Evaluated
+from evoring.peer.orders import Spooled
 from evoring.peer.ports import History
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Waiting
@@ -17,7 +17,7 @@ from evoring.peer.search.state import State
 
 
 def result(job, previous=0):
-    return previous, Evaluated(job, seal(job.to_bytes(16), b"1", (), Result(job)), 1.0)
+    return Spooled(previous, job, job.to_bytes(16), seal(job.to_bytes(16), b"1", (), Result(job)))
 
 
 def state_of(life):
@@ -49,10 +49,10 @@ def state_of(life):
 )
 def test_all_results_after_the_commit_are_salvaged_or_none(spool, salvaged):
     before, after = state_of(1), state_of(2)
-    before.count_evaluation(result(0)[1])
+    before.count_results(1)
     before.submitted.add(16)
     for job in (10, 11, 12):
-        before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ())
+        before.add_child(Waiting(job, job.to_bytes(16), b"1", (), 0), ()).job = job
     snapshot = before.snapshot(())
     after.merge(snapshot)
     assert after.take_salvaged(snapshot.manifest, [result(*each) for each in spool.items()]) == bool(salvaged)
@@ -64,8 +64,8 @@ def test_all_results_after_the_commit_are_salvaged_or_none(spool, salvaged):
 def test_a_child_that_was_bred_after_the_commit_is_salvaged_too(spool, salvaged):
     before, after = state_of(1), state_of(2)
     jobs = {"done": before.new_number(), "waiting": before.new_number()}
-    before.count_evaluation(result(0)[1])
-    before.add_child(Waiting(jobs["waiting"], jobs["waiting"].to_bytes(16), b"1", (), 0), ())
+    before.count_results(1)
+    before.add_child(Waiting(jobs["waiting"], jobs["waiting"].to_bytes(16), b"1", (), 0), ()).job = jobs["waiting"]
     snapshot = before.snapshot(())
     jobs["late"] = before.new_number()
     after.merge(snapshot)

@@ -131,8 +131,9 @@ def taking_a_machines_own_repeat_for_the_reference(patch):
 @bug("rules", "stopped-early-then-runs-out", "nobody ever evaluated")
 def dropping_the_children_that_a_stop_withdraws(patch):
     def withdraw(breeder):
-        for _, child in list(breeder._evaluating.values())[1:]:
-            del breeder._evaluating[child.waiting.number], breeder._state.children[child.waiting.id]
+        for job in list(breeder._evaluating._jobs)[1:]:
+            _, (child,) = breeder._evaluating.end(range(job, job + 1))
+            del breeder._state.children[child.id]
         breeder._evaluator.withdraw()
 
     patch(Breeder, "withdraw", withdraw)
@@ -217,10 +218,8 @@ def ignoring_the_spool(patch):
 
 @bug("P2", "long-evaluations-interrupted", "on a disk that worked")
 def holding_each_result_for_10_s(patch):
-    on_evaluated = Breeder._on_evaluated
-    patch(
-        Breeder, "_on_evaluated", lambda *arguments: asyncio.get_running_loop().call_later(10, on_evaluated, *arguments)
-    )
+    on_outputs = Breeder._on_outputs
+    patch(Breeder, "_on_outputs", lambda *arguments: asyncio.get_running_loop().call_later(10, on_outputs, *arguments))
     ignoring_the_spool(patch)
 
 
@@ -349,14 +348,14 @@ def letting_each_evaluator_begin_one_without_a_share(patch):
 
 @bug("P5", "stopped-early-then-runs-out", "ran out after")
 def giving_up_granted_children_at_a_stop(patch):
-    on_evaluated = Breeder._on_evaluated
+    on_outputs = Breeder._on_outputs
 
-    def drop_if_withdrawn(breeder, output):
-        on_evaluated(breeder, output)
+    def drop_if_withdrawn(breeder, outputs):
+        on_outputs(breeder, outputs)
         while breeder._state.inherited and not breeder.has_room():
-            del breeder._state.children[breeder._state.inherited.pop().waiting.id]
+            del breeder._state.children[breeder._state.inherited.pop().id]
 
-    patch(Breeder, "_on_evaluated", drop_if_withdrawn)
+    patch(Breeder, "_on_outputs", drop_if_withdrawn)
 
 
 @bug("P6", "token-lost", "had no token")

@@ -63,10 +63,12 @@ class Breeder:
         self._wake = wake
         self._allowance = allowance
         self._on_progress = on_progress
-        self._claimant = Claimant(ctx, self._on_verdicts, lambda: len(self._evaluating) < self.slots)
+        self._claimant = Claimant(
+            ctx, self._on_verdicts, lambda: len(self._evaluating) < self.slots, lambda: state.evaluations
+        )
         self._pace = pace = Pace(ctx, state.islands, self.slots)
         self._repeats = repeats = Repeats(ctx, state.islands, migration, wake)
-        self._suspects = Suspects(ctx, state, replicator, failures)
+        self._suspects = Suspects(ctx, state, replicator, failures, self._claimant)
         self._breeding = Breeding(ctx, state, pace, repeats, failures)
         self._evaluating = evaluating = Evaluations(ctx, state, replicator)
         self._passing_on = PassingOn(
@@ -295,7 +297,7 @@ class Breeder:
     def _claim(self, children: list[Child]) -> None:
         """They share a number."""
         can_wait = not self._pace.runs_low(len(self._evaluating))
-        self._claimant.claim(children[0].number, [child.id for child in children], self._state.evaluations, can_wait)
+        self._claimant.claim(children[0].number, [child.id for child in children], can_wait)
 
     def _on_verdicts(self, granted: list[bytes], refused: dict[bytes, Verdict]) -> None:
         """A child that is granted stays in the state until it has a result, since its owner then takes it as known.

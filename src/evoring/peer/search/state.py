@@ -89,8 +89,7 @@ class State:
         for id in ids:
             del self.children[id]
         self.tried.add(ids)
-        for id in ids:
-            self.note_finished(id)
+        self.note_finished(ids)
 
     def count_results(self, count: int) -> None:
         self.made += count
@@ -206,7 +205,7 @@ class State:
                 self._tally_failure(each.outcome)
                 continue
             child = self.children.pop(each.id, None)
-            self.note_finished(each.id)
+            self.note_finished([each.id])
             self.to_retry.pop(each.id)
             if record := each.outcome:
                 self.islands.add_result(child.island if child else OPEN, record, child.parents if child else ())

@@ -9,7 +9,7 @@ from evoring.peer.context import Context
 from evoring.peer.orders import Failed
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.child import Child
-from evoring.peer.search.claims import Claim, replicas
+from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.state import State
 from evoring.peer.waiting import within
@@ -20,12 +20,15 @@ COMMIT_WAIT_S = 1.0
 
 
 class Suspects:
-    def __init__(self, ctx: Context, state: State, replicator: Replicator, failures: Failures) -> None:
+    def __init__(
+        self, ctx: Context, state: State, replicator: Replicator, failures: Failures, claimant: Claimant
+    ) -> None:
         self.blamed: Child | None = None  # for this start of the peer, in case it ends in a crash
         self._ctx = ctx
         self._state = state
         self._replicator = replicator
         self._failures = failures
+        self._claimant = claimant
 
     @property
     def holds_others_back(self) -> bool:
@@ -36,15 +39,13 @@ class Suspects:
         return child.restarts >= SUSPECT_RESTARTS or not child.job
 
     async def blame(self, child: Child) -> None:
-        ctx, state = self._ctx, self._state
+        state = self._state
         if child.restarts >= FATAL_RESTARTS:
             state.inherited.remove(state.children.pop(child.id))
             state.failures += 1
             state.tried.add([child.id])
             # The claim settles as known, or the next peer that breeds this structure would go down as often.
-            claim = Claim(child.id, ctx.members.mine.incarnation, child.number, state.evaluations)
-            for peer in replicas(ctx, ctx.members.position_of(child.id)):  # the owner may be starting too
-                ctx.rpc.call(peer, claim, COMMIT_WAIT_S, tries=5)
+            self._claimant.insist(child.number, child.id)
             error = f"the peer went down {child.restarts + 1} times before this evaluation could end"
             self._failures.log(Failed(child.number, error, "", 0.0), child.id, child.structure)
             return

@@ -14,7 +14,6 @@ import msgspec
 
 from evoring.evaluate import problem as user_code
 from evoring.evaluate.check import Check, Repeat
-from evoring.evaluate.jobs import BREED_TOGETHER_S
 from evoring.evaluate.protocol import BREEDS, EVALUATIONS, LEADER_S, LONGEST_BATCH_S, URGENT, Hash, Hashed
 from evoring.evaluate.samples import Sample
 from evoring.evaluate.spool import KEEP_S
@@ -29,6 +28,7 @@ from evoring.proving.sim.loop import Loop
 from evoring.results.reference import STRUCTURES
 
 BREED_S = 0.0001
+OVERRUN_S = 0.1
 FAR_BETTER = 0.99  # times the best itself
 KILLED = "the evaluator process was killed by signal 9 (Killed)"
 
@@ -195,9 +195,6 @@ class Evaluator:
     def held_failures(self) -> int:
         return 0
 
-    def breed_s(self, has_parents: bool) -> float:
-        return BREED_S
-
     def submit(self, jobs: Sequence[Job]) -> None:
         for job in jobs:
             self.queues[BREEDS if isinstance(job, Breed) else URGENT if job.urgent else EVALUATIONS].append(job)
@@ -218,7 +215,7 @@ class Evaluator:
             kept = [job for job in queue if jobs is not None and job.job not in jobs]
             queue.clear()
             queue.extend(kept)
-        self.emit([Failed(job.job, WITHDRAWN, "", 0.0) for job in dropped], at_once=True)
+        self.emit([Failed(job, WITHDRAWN, "", 0.0) for order in dropped for job in order.jobs], at_once=True)
 
     async def works(self, with_new: bool = False) -> bool:
         if self.check is None or with_new:
@@ -245,7 +242,8 @@ class Evaluator:
         """A worker that rings is heard before others that finished earlier."""
         if self.check and self.check.refusal:
             outputs = [each for each in outputs if each.job == COMPLAINT]
-        self._unseen.setdefault(worker, []).extend(outputs)
+        unseen = self._unseen.setdefault(worker, [])
+        unseen += outputs
         if (at_once or may_lead) and not self._looks_soon:
             at_once = self._looks_soon = True
             self.loop.call_later(LEADER_S, self._look_soon)
