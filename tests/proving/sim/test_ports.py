@@ -236,25 +236,25 @@ def test_the_evaluator_serves_urgent_work_first_withdraws_and_leaves_its_results
             outputs.extend(await evaluator.outputs())
 
     def evaluation(job, urgent=False):
-        return Evaluate(job, bytes([job]) * 16, b'{"kind":"new","n":%d}' % job, (), urgent)
+        return Evaluate.one(job, bytes([job]) * 16, b'{"kind":"new","n":%d}' % job, (), urgent)
 
     world.loop.create_task(collect())
     evaluator.submit([evaluation(1), evaluation(2), evaluation(3)])
-    evaluator.submit([Breed(4, 7, ()), evaluation(5, urgent=True)])
+    evaluator.submit([Breed(4, 7, [()]), evaluation(5, urgent=True)])
     world.run(2.5)
     evaluator.withdraw()
     world.run(5)
     assert [output.job for output in outputs] == [1, 5, 4, 3, 2]
     assert isinstance(outputs[2], Bred)
     assert outputs[3].error == WITHDRAWN
-    assert [each.record.id[0] for _, each in Evaluator(problem, medium, world.new_loop()).salvaged] == [1, 5, 2]
+    assert [each.id[0] for each in Evaluator(problem, medium, world.new_loop()).salvaged] == [1, 5, 2]
     world.loop.kill()
 
 
 def test_workers_evaluate_side_by_side_and_one_that_is_killed_fails_only_its_running_job(world):
     problem = Landscape(Shape(cost_s=1, weights_bytes=10), 0, 1, lambda item: None, lambda: world.clock.now)
     evaluator = Evaluator(problem, Medium(), world.loop, slots=4)
-    evaluator.submit([Evaluate(job, bytes([job]) * 16, b'{"kind":"new","n":%d}' % job, ()) for job in range(8)])
+    evaluator.submit([Evaluate.one(job, bytes([job]) * 16, b'{"kind":"new","n":%d}' % job, ()) for job in range(8)])
     world.run(0.5)
     evaluator.kill_workers(1, Random(0), launch_s=0.2)
     world.run(1.6)

@@ -4,7 +4,7 @@ import asyncio
 import math
 import re
 from collections import deque
-from collections.abc import Callable, Collection, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from random import Random
@@ -14,7 +14,17 @@ import msgspec
 
 from evoring.evaluate import problem as user_code
 from evoring.evaluate.check import Check, Repeat
-from evoring.evaluate.protocol import BREEDS, EVALUATIONS, LEADER_S, LONGEST_BATCH_S, URGENT, Hash, Hashed
+from evoring.evaluate.jobs import part
+from evoring.evaluate.protocol import (
+    BREEDS,
+    EVALUATIONS,
+    LEADER_S,
+    LONGEST_BATCH_S,
+    LONGEST_ORDER_S,
+    URGENT,
+    Hash,
+    Hashed,
+)
 from evoring.evaluate.samples import Sample
 from evoring.evaluate.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, structure_id
@@ -28,7 +38,6 @@ from evoring.proving.sim.loop import Loop
 from evoring.results.reference import STRUCTURES
 
 BREED_S = 0.0001
-OVERRUN_S = 0.1
 FAR_BETTER = 0.99  # times the best itself
 KILLED = "the evaluator process was killed by signal 9 (Killed)"
 
@@ -106,7 +115,7 @@ def reference_of(problem: Costed, settings: ProblemSettings, hash: str = Install
     hashes = (hash,)
     for seed in range(STRUCTURES):
         with suppress(Exception):
-            id, structure = user_code.breed(problem, seed, ())
+            id, structure = user_code.breed(problem, Random(seed), ())
             seconds = problem.cost_s(msgspec.json.decode(structure))
             if settings.noisy or seconds >= SLOW_REFERENCE_S:
                 return Reference(hashes, seconds=min(seconds, SLOW_REFERENCE_S))
@@ -210,6 +219,8 @@ class Evaluator:
 
     def withdraw(self, jobs: Collection[int] | None = None) -> None:
         queues, dropped = self.queues[URGENT if jobs is not None else BREEDS :], list[Job]()
+        for worker in self._workers if jobs is None else ():
+            dropped += worker.take_the_rest()
         for queue in queues:
             dropped += [job for job in queue if jobs is None or job.job in jobs]
             kept = [job for job in queue if jobs is not None and job.job not in jobs]
@@ -243,7 +254,9 @@ class Evaluator:
         if self.check and self.check.refusal:
             outputs = [each for each in outputs if each.job == COMPLAINT]
         unseen = self._unseen.setdefault(worker, [])
-        unseen += outputs
+        for output in outputs:
+            joined = _joined(unseen[-1], output) if unseen and worker and worker.first_job < output.job else None
+            unseen[len(unseen) - bool(joined) :] = [joined or output]
         if (at_once or may_lead) and not self._looks_soon:
             at_once = self._looks_soon = True
             self.loop.call_later(LEADER_S, self._look_soon)
@@ -268,10 +281,35 @@ class Evaluator:
             self._has_outputs.set()
 
 
+def _joined(one: Output, other: Output) -> Output | None:
+    """Two outputs of one order as one, if they are of a kind and the second follows the first."""
+    if isinstance(one, Bred) and isinstance(other, Bred) and one.jobs.stop == other.job:
+        return Bred(one.job, [*one.ids, *other.ids], [*one.structures, *other.structures], one.seconds + other.seconds)
+    if isinstance(one, Evaluated) and isinstance(other, Evaluated) and one.jobs.stop == other.job:
+        shift = len(one.jobs)
+        return msgspec.structs.replace(
+            one,
+            fitness=[*one.fitness, *other.fitness],
+            began=[*one.began, *other.began],
+            seconds=[*one.seconds, *other.seconds],
+            metrics=one.metrics | {shift + offset: each for offset, each in other.metrics.items()},
+            kept=one.kept | {shift + offset: each for offset, each in other.kept.items()},
+        )
+    return None
+
+
+def _singly(order: Job) -> list[Job]:
+    return [part(order, range(job, job + 1)) for job in order.jobs]
+
+
 class _Worker:
+    """It runs the evaluations of an order one after another, and spools each. It breeds a whole order in one step."""
+
     def __init__(self, pool: Evaluator) -> None:
+        self.first_job = 0  # of its latest order
         self._pool = pool
         self._loop = pool.loop
+        self._rest: deque[Job] = deque()  # the evaluations of that order that have not begun
         self._running: Sequence[Job] | None = None  # empty while its process loads
         self._began = 0.0
         self._kills = 0
@@ -321,19 +359,42 @@ class _Worker:
             cost_s = self._pool.problem.cost_s(msgspec.json.decode(self._repeats[0][0][0].open().structure))
             self._pool.call_after(cost_s, self._finish_repeat, self._kills, cost_s)
         elif self._is_held:
-            return
+            self._give_back()
+        elif self._rest:
+            self._begin(self._rest.popleft())
         elif breeds and not urgent:
-            self._running = [breeds.popleft() for _ in range(min(len(breeds), int(BREED_TOGETHER_S / BREED_S)))]
-            self._loop.call_later(BREED_S * len(self._running), self._finish, self._kills)
+            self._running, self.first_job = [order := breeds.popleft()], order.job
+            self._loop.call_later(BREED_S * len(order.jobs), self._finish, self._kills)
         elif queue := urgent or evaluations:
-            self._running = [job := cast(Evaluate, queue.popleft())]
-            self._evaluation_s = self._pool.problem.cost_s(msgspec.json.decode(job.structure))
-            self._pool.call_after(self._evaluation_s, self._finish, self._kills)
+            first, *rest = _singly(queue.popleft())
+            self.first_job, self._rest = first.job, deque(rest)
+            if rest:
+                self._loop.call_later(LONGEST_ORDER_S, self._cut_short, first.job)
+            self._begin(first)
+
+    def _begin(self, job: Job) -> None:
+        self._running = [job]
+        self._evaluation_s = self._pool.problem.cost_s(msgspec.json.decode(cast(Evaluate, job).structures[0]))
+        self._pool.call_after(self._evaluation_s, self._finish, self._kills)
+
+    def take_the_rest(self) -> list[Job]:
+        rest, self._rest = self._rest, deque()
+        return list(rest)
+
+    def _give_back(self) -> None:
+        if self._rest:
+            self._loop.call_soon(self._pool.submit, [])
+            self._pool.queues[EVALUATIONS].extend(self.take_the_rest())
+
+    def _cut_short(self, first_job: int) -> None:
+        if first_job == self.first_job:
+            self._give_back()
 
     def kill(self, launch_s: float) -> list[tuple[Job, float, float | None]]:
         """Only the job that was running fails. A new process takes the others."""
-        running, self._running = list(self._running or ()), []
+        running, self._running = [job for order in self._running or () for job in _singly(order)], []
         self._loop.call_soon(self._pool.submit, running[1:])
+        self._give_back()
         self._kills += 1
         self._repeats.clear()
         for check in self._checks:
@@ -370,48 +431,54 @@ class _Worker:
         if kills != self._kills:
             return
         jobs, self._running = self._running or (), None
-        outputs = [self._breed(job) if isinstance(job, Breed) else self._evaluate(job) for job in jobs]
-        self._hand_over(
-            [each for each in outputs if each], any(isinstance(job, Evaluate) and job.urgent for job in jobs)
-        )
+        outputs = [
+            each for job in jobs for each in (self._breed(job) if isinstance(job, Breed) else self._evaluate(job))
+        ]
+        self._hand_over(outputs, any(isinstance(job, Evaluate) and job.urgent for job in jobs))
 
     def _hand_over(self, outputs: list[Output], is_urgent: bool) -> None:
         urgent, breeds, evaluations = self._pool.queues
         is_low = not evaluations or (len(evaluations) <= self._pool.slots and self._evaluation_s < LONGEST_BATCH_S)
-        starving = is_low and not (urgent or breeds)
+        starving = is_low and not (urgent or breeds or self._rest)
         self._pool.emit(outputs, starving or is_urgent, self, self._may_lead)
         self._may_lead = False
         self.wake()
 
-    def _breed(self, job: Breed) -> Output:
-        parents = [user_code.Parent(parent) for parent in job.parents]
-        try:
-            return Bred(job.job, *user_code.breed(self._pool.problem, job.seed, parents))
-        except Exception as error:
-            return Failed(job.job, *_describe(error), 0.0, isinstance(error, Infeasible))
+    def _breed(self, order: Breed) -> Iterator[Output]:
+        rng = Random(order.seed)
+        for job, parents in zip(order.jobs, order.parents, strict=True):
+            try:
+                id, structure = user_code.breed(self._pool.problem, rng, [*map(user_code.Parent, parents)])
+                yield Bred(job, [id], [structure], BREED_S)
+            except Exception as error:
+                yield Failed(job, *_describe(error), 0.0, isinstance(error, Infeasible))
 
-    def _evaluate(self, job: Evaluate) -> Output | None:
-        problem, parents = self._pool.problem, [user_code.Parent(parent) for parent in job.parents]
+    def _evaluate(self, job: Evaluate) -> list[Output]:
+        """An order of one."""
+        problem, parents = self._pool.problem, [*map(user_code.Parent, job.parents[0])]
         try:
             origin = Origin(job.peer, self._loop.clock.now - self._evaluation_s, "simulated")
-            record = user_code.evaluate(problem, job.id, job.structure, parents, origin, self._pool.sign, job.bar)
+            record = user_code.evaluate(problem, job.ids[0], job.structures[0], parents, origin)
         except Exception as error:
             self._unlogged = self._pool.log.take(self._began)
-            return self._spool(Failed(job.job, *_describe(error), self._evaluation_s, isinstance(error, Infeasible)))
+            self._spool(
+                job, failure := Failed(job.job, *_describe(error), self._evaluation_s, isinstance(error, Infeasible))
+            )
+            return [failure]
         self._unlogged = self._pool.log.take(self._began)
         check, inputs = self._pool.check, self._pool.installation.inputs
         if check and (inputs != self._passed_inputs or record.fitness * self._pool.sign > check.limit):
             self._doubted, self._is_held = job, True
             if inputs == self._passed_inputs:
-                self.kept_back = self._append(Evaluated(job.job, record, self._evaluation_s, False))
+                self.kept_back = self._append(job, record)
                 if not self._pool.may_keep_back(record):
                     self.log()  # it has finished, so the checker demands it
             self.spawn(self._await_verdict(check, job, record, inputs))
-            return None
-        return self._conclude(job, record, record)
+            return []
+        return [self._conclude(job, record, record)]
 
     async def _await_verdict(self, check: Check, job: Evaluate, found: Record, inputs: tuple[bytes, ...]) -> None:
-        record = await check.confirm(self, (found, *job.parents), inputs)
+        record = await check.confirm(self, (found, *job.parents[0]), inputs)
         self._doubted, self.kept_back, self._is_held = None, None, False
         if record is None:
             self._pool.submit([job])
@@ -424,28 +491,32 @@ class _Worker:
         self._pool.evaluation_s = self._evaluation_s
         self._pool.best = max(self._pool.best, record.fitness * self._pool.sign)
         self._may_lead = record.fitness * self._pool.sign > job.floor
-        is_loser = record is found and record.fitness * self._pool.sign < job.bar
-        self._spool(result := Evaluated(job.job, record, self._evaluation_s, is_loser))
-        if (check := self._pool.check) and check.note(result, job.parents):
+        is_loser = record is found and record.fitness * self._pool.sign < job.bars[0]
+        self._spool(job, None if is_loser else record)
+        body = record.open()
+        began, metrics = body.origin.time if body.origin else 0.0, {0: body.metrics} if body.metrics else {}
+        result = Evaluated(
+            job.job, [record.fitness], [began], [self._evaluation_s], metrics, {} if is_loser else {0: record}
+        )
+        if (check := self._pool.check) and check.note(job, result):
             self.spawn(check.recheck(self))
         return result
 
-    def _spool(self, output: Evaluated | Failed) -> Output:
-        self._append(output)
-        self._previous = output.job
+    def _spool(self, job: Evaluate, outcome: Record | Failed | None) -> None:
+        self._append(job, outcome)
+        self._previous = job.job
         self.log()
-        return output
 
-    def _append(self, output: Evaluated | Failed) -> Spooled:
+    def _append(self, job: Evaluate, outcome: Record | Failed | None) -> Spooled:
         """Like the real spool, this keeps two laps, and the last process's until this one has a result."""
         medium = self._pool.medium
         if medium.spool is self._pool.salvaged:
             medium.spool, self._pool.salvaged = [], []
         if self._lap and self._loop.time() - self._lap_began >= KEEP_S:
-            overwritten = {each.job for _, each in self._last_lap}
-            medium.spool = [each for each in medium.spool if each[1].job not in overwritten]
+            overwritten = {each.job for each in self._last_lap}
+            medium.spool = [each for each in medium.spool if each.job not in overwritten]
             self._last_lap, self._lap, self._lap_began = self._lap, [], self._loop.time()
-        self._lap.append(entry := (self._previous, output))
+        self._lap.append(entry := Spooled(self._previous, job.job, job.ids[0], outcome))
         medium.spool.append(entry)
         return entry
 

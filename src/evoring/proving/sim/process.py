@@ -141,9 +141,11 @@ class Process:
         def kill(evaluator: Evaluator) -> None:
             now = stage.now()
             for job, seconds, found in evaluator.kill_workers(count, self._rng, stage.scenario.machines.launch_s):
-                kind: Any = "submitted" if job.urgent else "new" if job.parents else "fill"
+                kind: Any = "submitted" if job.urgent else "new" if job.parents[0] else "fill"
                 who = self._place.id, self.pid
-                self._record(history.Evaluation(now - seconds, now, *who, job.id.hex(), kind, None, 0.0, found=found))
+                self._record(
+                    history.Evaluation(now - seconds, now, *who, job.ids[0].hex(), kind, None, 0.0, found=found)
+                )
 
         stage = self._stage
         if self._evaluator is not None:
