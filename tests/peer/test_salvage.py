@@ -3,6 +3,7 @@
 from random import Random
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from evoring import Result
@@ -12,7 +13,7 @@ from evoring.peer.archive.outbox import Outbox
 from evoring.peer.orders import Spooled
 from evoring.peer.ports import History
 from evoring.peer.quorum.run_state import RunState
-from evoring.peer.saved.manifest import Waiting
+from evoring.peer.saved.manifest import Head, Manifest, Waiting
 from evoring.peer.search.state import State
 
 
@@ -73,3 +74,21 @@ def test_a_child_that_was_bred_after_the_commit_is_salvaged_too(spool, salvaged)
     results = [result(jobs[name], previous[name]) for name in spool.split()]
     after.take_salvaged(snapshot.manifest, results)
     assert len(after.outbox) == len(after.islands.records) == after.evaluations - 1 == salvaged
+
+
+def test_results_are_salvaged_however_many_jobs_have_been_given_out_since_the_commit():
+    before, after = state_of(1), state_of(2)
+    snapshot = before.snapshot(())
+    before.new_number(10_000_000)
+    after.merge(snapshot)
+    assert after.take_salvaged(snapshot.manifest, [result(before.new_number())])
+    assert after.evaluations == 1
+
+
+def test_a_version_of_an_earlier_release_takes_no_results_of_the_session_after_it():
+    """Its sessions were only 16 bits of job numbers apart."""
+    snapshot, after = state_of(1).snapshot(()), state_of(2)
+    stored = msgspec.msgpack.decode(msgspec.msgpack.encode(snapshot.manifest.head))
+    manifest = Manifest(head := msgspec.convert(stored[: Head.__struct_fields__.index("job_bits")], Head), b"")
+    assert after.take_salvaged(manifest, [result(head.last_job + 1), result(head.last_job + 2**16 + 1)])
+    assert after.evaluations == 1
