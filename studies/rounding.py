@@ -6,6 +6,7 @@ python -m studies.rounding
 import os
 import subprocess
 import sys
+from random import Random
 
 import msgspec
 
@@ -28,7 +29,7 @@ def evaluate(earlier: Evaluations) -> Evaluations:
         best = sorted((record for record, _ in made), key=lambda record: -record.fitness)[: 2 * (seed > 5)]
         records = earlier[seed][1] if earlier else best
         parents = [problem.Parent(record) for record in records]
-        id, structure = problem.breed(pitch, seed, parents)
+        id, structure = problem.breed(pitch, Random(seed), parents)
         made.append((problem.evaluate(pitch, id, structure, parents, Origin(0, 0.0, "")), records))
     return made
 

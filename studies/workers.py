@@ -39,7 +39,7 @@ def memory_mb() -> float:
 
 async def each_ms(pool: WorkerPool, structure: bytes, count: int) -> float:
     began, left = time.monotonic(), count
-    pool.submit([Evaluate(job, bytes(16), structure, ()) for job in range(count)])
+    pool.submit([Evaluate.one(job, bytes(16), structure) for job in range(count)])
     while left:
         left -= len(await pool.outputs())
     return 1000 * (time.monotonic() - began) / count

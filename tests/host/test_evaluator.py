@@ -12,10 +12,10 @@ import pytest
 from evoring import Result
 from evoring.evaluate import pool as pool_module
 from evoring.evaluate import slot
-from evoring.evaluate.channel import PARENT_CACHE_BYTES
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.fingerprints import changed
 from evoring.evaluate.jobs import JobQueue
+from evoring.evaluate.parents import CACHE_BYTES
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity, problem_identity
 from evoring.evaluate.protocol import Hash
@@ -40,7 +40,7 @@ def a_pool(tmp_path, workers=1, **options):
 
 
 def job(number, code, parents=(), urgent=False):
-    return Evaluate(number, structure_id(code), msgspec.json.encode(code), tuple(parents), urgent, peer=7)
+    return Evaluate.one(number, structure_id(code), msgspec.json.encode(code), tuple(parents), urgent, peer=7)
 
 
 def parent(n, size=1000):
@@ -68,14 +68,14 @@ async def test_breeds_and_evaluates(tmp_path):
     with a_pool(tmp_path) as pool:
         mother, father = parent(1), parent(2, 3000)
         code = "Result(parents[0].structure['n'], parents[1].weights, {'loss': 2})"
-        pool.submit([job(0, code, [mother, father]), Breed(1, 2**100, ()), Breed(2, 2**100, ())])
-        pool.submit([Breed(3, 5, (mother, father)), Breed(4, 5, (mother,))])
+        pool.submit([job(0, code, [mother, father]), Breed(1, 2**100, [()]), Breed(2, 2**100, [()])])
+        pool.submit([Breed(3, 5, [(mother, father)]), Breed(4, 5, [(mother,)])])
         outputs = {output.job: output for output in await collect(pool, 5)}
-    assert outputs[1] == Bred(1, outputs[2].id, outputs[2].structure)
-    assert outputs[1].structure.startswith(b'{"b":1.0,')
-    assert outputs[1].id == structure_id(msgspec.json.decode(outputs[1].structure))
-    assert outputs[3].structure == b'{"n":2,"weights":[1000,3000]}'
-    assert outputs[4].structure == b'{"n":2,"weights":[1000]}', "user code changed the cached parent"
+    assert (outputs[1].ids, outputs[1].structures) == (outputs[2].ids, outputs[2].structures)
+    assert outputs[1].structures[0].startswith(b'{"b":1.0,')
+    assert outputs[1].ids == [structure_id(msgspec.json.decode(outputs[1].structures[0]))]
+    assert outputs[3].structures == [b'{"n":2,"weights":[1000,3000]}']
+    assert outputs[4].structures == [b'{"n":2,"weights":[1000]}'], "user code changed the cached parent"
     assert outputs[0].record.is_intact()
     child = outputs[0].record.candidate()
     assert (child.fitness, child.weights, child.metrics) == (1, b"\2" * 3000, {"loss": 2})
@@ -87,11 +87,11 @@ async def test_order_of_work_and_withdrawal(tmp_path):
     with a_pool(tmp_path) as pool:
         pool.submit([job(0, f"gate('{tmp_path}/a')"), job(1, PID), job(2, f"gate('{tmp_path}/b')")])
         await until((tmp_path / "a.begun").exists)
-        pool.submit([job(3, PID), Breed(4, 0, ()), job(5, PID, urgent=True)])
+        pool.submit([job(3, PID), Breed(4, 0, [()]), job(5, PID, urgent=True)])
         (tmp_path / "a").touch()
         assert [output.job for output in await collect(pool, 4)] == [0, 5, 4, 1]
         await until((tmp_path / "b.begun").exists)
-        pool.submit([Breed(6, 0, ()), job(7, PID, urgent=True)])
+        pool.submit([Breed(6, 0, [()]), job(7, PID, urgent=True)])
         pool.withdraw()
         pool.submit([job(8, PID)])
         (tmp_path / "b").touch()
@@ -245,7 +245,7 @@ async def test_a_crash_fails_one_job_and_loses_none(tmp_path, crash, error):
 @on_uvloop
 async def test_a_crash_in_breed_is_blamed_on_that_job(tmp_path):
     with a_pool(tmp_path, fragile=True) as pool:
-        pool.submit([Breed(0, 0, ()), Breed(1, 0, (parent(1),)), Breed(2, 0, ())])
+        pool.submit([Breed(0, 0, [()]), Breed(1, 0, [(parent(1),)]), Breed(2, 0, [()])])
         assert {output.job: type(output) for output in await collect(pool, 3)} == {0: Bred, 1: Failed, 2: Bred}
 
 
@@ -340,7 +340,7 @@ async def test_workers_run_side_by_side(tmp_path):
 
 @on_uvloop
 async def test_parents_outnumber_the_caches(tmp_path):
-    parents = [parent(n, PARENT_CACHE_BYTES // 10) for n in range(25)]
+    parents = [parent(n, CACHE_BYTES // 10) for n in range(25)]
     with a_pool(tmp_path) as pool:
         for batch in range(0, 100, 4):
             code, numbers = "Result(parents[0].weights[-1])", range(batch, batch + 4)
@@ -352,7 +352,7 @@ def test_a_parent_is_written_once_and_its_room_is_used_again():
     with contextlib.closing(JobQueue(1)) as queue:
         mother = parent(0, 10**6)
         for n in range(1, 200):
-            queue.post([Breed(2 * n, 0, (mother, mother)), job(2 * n + 1, PID, [mother, parent(n, 10**6)])])
+            queue.post([Breed(2 * n, 0, [(mother, mother)]), job(2 * n + 1, PID, [mother, parent(n, 10**6)])])
             assert len(queue.withdraw(lambda job: True)) == 2
         assert len(queue._arena.segments) == 1
 
@@ -378,10 +378,10 @@ async def test_a_long_evaluation_or_a_dead_worker_holds_up_no_other_job(tmp_path
 async def test_a_losers_weights_never_leave_its_worker(tmp_path):
     with a_pool(tmp_path) as pool:
         jobs = [job(n, f"Result({n}, bytes(10**6), {{'n': {n}}})") for n in range(3)]
-        pool.submit([msgspec.structs.replace(each, bar=1.0) for each in jobs])
-        bodies = [(each.is_loser, each.record.open()) for each in await collect(pool, 3)]
-    assert [(lost, len(body.weights)) for lost, body in bodies] == [(True, 0), (False, 10**6), (False, 10**6)]
-    assert bodies[0][1].metrics == {"n": 0}
+        pool.submit([msgspec.structs.replace(each, bars=[1.0]) for each in jobs])
+        loser, *others = await collect(pool, 3)
+    assert [len(each.record.open().weights) for each in others] == [10**6, 10**6]
+    assert (loser.fitness, loser.metrics, loser.kept) == ([0], {0: {"n": 0}}, {})
     assert sum(path.stat().st_size for path in (tmp_path / "spool").iterdir()) < 2.01e6
 
 
@@ -414,7 +414,7 @@ async def test_sigkill_ends_the_workers_and_loses_only_the_job_in_flight(tmp_pat
             doomed.send_signal(signal.SIGKILL)
     wait_for(lambda: not any(map(is_alive, (tmp_path / "pids").read_text().split())))
     with a_pool(tmp_path) as pool:
-        assert [each.record.fitness for _, each in await pool.salvage()] == [0, 1, 2, 3, 4]
+        assert [each.outcome.fitness for each in await pool.salvage()] == [0, 1, 2, 3, 4]
         await evaluate(pool, "Result(9)")
     assert [each.record.fitness for each in Spool(tmp_path / "spool").salvage()] == [9]
     wait_for(lambda: len(list((tmp_path / "spool").iterdir())) == 1)

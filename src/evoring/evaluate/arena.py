@@ -25,6 +25,9 @@ class Segments(dict[int, memoryview]):
         view = self[id] = memoryview((ctypes.c_char * SEGMENT_BYTES).from_address(address)).cast("B")
         return view
 
+    def view(self, block: Block) -> memoryview:
+        return self[block[0]][block[1] : block[2]]
+
 
 class Arena:
     """The writer's end. Blocks come in powers of two, and a freed one serves the next of its size."""

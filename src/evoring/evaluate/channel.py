@@ -4,20 +4,28 @@ import io
 import os
 import select
 import socket
-from collections import OrderedDict
+import threading
 
 import msgspec
 
 from evoring.evaluate import protocol
 from evoring.evaluate.arena import Segments
-from evoring.evaluate.problem import Parent
-from evoring.evaluate.protocol import BREEDS, EVALUATIONS, FLUSHES, FRAMES_SENT, TICKET, URGENT, ParentName
-from evoring.model.record import Record
+from evoring.evaluate.parents import ParentCache
+from evoring.evaluate.protocol import (
+    BEGUN,
+    BREEDS,
+    CUT,
+    EVALUATIONS,
+    FLUSHES,
+    FRAMES_SENT,
+    ORDER,
+    ROWS_WRITTEN,
+    TICKET,
+    URGENT,
+)
+from evoring.evaluate.rows import RowWriter
 from evoring.model.search import ProblemSettings
 from evoring.system.framing import LENGTH
-
-PARENT_CACHE_BYTES = 4 * 1024 * 1024
-PARENT_OVERHEAD_BYTES = 1024
 
 
 def read_settings(stream: int) -> ProblemSettings:
@@ -40,11 +48,11 @@ class Channel:
 
     def __init__(self, stream: int, doorbell: int, shared: int) -> None:
         self.words = protocol.shared_words(shared)
-        self.outgoing = bytearray()
+        self._outgoing = bytearray()
         self.stream = socket.socket(fileno=stream)
         self.doorbell = socket.socket(fileno=doorbell)
         self.is_fork = False
-        self._frames_read = 0
+        self._frames_read = self._rows_told = 0
         self._writable = select.poll()
         self._writable.register(stream, select.POLLOUT)
         os.register_at_fork(after_in_child=self._disown)
@@ -62,12 +70,19 @@ class Channel:
         self._frames_read += 1
         return protocol.decode_request(_read_exactly(self.stream.fileno(), length))
 
+    def add(self, reply: protocol.Reply | msgspec.Raw) -> None:
+        """It goes with the next flush."""
+        if (position := self.words[ROWS_WRITTEN]) != self._rows_told:
+            self._rows_told = position
+            protocol.append_frame(self._outgoing, protocol.RowsUpTo(position))
+        protocol.append_frame(self._outgoing, reply)
+
     def flush(self) -> None:
         if self.is_fork:
             os._exit(1)
-        while self.outgoing:
+        while self._outgoing:
             try:
-                del self.outgoing[: self.stream.send(self.outgoing, socket.MSG_DONTWAIT)]
+                del self._outgoing[: self.stream.send(self._outgoing, socket.MSG_DONTWAIT)]
             except BlockingIOError:
                 self.ring()
                 self._writable.poll()
@@ -77,9 +92,9 @@ class Channel:
         self.doorbell.send(b"!")
 
     def tell(self, *replies: protocol.Reply) -> None:
-        """After whatever is in `outgoing`."""
+        """After whatever has been added."""
         for reply in replies:
-            protocol.append_frame(self.outgoing, reply)
+            self.add(reply)
         self.flush()
         self.ring()
 
@@ -89,9 +104,11 @@ class Taker:
 
     def __init__(self, channel: Channel, start: protocol.Start) -> None:
         self._segments = Segments()
-        segment, begin, end = start.board
-        self._posted = self._segments[segment][begin:end].cast("q")
-        self.figures = self._segments[segment][begin:end].cast("d")
+        board = self._segments.view(start.board)
+        self._posted, self.figures = board.cast("q"), board.cast("d")
+        self.parents = ParentCache(self._segments)
+        self.rows = RowWriter(self._segments.view(start.rows), channel.words)
+        self._words, self._fence = channel.words, threading.Lock()
         self._seen = [0, 0]  # the counts of urgent and breeding posts at which their pipes were found empty
         self._ticket = channel.words.cast("B")[protocol.TICKET_AT :]
         self._readable = select.poll()
@@ -100,11 +117,9 @@ class Taker:
         for pipe in self._pipes:
             os.set_inheritable(pipe.fileno(), False)
             self._readable.register(pipe, select.POLLIN)
-        self._cache: OrderedDict[bytes, tuple[object, int, Parent]] = OrderedDict()  # by id, with version and size
-        self._room_bytes = PARENT_CACHE_BYTES
 
     def take(self) -> tuple[int, memoryview, int] | None:
-        """The next order's priority, its content, and about how many evaluations are queued behind it.
+        """The next order's priority, its content, and about how many orders to evaluate are queued behind it.
 
         The kernel puts the ticket where the ring process finds it, so none is lost with a worker.
         """
@@ -124,16 +139,13 @@ class Taker:
         self._readable.poll()
         self._seen = [-1, -1]  # a ticket comes before its count
 
-    def parents(self, names: list[ParentName]) -> list[Parent]:
-        cache, found = self._cache, []
-        for id, fitness, checksum, digest, (segment, begin, end) in names:
-            if (cached := cache.get(id)) is None or cached[0] != (checksum, digest):
-                size = end - begin + PARENT_OVERHEAD_BYTES
-                self._room_bytes += (cached[1] if cached else 0) - size
-                body: bytes = self._segments[segment][begin:end]  # type: ignore[assignment]  # decoded, not kept
-                cached = cache[id] = (checksum, digest), size, Parent(Record(id, fitness, checksum, body, digest))
-            cache.move_to_end(id)
-            found.append(cached[2])
-        while self._room_bytes < 0 and len(cache) > len(names):
-            self._room_bytes += cache.popitem(last=False)[1][1]
-        return found
+    def may_begin(self, job: int) -> bool:
+        """One that is not the first of its order.
+
+        Each side writes its word before it reads the other's, so no job that the peer takes back is begun.
+        """
+        words = self._words
+        words[BEGUN] = job
+        self._fence.acquire()  # or the processor could read before it has written
+        self._fence.release()
+        return words[CUT] != words[ORDER]

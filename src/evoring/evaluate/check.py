@@ -46,9 +46,10 @@ from evoring.evaluate.margins import Margins
 from evoring.evaluate.problem import ANY_SCORE, is_close
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.evaluate.samples import Exchange, Sample, Samples
-from evoring.model.record import Record
+from evoring.model.candidate import Result
+from evoring.model.record import Record, seal
 from evoring.model.search import SLOW_REFERENCE_S, Run
-from evoring.peer.orders import COMPLAINT, Evaluated, Failed, Held
+from evoring.peer.orders import COMPLAINT, Evaluate, Evaluated, Failed, Held
 from evoring.peer.ports import EventLog, Network, PeerStopped
 
 TRIES = 3
@@ -141,7 +142,9 @@ class Check:
         self._is_first_start = not self._passes.hashes
         self._deviation = 0.0  # of the last repeat that agreed
         self._own = Samples()  # of this process, so that no processor's rounding is in their repeats
-        self._latest: list[Sample] = []  # a noisy problem has no other to show that it evaluates
+        # A noisy problem has only these to show that it evaluates: an order with the offset of a child, or a sample.
+        self._latest: tuple[Evaluate, int] | None = None
+        self._invented: Sample = ()
         self._noise_sought_at = math.inf  # the size of the best then
         self._compared: Digests = {}  # files that have been read here, and were the run's
         self._unsettled: Digests = {}  # told before they are noted, or two first readers would each keep their own
@@ -237,28 +240,29 @@ class Check:
                 await self._refuse(clashes.finding(files, *scores), clashes.ADVICE)
         return True
 
-    def note(self, result: Evaluated, parents: Sample, is_resumable: bool = False) -> bool:
-        """For every result that is handed over. Whether it is time for `recheck`."""
-        self._latest = [(result.record, *parents)]
+    def note(self, order: Evaluate, results: Evaluated, is_resumable: bool = False) -> bool:
+        """For all results that are handed over. Whether it is time for `recheck`."""
+        first, sign = results.job - order.job, self._sign
+        self._latest, self._invented = (order, first), ()
         if self._problem.noisy:
             return False
-        record = result.record
-        if parents:
-            self._margins.note_best((parents[0].fitness * self._sign,))
-        if self._margins.note(record.fitness * self._sign):
+        parents = order.parents[first : first + len(results.fitness)]
+        is_first = not (self._samples.are_enough or self._margins.results)
+        self._margins.note_best((max([each[0].fitness * sign for each in parents if each], default=-math.inf),))
+        if self._margins.note([fitness * sign for fitness in results.fitness]):
             self._unchecked_s = math.inf
-        had_enough = self._samples.are_enough
+        had_enough, bar = self._samples.are_enough, -math.inf if self._deviation else self._samples.bar(sign)
         self._samples.are_resumable |= is_resumable
-        self._is_saved &= result.is_loser or not self._samples.add((record, *parents), self._sign, result.seconds)
+        for offset, record in [each for each in results.kept.items() if each[1].fitness * sign > bar]:
+            self._is_saved &= not self._samples.add((record, *parents[offset]), sign, results.seconds[offset])
+            if self._deviation:
+                self._own.add((record, *parents[offset]), sign)
         if not self._is_saved and (not had_enough or self._now() - self._saved_at > SAVE_EVERY_S):
             self.save()
-        self._unchecked_s += result.seconds
-        is_first = not had_enough and self._margins.results == 1
-        if self._reference is None and is_first and result.seconds < SLOW_REFERENCE_S:
+        self._unchecked_s += sum(results.seconds)
+        if self._reference is None and is_first and results.seconds[0] < SLOW_REFERENCE_S:
             return True  # nobody has seen yet whether this fitness function repeats itself
-        cost_s = self._run.seconds if self._reference else result.seconds
-        if not result.is_loser and self._deviation:
-            self._own.add((record, *parents), self._sign)
+        cost_s = self._run.seconds if self._reference else results.seconds[-1]
         if self._deviation and self._may_hide_noise() and not self._turn.locked():
             self._unchecked_s = math.inf
         if is_due := self._unchecked_s > max(RECHECK_AFTER_S, cost_s / RECHECK_SHARE):
@@ -275,16 +279,22 @@ class Check:
     @property
     def has_control(self) -> bool:
         """Whether `works` has a structure to try."""
-        return bool(self._typical() or self._latest)
+        return bool(self._typical() or self._invented or self._latest)
 
     async def works(self, worker: Subject, instead: Sample = ()) -> bool:
         """Whether a structure that has been evaluated before still can be, or the one that is given."""
-        if not (sample := instead or next(iter(self._typical() or self._latest), ())):
+        if not (sample := instead or next(iter(self._typical()), ()) or self._latest_sample()):
             return True
         found = await worker.repeat(sample, ANY_SCORE)  # without the turn, as every slot may need its own at once
         if instead and isinstance(found, Repeat):
-            self._latest = [(found.record,)]
+            self._invented = (found.record,)
         return isinstance(found, Repeat)
+
+    def _latest_sample(self) -> Sample:
+        if self._invented or not self._latest:
+            return self._invented
+        order, at = self._latest
+        return seal(order.ids[at], order.structures[at], (), Result(0.0)), *order.parents[at]
 
     def complain(self, failure: Failed) -> None:
         if not self.has_passed.is_set():  # there may be no member yet

@@ -1,20 +1,23 @@
 """One worker process, as its parent sees it. Nothing here needs an event loop, so a peer can start it first of all."""
 
 import contextlib
+import itertools
 import mmap
 import os
 import select
 import signal
 import socket
 import tempfile
+import threading
 import time
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
 from evoring.evaluate import protocol, workspace
 from evoring.evaluate.devices import VARIABLES
+from evoring.evaluate.rows import RowReader
 from evoring.evaluate.server import STATUS
 from evoring.evaluate.spawn import ForkServer, socket_pair
 from evoring.model import limits
@@ -47,6 +50,8 @@ class WorkerProcess:
         self.output = output
         self.hung_up = False
         self.loaded = protocol.Loaded({}, (), False)
+        self.rows: RowReader | None = None  # once it may take jobs
+        self._flushes = 0
         self._outgoing = bytearray()
         self._incoming = memoryview(mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE))  # resident only as far as used
         self._deframer = Deframer()
@@ -65,7 +70,7 @@ class WorkerProcess:
             os.write(shared, bytes(protocol.SHARED_BYTES))
             self.words = protocol.shared_words(shared)
             self.trial = protocol.trial_fields(self.words)
-            self.words[protocol.RUNNING_JOB] = protocol.NO_JOB
+            self.words[protocol.RUNNING_JOB] = self.words[protocol.HANDING_OVER] = protocol.NO_JOB
             for end in (self.stream, their_stream):
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _READ_BYTES)  # the kernel caps this silently
             for end in (self.stream, self.doorbell, self.lifeline):
@@ -125,20 +130,51 @@ class WorkerProcess:
         with contextlib.suppress(ConnectionError):
             socket.send_fds(self.doorbell, [b"!"], descriptors)
 
-    def replies(self) -> list[protocol.Reply]:
-        """All that has arrived. Never blocks."""
-        replies: list[protocol.Reply] = []
+    @property
+    def has_replies(self) -> bool:
+        position = self.rows.position if self.rows else 0
+        return self.words[protocol.ROWS_WRITTEN] != position or self.words[protocol.FLUSHES] != self._flushes
+
+    def replies(self) -> list[protocol.Reply | list[protocol.Scored]]:
+        """All that has arrived, in the order in which it was sent. Never blocks."""
+        replies: list[protocol.Reply | list[protocol.Scored]] = []
+        written, self._flushes = self.words[protocol.ROWS_WRITTEN], self.words[protocol.FLUSHES]
+        try:
+            for reply in itertools.chain(self._frames(), [protocol.RowsUpTo(written)]):
+                if not isinstance(reply, protocol.RowsUpTo):
+                    replies.append(reply)
+                elif self.rows and (rows := self.rows.read(reply.position)):
+                    replies.append(rows)
+        except (FrameTooLong, msgspec.DecodeError, UnicodeDecodeError):
+            self.hung_up = True
+        return replies
+
+    def _frames(self) -> Iterator[protocol.Reply]:
         try:
             size = _READ_BYTES
             while size == _READ_BYTES:
                 size = self.stream.recv_into(self._incoming)
-                replies += map(protocol.decode_reply, self._deframer.feed(self._incoming[:size], limits.MESSAGE_BYTES))
+                yield from map(protocol.decode_reply, self._deframer.feed(self._incoming[:size], limits.MESSAGE_BYTES))
             self.hung_up |= size == 0
         except BlockingIOError:
             pass
-        except (ConnectionError, FrameTooLong, msgspec.DecodeError, UnicodeDecodeError):
+        except ConnectionError:
             self.hung_up = True
-        return replies
+
+    def cut_order(self) -> tuple[int, int]:
+        """Gives an order's number, and a job behind which the worker will begin none of it; see `Taker.may_begin`."""
+        order = self.words[protocol.CUT] = self.words[protocol.ORDER]
+        with threading.Lock():
+            pass  # a fence
+        begun = self.words[protocol.BEGUN]
+        return order if order == self.words[protocol.ORDER] else 0, begun
+
+    @property
+    def waits_in_the_kernel(self) -> bool:
+        """As opposed to running, waiting for a core, or being stopped."""
+        with contextlib.suppress(OSError), open(f"/proc/{self.pid}/stat", "rb") as stat:
+            return stat.read().rpartition(b")")[2].split()[0] in (b"D", b"S")
+        return False
 
     def has_ended(self) -> bool:
         """A fork of the worker may keep its descriptors open, so they do not always tell."""

@@ -50,7 +50,7 @@ class Culprits:
 
     def hold(self, job: Job) -> bool:
         """Whether it is a submit. That is posted, or failed, in a moment."""
-        if not isinstance(job, Evaluate) or not job.urgent or job.parents:
+        if not isinstance(job, Evaluate) or not job.urgent or job.parents[0]:
             return False
         self._held[job.job] = job
         self._release_soon()
@@ -107,11 +107,11 @@ class Culprits:
         for job in list(self._held.values()):
             if self._may_begin(job, is_behind_a_last):
                 yield job.job
-            is_behind_a_last |= self._crashes_of(job.id) == FATAL_RESTARTS
+            is_behind_a_last |= self._crashes_of(job.ids[0]) == FATAL_RESTARTS
 
     def _may_begin(self, job: Evaluate, is_behind_a_last: bool) -> bool:
         """Notes it as under way if so, and fails a culprit."""
-        if (crashes := self._crashes_of(job.id)) > FATAL_RESTARTS:
+        if (crashes := self._crashes_of(job.ids[0])) > FATAL_RESTARTS:
             del self._held[job.job]
             error = f"peers went down {crashes} times before this evaluation could end, so it is refused for a day"
             self.fail(Failed(job.job, error, "", 0.0))
@@ -121,7 +121,7 @@ class Culprits:
             return False
         if crashes >= SUSPECT_RESTARTS and max(others, default=0) >= SUSPECT_RESTARTS:
             return False
-        self._under_way[job.job] = job.id, time.time_ns()
+        self._under_way[job.job] = job.ids[0], time.time_ns()
         return True
 
     def _crashes_of(self, id: bytes) -> int:

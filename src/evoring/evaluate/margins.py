@@ -1,12 +1,13 @@
 """How far a record stands out from the results that a peer has seen. A score is a fitness times the run's sign."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
 WILD_MARGIN = 30.0  # the same
 WILD_SHARE = 0.99  # and of the best itself
 USUAL_AFTER = 8  # results
+MEMORY = 16  # results, over which the usual distance is taken
 ANY_RECORD_AFTER = 4000  # results without one
 
 
@@ -26,14 +27,23 @@ class Margins:
             if score > self.best:
                 self.best, self._since_record = score, 0
 
-    def note(self, score: float) -> bool:
-        """Whether it is a record by a wide margin, but not wild."""
+    def note(self, scores: Sequence[float]) -> bool:
+        """Whether one is a record by a wide margin, but not wild."""
+        if self.results < MEMORY or max(scores) > self.best:
+            return any(list(map(self._note, scores)))
+        self.results += (count := len(scores))
+        self._since_record += count
+        gap = self.best - sum(scores) / count
+        self._usual_gap += (gap - self._usual_gap) * (1 - (1 - 1 / MEMORY) ** count)
+        return False
+
+    def _note(self, score: float) -> bool:
         is_wide = self._beyond(WIDE_MARGIN if self._since_record < ANY_RECORD_AFTER else 0.0) < score <= self.limit
         self.results += 1
         self._since_record += 1
         gap = abs(score - self.best) if self.best > -math.inf else 0.0
         self.note_best((score,))
-        self._usual_gap += (gap - self._usual_gap) / min(self.results, 16)
+        self._usual_gap += (gap - self._usual_gap) / min(self.results, MEMORY)
         return is_wide
 
     def _beyond(self, margin: float) -> float:

@@ -11,11 +11,13 @@ from pathlib import Path
 
 from evoring.evaluate.check import Check, Subject
 from evoring.evaluate.child import WorkerProcess
+from evoring.evaluate.common import Common
 from evoring.evaluate.culprits import Culprits
-from evoring.evaluate.jobs import JobQueue
-from evoring.evaluate.protocol import LEADER_S, Raised
+from evoring.evaluate.jobs import JobQueue, part
+from evoring.evaluate.protocol import LEADER_S
 from evoring.evaluate.repeats import Repeats
-from evoring.evaluate.slot import Shared, Slot, failure_of
+from evoring.evaluate.replies import spooled
+from evoring.evaluate.slot import Slot
 from evoring.evaluate.spool import Spool
 from evoring.model.record import Record
 from evoring.model.views import InFlight
@@ -55,7 +57,7 @@ class WorkerPool:
         self._culprits = culprits
         if culprits:
             culprits.post, culprits.fail = self._post, self._emit
-        shared = Shared(
+        common = Common(
             identity,
             self.slots,
             self._queue,
@@ -69,8 +71,8 @@ class WorkerPool:
             self._has_outputs.set,
             self.ended_trials,
         )
-        self._slots = [Slot(process, shared) for process in loaded]
-        self.first_worker: Subject = self._slots[0]
+        self._slots = [Slot(process, common) for process in loaded]
+        self.first_worker: Subject = self._slots[0].requests
         self.has_passed = check.has_passed if check else asyncio.Event()
         self._check = check
         if check:
@@ -86,20 +88,25 @@ class WorkerPool:
         return {slot.pid for slot in self._slots if slot.is_ready}
 
     def submit(self, jobs: Sequence[Job]) -> None:
-        if self.first_random and (job := next((j for j in jobs if isinstance(j, Breed) and not j.parents), None)):
-            self._emit(Bred(job.job, self.first_random.id, self.first_random.open().structure))
-            self.first_random, jobs = None, [each for each in jobs if each is not job]
+        if self.first_random:
+            jobs = self._without_first_random(jobs, self.first_random)
         self._post([job for job in jobs if not (self._culprits and self._culprits.hold(job))])
+
+    def _without_first_random(self, orders: Sequence[Job], given: Record) -> Sequence[Job]:
+        for at, order in enumerate(orders):
+            if isinstance(order, Breed) and () in order.parents:
+                offset, self.first_random = order.parents.index(()), None
+                self._emit(Bred(order.job + offset, [given.id], [given.open().structure], 0.0))
+                others = [part(order, jobs) for jobs in (order.jobs[:offset], order.jobs[offset + 1 :]) if jobs]
+                return [*orders[:at], *others, *orders[at + 1 :]]
+        return orders
 
     def _post(self, jobs: Sequence[Job]) -> None:
         self._queue.post(jobs)
         self._keep_looking()
 
     def held_failures(self) -> int:
-        return sum(slot.held_failures for slot in self._slots)
-
-    def breed_s(self, has_parents: bool) -> float:
-        return self._queue.breed_s[has_parents]
+        return sum(len(slot.outcomes.verdicts) for slot in self._slots)
 
     async def outputs(self) -> list[Output]:
         await self._has_outputs.wait()
@@ -113,8 +120,11 @@ class WorkerPool:
 
         is_unwanted: Callable[[Job], bool] = is_routine if jobs is None else lambda job: job.job in jobs
         held = self._culprits.withdraw(is_unwanted) if self._culprits else []
-        for job in held + self._queue.withdraw(is_unwanted):
-            self._emit(Failed(job.job, WITHDRAWN, "", 0.0))
+        for slot in self._slots if jobs is None else ():
+            slot.take_back_the_rest()
+        for order in held + self._queue.withdraw(is_unwanted):
+            for job in order.jobs:
+                self._emit(Failed(job, WITHDRAWN, "", 0.0))
 
     def in_flight(self) -> list[InFlight]:
         """The furthest first."""
@@ -153,30 +163,22 @@ class WorkerPool:
             entries = await asyncio.to_thread(self._spool.salvage)
         except OSError as error:
             raise DiskError(str(error)) from None
-        return [
-            (
-                each.previous,
-                failure_of(each)
-                if isinstance(each, Raised)
-                else Evaluated(each.job, each.record, each.seconds, each.is_loser),
-            )
-            for each in entries
-        ]
+        return list(map(spooled, entries))
 
     def close(self) -> None:
         for timer in filter(None, (self._timer, self._soon)):
             timer.cancel()
         for slot in self._slots:
             slot.close()
-        self._spool.add_last([each for slot in self._slots for each in slot.taken_back])
+        self._spool.add_last([each for slot in self._slots for each in slot.outcomes.taken_back])
         self._queue.close()
         if self._culprits:
             self._culprits.close()
 
     def _cannot_start(self, error: str) -> None:
         """If no worker is left to take them, the jobs come back. Either way the peer learns why."""
-        jobs = [] if any(slot.is_ready for slot in self._slots) else self._queue.withdraw(lambda job: True)
-        for number in [job.job for job in jobs] or [COMPLAINT]:
+        orders = [] if any(slot.is_ready for slot in self._slots) else self._queue.withdraw(lambda job: True)
+        for number in [job for order in orders for job in order.jobs] or [COMPLAINT]:
             self._emit(Failed(number, error, "", 0.0, began=False))
 
     def _emit(self, output: Output) -> None:
@@ -188,7 +190,7 @@ class WorkerPool:
             self._has_outputs.set()
         self._outputs.append(output)
         if isinstance(output, Evaluated):
-            self._evaluation_s = output.seconds
+            self._evaluation_s = output.seconds[-1]
             if not self._has_evaluated:
                 self._has_evaluated = True
                 self._spool.forget_earlier()

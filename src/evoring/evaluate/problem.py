@@ -36,11 +36,11 @@ _OUR_FOLDERS = (os.path.join(_OURS, "evaluate", ""), os.path.join(_OURS, "model"
 class Parent:
     """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
 
-    __slots__ = ("_fitness", "_metrics", "_origin", "_parents", "_structure", "_weights", "id", "lineage")
+    __slots__ = ("_fitness", "_metrics", "_origin", "_parents", "_structure", "_weights", "id", "lineage", "size")
 
     def __init__(self, record: Record) -> None:
         body = record.open()
-        self.id = record.id
+        self.id, self.size = record.id, len(record.body)
         self.lineage = body.origin.lineage if body.origin else ""
         self._fitness = record.fitness
         self._structure = body.structure
@@ -95,9 +95,8 @@ def identity_of(problem: Problem) -> dict[str, str]:
     return {_encodable(key): _encodable(value) for key, value in identity.items()}
 
 
-def breed(problem: Problem, seed: int, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
+def breed(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
     """A new structure's id and JSON."""
-    rng = Random(seed)
     structure = problem.breed([parent.candidate() for parent in parents], rng) if parents else problem.random(rng)
     id = structure_id(structure)
     encoded = _encode_structure(structure)
@@ -106,24 +105,14 @@ def breed(problem: Problem, seed: int, parents: Sequence[Parent]) -> tuple[bytes
     return id, encoded
 
 
-def evaluate(
-    problem: Problem,
-    id: bytes,
-    structure: bytes,
-    parents: Sequence[Parent],
-    origin: Origin,
-    sign: float = 1.0,
-    bar: float = -math.inf,
-) -> Record:
-    """A result that scores under the bar is sealed without its weights.
+def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent], origin: Origin) -> Record:
+    return sealed(id, structure, parents, score(problem, id, structure, parents), origin)
 
-    If the first parent has this very id, it is an old run's result, which is scored again in its own place.
-    """
-    candidates, ids = [parent.candidate() for parent in parents], tuple([parent.id for parent in parents])
-    origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
-    old = candidates.pop(0) if ids and ids[0] == id else None
-    if old:
-        ids = tuple(map(bytes.fromhex, old.parents))
+
+def score(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent]) -> Result:
+    """If the first parent has this very id, it is an old run's result, which is scored again in its own place."""
+    candidates = [parent.candidate() for parent in parents]
+    old = candidates.pop(0) if parents and parents[0].id == id else None
     if old and hasattr(problem, "rescore"):
         result = problem.rescore(old)
     else:
@@ -139,7 +128,15 @@ def evaluate(
         weights = _weights(weights)
     if type(metrics) is not dict or metrics:
         metrics = _metrics(metrics)
-    return seal(id, structure, ids, Result(fitness, b"" if fitness * sign < bar else weights, metrics), origin)
+    return Result(fitness + 0.0, weights, metrics)
+
+
+def sealed(id: bytes, structure: bytes, parents: Sequence[Parent], result: Result, origin: Origin) -> Record:
+    """For a result of `score`."""
+    origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
+    if parents and parents[0].id == id:
+        return seal(id, structure, tuple(map(bytes.fromhex, parents[0].candidate().parents)), result, origin)
+    return seal(id, structure, tuple([parent.id for parent in parents]), result, origin)
 
 
 def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: float, scale: float) -> bool:

@@ -1,10 +1,8 @@
 """What a peer and its worker say to each other. Both run the same installation, so this carries no version.
 
 Each worker has a stream socket for frames, another that is its doorbell, and a few words of memory. The ring process
-does not watch the first: outputs gather there until it looks, or until the doorbell rings. Jobs come
-from a queue that all workers share; see `jobs`.
-
-These structs mirror those of `peer.ports`, which a worker does not import because that would load asyncio and SQLite.
+does not watch the first: outputs gather there and in a ring of `rows` until it looks, or until the doorbell rings.
+Orders come from a queue that all workers share; see `jobs`.
 """
 
 import ctypes
@@ -12,6 +10,7 @@ import mmap
 import struct
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.evaluate.arena import Block
 from evoring.model.candidate import Metrics
@@ -21,14 +20,19 @@ from evoring.system.framing import LENGTH
 BATCH_S = 0.25  # the shortest time between two looks
 LONGEST_BATCH_S = 1.0
 LEADER_S = 0.2  # the longest that a result above the floor waits for a look
+LONGEST_ORDER_S = 0.25  # a worker that has spent this long on an order gives the rest back
 
 # The shared words. Neither side needs a system call to read or write them.
 RUNNING_JOB = 0  # set by the worker: whom to blame for a crash or a timeout
 FRAMES_SENT = 1  # set by the peer: tells the worker, between two jobs, whether there is anything to read
 FLUSHES = 2  # set by the worker: tells the peer whether there is anything to read
 TRIAL = 3  # here begin the `TrialFields`
-ORDER = 7  # here begins the ticket that the worker took last
-TICKET = struct.Struct("qqiiq")  # the order's number, the count of evaluations up to it, and its block
+BEGUN = 7  # set by the worker: the latest job of its order, unless that is the first
+CUT = 8  # set by the peer: an order of which the worker may begin no further job
+HANDING_OVER = 9  # set by the worker: the job whose outcome is on its way to the spool, and then to the peer
+ROWS_WRITTEN, ROWS_READ = 10, 11  # see `rows`
+ORDER = 12  # here begins the ticket that the worker took last
+TICKET = struct.Struct("qqiiq")  # the order's number, the count of orders to evaluate up to it, and its block
 TICKET_AT = 8 * ORDER
 SHARED_BYTES = TICKET_AT + TICKET.size
 NO_JOB = -1
@@ -48,9 +52,9 @@ LIMIT = 3  # see `Doubted`
 NEXT_LOOK = 4  # by the monotonic clock
 BOARD_BYTES = 40
 
-ParentName = tuple[bytes, float, int, bytes, Block]  # a record, whose body is in the arena
-BreedOrder = list[tuple[int, str, list[ParentName]]]  # of each job: its seed in hex, as it may not fit 64 bits
-EvaluateOrder = tuple[int, bytes, bytes, list[ParentName], int, float, float]  # the fields of `Evaluate` but one
+# The fields of `Breed` and `Evaluate`. Parents go as the count for each child, and all their names; see `parents`.
+BreedOrder = tuple[int, str, list[int], bytes]  # the seed is in hex, as it may not fit 64 bits
+EvaluateOrder = tuple[int, list[bytes], list[bytes], list[float], list[int], bytes, float, int]
 
 
 class TrialFields(ctypes.Structure):
@@ -81,9 +85,15 @@ class Message(msgspec.Struct, array_like=True, tag=True, frozen=True, gc=False):
 
 
 class GivenBack(Message, frozen=True):
-    """The rest of an order for children, which have turned out too slow to breed together."""
+    """The rest of an order that has been cut, or whose children have turned out slow."""
 
     order: int
+
+
+class RowsUpTo(Message, frozen=True):
+    """The rows up to this position come before the next frame."""
+
+    position: int
 
 
 class Leaving(Message, frozen=True):
@@ -99,6 +109,7 @@ class Start(Message, frozen=True):
 
     stem: bytes  # of its spool: a path, which need not be valid Unicode
     board: Block
+    rows: Block
     workers: int
     after: Leaving  # the last message of the slot's previous worker, whose spool this one goes on with
 
@@ -143,23 +154,46 @@ class Loaded(Message, frozen=True):
     rescores: bool
     pid: int = 0
     shared_bytes: int = 0  # of its memory, with the other forks of its server
+    snapshot: str = ""  # this and the next are for the origin of its results
+    code: str = ""
 
 
-class Child(Message, frozen=True):
+class Children(Message, frozen=True):
+    """The fields of `Bred`."""
+
     job: int
-    id: bytes
-    structure: bytes
+    ids: list[bytes]
+    structures: list[bytes]
     seconds: float
 
 
 class Scored(Message, frozen=True):
+    """Spools of 0.3.0 hold it too, with a record, and without the fields from `id` on."""
+
     job: int
-    record: Record
+    record: Record | None  # a loser has one only while it is doubted, and that has no weights
     seconds: float
     inputs: tuple[bytes, ...] = ()  # this and the next are for `Doubted` and `Reproduce`
     agrees: bool | None = None
     previous: int = 0  # the job of this worker's evaluation before
     is_loser: bool = False
+    id: bytes = b""
+    fitness: float = 0.0
+    began: float = 0.0  # Unix seconds
+    metrics: Metrics | None = None
+
+
+def settled(doubted: Scored, record: Record) -> Scored:
+    """What is handed over for a result, given the record that the check has let pass. That may be a repeat's."""
+    is_loser = doubted.is_loser and record == doubted.record
+    return replace(
+        doubted,
+        record=None if is_loser else record,
+        inputs=(),
+        is_loser=is_loser,
+        fitness=record.fitness,
+        metrics=record.open().metrics,
+    )
 
 
 class Doubted(Message, frozen=True):
@@ -205,18 +239,19 @@ class Raised(Message, frozen=True):
 
 
 Request = Start | Amend | Leave | Reproduce | Invent | Hash | Resume
-Reply = Loaded | Leaving | GivenBack | Child | Scored | Raised | Doubted | Hashed | Wrote
+Reply = Loaded | Leaving | GivenBack | RowsUpTo | Children | Scored | Raised | Doubted | Hashed | Wrote
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode
 decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode
+decode_rows = msgspec.msgpack.Decoder(list[Scored]).decode
 decode_breed_order = msgspec.msgpack.Decoder(BreedOrder).decode
 decode_evaluate_order = msgspec.msgpack.Decoder(EvaluateOrder).decode
+encode = msgspec.msgpack.Encoder().encode
 _encode_into = msgspec.msgpack.Encoder().encode_into
 
 
-def append_frame(buffer: bytearray, message: Request | Reply) -> int:
-    """Encode straight into `buffer`, and say where the message begins."""
+def append_frame(buffer: bytearray, message: Request | Reply | msgspec.Raw) -> None:
+    """Encode straight into `buffer`."""
     start = len(buffer) + LENGTH.size
     _encode_into(message, buffer, start)
     LENGTH.pack_into(buffer, start - LENGTH.size, len(buffer) - start)
-    return start

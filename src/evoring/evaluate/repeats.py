@@ -2,6 +2,8 @@
 
 from collections import deque
 
+from evoring.evaluate.protocol import Scored
+from evoring.evaluate.replies import evaluated
 from evoring.evaluate.samples import Sample
 from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed
 from evoring.peer.ports import History
@@ -15,8 +17,11 @@ class Repeats:
         self._waiting: deque[tuple[Sample, Evaluated | Failed]] = deque(maxlen=WAITING)
         self._writer: tuple[History, int] | None = None
 
-    def add(self, sample: Sample, output: Evaluated | Failed) -> None:
-        if isinstance(output, Evaluated) or output.error != WITHDRAWN:
+    def add(self, sample: Sample, output: Scored | Failed) -> None:
+        if isinstance(output, Scored):
+            origin = output.record.open().origin if output.record else None
+            self._waiting.append((sample, evaluated([output], "", origin.code if origin else "")))
+        elif output.error != WITHDRAWN:
             self._waiting.append((sample, output))
         if self._writer:
             self.write_to(*self._writer)
@@ -26,5 +31,5 @@ class Repeats:
         self._writer = history, peer
         while self._waiting:
             (claimed, *parents), output = self._waiting.popleft()
-            job = Evaluate(output.job, claimed.id, claimed.open().structure, tuple(parents), peer=peer)
+            job = Evaluate.one(output.job, claimed.id, claimed.open().structure, tuple(parents), peer=peer)
             history.add(job, output, UNCOUNTED)

@@ -6,6 +6,7 @@ the payloads that are its own.
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -36,10 +37,13 @@ class Samples(msgspec.Struct, array_like=True):
     def are_enough(self) -> bool:
         return len(self.first) >= FIRST
 
+    def bar(self, sign: float) -> float:
+        """Only a higher score is kept."""
+        return self.best[-1][0].fitness * sign if len(self.best) == BEST else -math.inf
+
     def add(self, sample: Sample, sign: float, seconds: float = 0.0) -> bool:
         """Whether it was kept."""
-        score = sample[0].fitness * sign
-        if len(self.best) == BEST and score <= self.best[-1][0].fitness * sign:
+        if sample[0].fitness * sign <= self.bar(sign):
             return False
         is_known = any(each[0].id == sample[0].id for each in self.best)
         if not is_known and _size(sample) > SAMPLE_BYTES:

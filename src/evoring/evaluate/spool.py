@@ -8,6 +8,10 @@ says by a mark in memory that the spool lacks its latest results.
 Each worker overwrites two files in turn, and changes over once the one in use is KEEP_S old. An entry is a header and
 an encoded `Scored` or `Raised`. Entries of an earlier lap may follow those of the current one;
 the lap number tells them apart.
+
+A write is made on a thread, for which the worker waits, since a disk may hang. That costs more than a quick evaluation.
+So for a moment after a write that was prompt, the worker makes the next ones itself. If one of those hangs, its slot
+replaces the worker.
 """
 
 import contextlib
@@ -19,6 +23,8 @@ import re
 import struct
 import threading
 import time
+import zlib
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -26,12 +32,15 @@ import msgspec
 
 from evoring.evaluate.protocol import Raised, Scored, decode_reply
 
-VERSION = 1
+VERSION = 2
 KEEP_S = 5.0
 FILE_BYTES = 32 * 1024 * 1024  # change over early at this size; the last entry may stick out
 STALLED_S = 2.0
+DIRECT_S = 0.5
+CHECKED_BYTES = 128  # of an entry: all that is used of a loser. A record has a checksum of its own
 MARKS = Path("/dev/shm")
-_HEADER = struct.Struct(">BIQI")  # version, lap, monotonic nanoseconds, length
+_HEADER = struct.Struct(">BIQII")  # version, lap, monotonic nanoseconds, length, checksum
+_HEADERS = {1: struct.Struct(">BIQI"), VERSION: _HEADER}
 _NAME = re.compile(r"(\d+)-\d+\.[01]", re.ASCII)  # process, worker, file
 
 observer: Callable[[], None] | None = None  # a drill sets this in a worker, to learn of each write
@@ -40,7 +49,7 @@ Position = tuple[int, int, int]  # the lap, when it began, and the offset in its
 
 
 class Spooler:
-    """The worker's end. It waits for each write, on a thread, unless the disk has stalled."""
+    """The worker's end. It waits for each write, unless the disk has stalled."""
 
     def __init__(self, stem: bytes, position: Position | None = None) -> None:
         self._writer = SpoolWriter(stem, position)
@@ -49,6 +58,7 @@ class Spooler:
         self._written = threading.Lock()  # released once for each entry
         self._written.acquire()
         self._is_stalled = False
+        self._direct_until_ns = 0
         threading.Thread(target=self._write_all, name="spool", daemon=True).start()
 
     @property
@@ -56,10 +66,17 @@ class Spooler:
         """None if a write may still be under way."""
         return None if self._is_stalled else self._writer.position
 
-    def append(self, entry: bytes | memoryview) -> None:
+    def append(self, entry: bytes) -> None:
+        if (now_ns := time.monotonic_ns()) > self._direct_until_ns or not self._writer.write(entry, now_ns):
+            self._append_on_the_thread(entry)
+            self._direct_until_ns = 0 if self._is_stalled else now_ns + int(DIRECT_S * 1e9)
+        if observer:
+            observer()
+
+    def _append_on_the_thread(self, entry: bytes) -> None:
         if self._is_stalled and not self._written.acquire(blocking=False):
             return
-        self._entries.put(bytes(entry))
+        self._entries.put(entry)
         was_stalled, self._is_stalled = self._is_stalled, not self._written.acquire(timeout=STALLED_S)
         if self._is_stalled:
             with contextlib.suppress(OSError):
@@ -67,8 +84,6 @@ class Spooler:
             self._entries.put(None)
         elif was_stalled:  # from here on, the entries themselves show the gap
             _remove([self._mark])
-        if observer:
-            observer()
 
     def _write_all(self) -> None:
         """It has a timeout only while there is a mark, as `minimize` takes no process with one for deadlocked."""
@@ -100,11 +115,10 @@ class SpoolWriter:
         """Where another writer can go on."""
         return self._lap, self._lap_began_ns, self._offset
 
-    def append(self, scored: bytes | memoryview) -> None:
+    def append(self, entry: bytes) -> None:
         now_ns = time.monotonic_ns()
         if self._offset >= FILE_BYTES or (self._offset and now_ns - self._lap_began_ns >= KEEP_S * 1e9):
             self._lap, self._lap_began_ns, self._offset = self._lap + 1, now_ns, 0
-        header = _HEADER.pack(VERSION, self._lap, now_ns, len(scored))
         side = self._lap & 1
         try:
             if side in self._descriptors and not os.fstat(self._descriptors[side]).st_nlink:  # it has been deleted
@@ -113,11 +127,22 @@ class SpoolWriter:
             if side not in self._descriptors:
                 self._descriptors[side] = self._create(side)
                 self._offset = min(self._offset, os.fstat(self._descriptors[side]).st_size)
-            written = os.pwritev(self._descriptors[side], (header, scored), self._offset)
         except OSError:
             return
-        if written == len(header) + len(scored):
-            self._offset += written
+        self.write(entry, now_ns)
+
+    def write(self, entry: bytes, now_ns: int) -> bool:
+        """To the file of the last `append`. False if that is full, or the write fails."""
+        size, offset = len(entry), self._offset
+        header = _HEADER.pack(VERSION, self._lap, now_ns, size, zlib.crc32(entry[:CHECKED_BYTES]))
+        size += _HEADER.size
+        try:
+            if offset >= FILE_BYTES or os.pwrite(self._descriptors[self._lap & 1], header + entry, offset) != size:
+                return False
+        except (OSError, KeyError):
+            return False
+        self._offset = offset + size
+        return True
 
     def _create(self, side: int) -> int:
         with contextlib.suppress(FileExistsError):
@@ -165,6 +190,19 @@ class Spool:
             each for each in ordered if not (isinstance(each, Raised) and each.blames_machine and each.job in scored)
         ]
 
+    def last_result(self, stem: Path) -> Scored | None:
+        """That of a worker which has died. It leaves a disk that hangs."""
+        entries: list[tuple[int, Scored | Raised]] = []
+
+        def read() -> None:
+            for side in (".0", ".1"):
+                with contextlib.suppress(OSError):
+                    entries.extend(deque(read_entries(stem.with_suffix(side).read_bytes()), maxlen=1))
+
+        _attempt(read)
+        _, last = max(entries, key=lambda entry: entry[0], default=(0, None))
+        return last if isinstance(last, Scored) else None
+
     def add_last(self, entries: list[Raised]) -> None:
         """For a process that is ending, and has no worker left to write them. It leaves a disk that hangs."""
         writer = SpoolWriter(os.fsencode(self.new_stem()))
@@ -173,8 +211,7 @@ class Spool:
             for entry in entries:
                 writer.append(msgspec.msgpack.encode(entry))
 
-        (thread := threading.Thread(target=write, daemon=True)).start()
-        thread.join(STALLED_S)
+        _attempt(write)
 
     def forget_earlier(self) -> None:
         _remove_soon([*self._marks, *self._earlier])
@@ -188,22 +225,33 @@ def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
     """The intact results of one file's latest lap, each with the time at which it was written."""
     offset = 0
     first_lap = None
-    while offset + _HEADER.size <= len(content):
-        version, lap, written_ns, length = _HEADER.unpack_from(content, offset)
-        if version != VERSION or first_lap not in (None, lap):
+    header = _HEADERS.get(content[0] if content else 0)
+    while header and offset + header.size <= len(content):
+        version, lap, written_ns, length, *checksum = header.unpack_from(content, offset)
+        if version != content[0] or first_lap not in (None, lap):
             return
         first_lap = lap
-        offset += _HEADER.size + length
+        offset += header.size + length
+        encoded = content[offset - length : offset]
+        if checksum and checksum[0] != zlib.crc32(encoded[:CHECKED_BYTES]):
+            continue
         try:
-            entry = decode_reply(content[offset - length : offset])
+            entry = decode_reply(encoded)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             return
-        if isinstance(entry, Raised) or (isinstance(entry, Scored) and entry.record.is_intact()):
+        if isinstance(entry, Raised) or (
+            isinstance(entry, Scored) and (entry.record.is_intact() if entry.record else checksum)
+        ):
             yield written_ns, entry
 
 
 def _mark_of(stem: Path) -> Path:
     return MARKS / f"evoring-stalled-{hashlib.sha256(bytes(stem.parent)).hexdigest()[:16]}-{stem.name}"
+
+
+def _attempt(work: Callable[[], None]) -> None:
+    (thread := threading.Thread(target=work, daemon=True)).start()
+    thread.join(STALLED_S)
 
 
 def _remove_soon(paths: list[Path]) -> None:

@@ -1,12 +1,14 @@
-"""A worker's job loop, which takes jobs from the queue and never waits for the peer while there are any.
+"""A worker's job loop, which takes orders from the queue and never waits for the peer while there are any.
 
 User code that has failed may have left anything behind, so the worker then ends and a new one takes its place.
 """
 
+import itertools
 import os
 import signal
 import threading
 import time
+from random import Random
 from typing import NoReturn, TypeVar
 
 import msgspec
@@ -14,12 +16,16 @@ import msgspec
 from evoring.evaluate import blame, problem, protocol
 from evoring.evaluate.channel import Channel, Taker
 from evoring.evaluate.inputs import Fingerprints, Inputs
+from evoring.evaluate.leaks import LeakWatch
+from evoring.evaluate.parents import NAME_BYTES
 from evoring.evaluate.problem import Parent
 from evoring.evaluate.protocol import (
     BREEDS,
     CHECK_JOB,
+    HANDING_OVER,
     LIMIT,
     LONGEST_BATCH_S,
+    LONGEST_ORDER_S,
     NO_JOB,
     RUNNING_JOB,
     URGENT,
@@ -28,41 +34,13 @@ from evoring.evaluate.scratch import Scratch
 from evoring.evaluate.spool import Spooler
 from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
-from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
+from evoring.model.candidate import Infeasible, Metrics, Origin, Problem, Pruned, Result
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 T = TypeVar("T")
 
 RETRIES = 4  # of an evaluation that raises while its inputs keep changing
-LONGEST_BREEDING_S = 0.1  # of one order, which cannot be withdrawn once a worker has it
-LEAK_SLACK_BYTES = 64 * 1024 * 1024
-LEAK_CHECK_EVALUATIONS = 16
-LEAK_CHECK_S = 1.0
-
-
-def resident_bytes(statm: bytes) -> int:
-    """Without mapped files, such as data sets."""
-    _, resident, mapped_files, *_ = statm.split()
-    return (int(resident) - int(mapped_files)) * os.sysconf("SC_PAGE_SIZE")
-
-
-class LeakWatch:
-    """A worker leaks if it has grown to twice what it took after its first evaluation, and by a fair margin."""
-
-    def __init__(self) -> None:
-        self._statm = os.open("/proc/self/statm", os.O_RDONLY)
-        self._limit_bytes = 0
-        self._share_of_interval = 1.0
-
-    def leaks(self, evaluation_s: float) -> bool:
-        self._share_of_interval += 1 / LEAK_CHECK_EVALUATIONS + evaluation_s / LEAK_CHECK_S
-        if self._share_of_interval < 1:
-            return False
-        self._share_of_interval = 0.0
-        held_bytes = resident_bytes(os.pread(self._statm, 128, 0))
-        self._limit_bytes = self._limit_bytes or 2 * held_bytes + LEAK_SLACK_BYTES
-        return held_bytes > self._limit_bytes
 
 
 class Worker:
@@ -82,6 +60,7 @@ class Worker:
         self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
         self._surroundings = Surroundings()
         self._surroundings.keep_what_imports_set()
+        self._leak_watch = LeakWatch()
         self._undone: set[bytes] = set()
         self._leaves_after_changes = False
         self._is_spent = False  # it leaves as soon as it holds no job
@@ -98,7 +77,7 @@ class Worker:
         os._exit(0)
 
     def work(self) -> NoReturn:
-        channel, taker, leak_watch = self._channel, self._taker, LeakWatch()
+        channel, taker = self._channel, self._taker
         has_outputs, evaluation_s = False, 0.0
         while not self._is_spent:
             while channel.has_request():
@@ -116,10 +95,9 @@ class Worker:
                 # One slow evaluation outlasts the peer's next look; behind one quick one, more work must be on its way.
                 if queued < self._workers and has_outputs and evaluation_s < LONGEST_BATCH_S and priority != URGENT:
                     channel.ring()
-                evaluation_s = self._evaluate(protocol.decode_evaluate_order(order), priority != URGENT)
+                evaluation_s = self._evaluate_all(protocol.decode_evaluate_order(order), priority != URGENT)
                 if priority == URGENT:
                     channel.ring()
-                self._is_spent |= leak_watch.leaks(evaluation_s)
             has_outputs = priority != URGENT
         self._leave()
 
@@ -137,17 +115,20 @@ class Worker:
         self._channel.tell()
 
     def _answer(self, request: protocol.Request) -> None:
-        outgoing = self._channel.outgoing
+        channel = self._channel
         if self._is_spent and isinstance(request, protocol.Reproduce | protocol.Invent):
             self._leave()
         if isinstance(request, protocol.Hash):
-            protocol.append_frame(outgoing, self._inputs.hash(request))
+            channel.add(self._inputs.hash(request))
         elif isinstance(request, protocol.Reproduce):
-            protocol.append_frame(outgoing, self._reproduce(*request.sample, scale=request.scale))
+            channel.add(self._reproduce(*request.sample, scale=request.scale))
         elif isinstance(request, protocol.Invent):
-            protocol.append_frame(outgoing, self._child(CHECK_JOB, request.seed, []))
+            child = self._child(CHECK_JOB, Random(request.seed), [])
+            channel.add(
+                protocol.Children(CHECK_JOB, [child[0]], [child[1]], 0.0) if isinstance(child, tuple) else child
+            )
         elif isinstance(request, protocol.Amend):
-            self._spool.append(msgspec.msgpack.encode(request.entry))
+            self._spool.append(protocol.encode(request.entry))
         elif isinstance(request, protocol.Leave):
             self._is_spent = True
 
@@ -186,46 +167,87 @@ class Worker:
         if self._may_interrupt:
             self._channel.tell(protocol.Wrote(name))
 
+    def _goes_on(self, job: int, deadline: float) -> bool:
+        """With a job that is not the first of its order."""
+        return not self._is_spent and time.monotonic() < deadline and self._taker.may_begin(job)
+
+    def _give_back(self) -> None:
+        """The rest of the order. A worker that leaves does so anyway."""
+        if not self._is_spent:
+            self._channel.tell(protocol.GivenBack(self._channel.words[protocol.ORDER]))
+
     def _breed(self, order: protocol.BreedOrder) -> None:
-        """The children share one write. A crash may lose them, but their seeds give them again."""
-        channel, began = self._channel, time.monotonic()
-        for job, seed, names in order:
-            protocol.append_frame(channel.outgoing, self._child(job, int(seed, 16), self._taker.parents(names)))
-            if job != order[-1][0] and (self._is_spent or time.monotonic() - began > LONGEST_BREEDING_S):
-                protocol.append_frame(channel.outgoing, protocol.GivenBack(channel.words[protocol.ORDER]))
+        """The children share one write. A crash may lose them, and then others are bred in their place."""
+        first, seed, counts, names = order
+        channel, parents, rng = self._channel, self._taker.parents, Random(int(seed, 16))
+        deadline, stop = (began := time.monotonic()) + LONGEST_ORDER_S, 0
+        children: list[tuple[bytes, bytes]] = []
+        for job, count in enumerate(counts, first):
+            if job != order[0] and not self._goes_on(job, deadline):
                 break
+            child = self._child(job, rng, parents.get(names, stop, stop := stop + count * NAME_BYTES))
+            if isinstance(child, tuple):
+                children.append(child)
+            else:
+                self._add_children(first, children, began)
+                channel.add(child)
+                first, children, began = job + 1, [], time.monotonic()
+        self._add_children(first, children, began)
+        if first + len(children) < order[0] + len(counts):
+            self._give_back()
         channel.flush()
 
-    def _child(self, job: int, seed: int, parents: list[Parent]) -> protocol.Child | protocol.Raised:
+    def _add_children(self, job: int, children: list[tuple[bytes, bytes]], began: float) -> None:
+        if children:
+            ids, structures = map(list, zip(*children, strict=True))
+            self._channel.add(protocol.Children(job, ids, structures, time.monotonic() - began))
+
+    def _child(self, job: int, rng: Random, parents: list[Parent]) -> tuple[bytes, bytes] | protocol.Raised:
         self._channel.words[RUNNING_JOB], began = job, time.monotonic()
         try:
-            return protocol.Child(job, *problem.breed(self._problem, seed, parents), time.monotonic() - began)
+            return problem.breed(self._problem, rng, parents)
         except BaseException as error:  # sys.exit() in user code is just another failure
             return self._raised(job, error, began)
         finally:
             self._after_user_code()
 
-    def _evaluate(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
-        """Gives the time that it took."""
-        job, id, structure, names, peer, bar, floor = order
-        channel, trials, parents = self._channel, self._trials, self._taker.parents(names)
+    def _evaluate_all(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
+        """Gives the time that the last took."""
+        first, ids, structures, bars, counts, names, floor, peer = order
+        taker, deadline, stop, seconds = self._taker, time.monotonic() + LONGEST_ORDER_S, 0, 0.0
         if peer != self._peer:  # the id may come late, or change
             self._peer = peer
             self._surroundings.set_variable("EVORING_PEER", str(peer))
-        reply: protocol.Scored | protocol.Raised | None = None
-        tries = 0
-        while reply is None:
+        for job, id, structure, bar, count in zip(itertools.count(first), ids, structures, bars, counts):
+            while job != first and self._channel.has_request() and not self._is_spent:
+                self._answer_between_jobs(self._channel.read())
+            if job != first and not self._goes_on(job, deadline):
+                self._give_back()
+                break
+            parents = taker.parents.get(names, stop, stop := stop + count * NAME_BYTES)
+            outcome = self._evaluate(job, id, structure, parents, bar, may_prune)
+            self._hand_over(outcome, floor)
+            seconds = outcome.seconds
+            self._is_spent |= self._leak_watch.leaks(seconds)
+        return seconds
+
+    def _evaluate(
+        self, job: int, id: bytes, structure: bytes, parents: list[Parent], bar: float, may_prune: bool
+    ) -> protocol.Scored | protocol.Raised:
+        trials, tries = self._trials, 0
+        while True:
             began, tries = time.monotonic(), tries + 1
-            channel.words[RUNNING_JOB] = job
+            self._channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
             if self._scratch:
                 self._scratch.begin()
             inputs: Fingerprints = ()
+            raised = record = None
             try:
-                origin = Origin(
-                    peer, self._inputs.begin(is_repeat=tries > 1), self._inputs.code, "", self._inputs.snapshot
-                )
-                record = problem.evaluate(self._problem, id, structure, parents, origin, self._sign, bar)
+                began_at = self._inputs.begin(tries > 1)
+                result = problem.score(self._problem, id, structure, parents)
+                if (score := result.fitness * self._sign) >= bar:
+                    record = self._sealed(id, structure, parents, result, began_at)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
                     trials.finish(keep=inputs == self._passed_inputs)
@@ -234,34 +256,47 @@ class Worker:
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or blame.is_a_disk_fault(error)
-                raised = self._raised(job, trials.fail(error, keep), began, self._previous)
-                reply = blame.judge(error, raised)
+                raised = blame.judge(error, self._raised(job, trials.fail(error, keep), began, self._previous))
             trials.subject = None
             self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()
-            if reply is None:
-                seconds, score = time.monotonic() - began, record.fitness * self._sign
-                kept: Record | None = record
-                shared = shared if shared and self._can_be_repeated(score < bar) else ()
-                if shared or inputs != self._passed_inputs or score > self._taker.figures[LIMIT]:
-                    result = protocol.Scored(job, record, seconds, inputs, None, self._previous)
-                    kept = self._await_verdict(result, shared)
-                if kept is not None:
-                    is_loser = kept.checksum == record.checksum and score < bar
-                    reply = protocol.Scored(job, kept, seconds, (), None, self._previous, is_loser)
-            elif reply.is_interrupted or reply.blames_machine:
-                channel.tell(reply)
-                return reply.seconds
-            elif inputs != self._passed_inputs and not self._stands(reply, inputs) and tries <= RETRIES:
-                reply = None
-        self._previous = job
-        start = protocol.append_frame(channel.outgoing, reply)
-        self._spool.append(memoryview(channel.outgoing)[start:])
-        channel.flush()
-        may_lead = isinstance(reply, protocol.Scored) and reply.record.fitness * self._sign > floor
+            if raised:
+                is_outcome = not (raised.is_interrupted or raised.blames_machine)
+                if not is_outcome or inputs == self._passed_inputs or self._stands(raised, inputs) or tries > RETRIES:
+                    return raised
+                continue
+            seconds, is_loser = time.monotonic() - began, record is None
+            metrics: Metrics = result.metrics  # type: ignore[assignment]  # `score` has made it one
+            scored = protocol.Scored(
+                job, record, seconds, (), None, self._previous, is_loser, id, result.fitness, began_at, metrics or None
+            )
+            shared = shared if shared and self._can_be_repeated(is_loser) else ()
+            if not (shared or inputs != self._passed_inputs or score > self._taker.figures[LIMIT]):
+                return scored
+            record = record or self._sealed(id, structure, parents, Result(result.fitness, b"", metrics), began_at)
+            scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
+            if record := self._await_verdict(scored, shared):
+                return protocol.settled(scored, record)
+
+    def _sealed(self, id: bytes, structure: bytes, parents: list[Parent], result: Result, began_at: float) -> Record:
+        origin = Origin(self._peer or 0, began_at, self._inputs.code, "", self._inputs.snapshot)
+        return problem.sealed(id, structure, parents, result, origin)
+
+    def _hand_over(self, outcome: protocol.Scored | protocol.Raised, floor: float) -> None:
+        """To the spool first, so that whatever the peer has counted is there."""
+        channel = self._channel
+        if isinstance(outcome, protocol.Raised) and (outcome.is_interrupted or outcome.blames_machine):
+            channel.tell(outcome)
+            return
+        self._previous = channel.words[HANDING_OVER] = outcome.job
+        self._spool.append(entry := protocol.encode(outcome))
+        if isinstance(outcome, protocol.Raised) or not self._taker.rows.put(entry):
+            channel.add(msgspec.Raw(entry))
+            channel.flush()
+        channel.words[HANDING_OVER] = NO_JOB
+        may_lead = isinstance(outcome, protocol.Scored) and outcome.fitness * self._sign > floor
         if may_lead and not 0 < self._taker.figures[protocol.NEXT_LOOK] - time.monotonic() < protocol.LEADER_S:
             channel.ring()
-        return reply.seconds
 
     def _can_be_repeated(self, lacks_weights: bool) -> bool:
         """The last result. A repeat has no checkpoints, and `rescore` needs weights to excuse a difference."""
@@ -269,7 +304,7 @@ class Worker:
 
     def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...]) -> Record | None:
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
-            self._spool.append(msgspec.msgpack.encode(result))
+            self._spool.append(protocol.encode(result))
         self._channel.tell(protocol.Doubted(result, result.inputs, shared))
         if record := self._answer_until(protocol.Resume).record:
             self._passed_inputs = result.inputs
@@ -296,7 +331,8 @@ class Worker:
             inputs = self._inputs.fingerprints()
             self._trials.finish(keep=False)
             agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)
-            return protocol.Scored(CHECK_JOB, found, time.monotonic() - began, inputs, agrees)
+            repeat = protocol.Scored(CHECK_JOB, found, time.monotonic() - began, began=origin.time, agrees=agrees)
+            return msgspec.structs.replace(protocol.settled(repeat, found), inputs=inputs)
         except BaseException as error:
             self._inputs.fingerprints()  # or what it has read would count for the next
             error = self._trials.fail(error, keep=False)

@@ -14,10 +14,11 @@ from pathlib import Path
 from evoring.evaluate import problem, protocol
 from evoring.evaluate.channel import Channel, read_settings
 from evoring.evaluate.inputs import Inputs
+from evoring.evaluate.leaks import resident_bytes
 from evoring.evaluate.server import Request, Server
 from evoring.evaluate.sharing import Sharing
 from evoring.evaluate.trial import note_signal
-from evoring.evaluate.worker import Worker, resident_bytes
+from evoring.evaluate.worker import Worker
 
 NICENESS = 10
 
@@ -91,7 +92,8 @@ def _load_and_work(server: Server, request: Request) -> None:
     # Only now, so that loading is quick on a busy core. The group takes in any threads and children made so far.
     os.setpriority(os.PRIO_PGRP, 0, os.getpriority(os.PRIO_PROCESS, 0) + NICENESS)
     channel = Channel(*request.descriptors[2:])
-    channel.tell(protocol.Loaded(identity, fingerprints, hasattr(loaded, "rescore"), os.getpid(), shared_bytes))
+    rescores, origin = hasattr(loaded, "rescore"), (inputs.snapshot, inputs.code)
+    channel.tell(protocol.Loaded(identity, fingerprints, rescores, os.getpid(), shared_bytes, *origin))
     gc.freeze()
     Worker(channel, loaded, inputs, settings).work()
 

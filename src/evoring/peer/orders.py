@@ -79,6 +79,12 @@ class Evaluated(msgspec.Struct, frozen=True, gc=False):
     metrics: dict[int, Metrics]  # by offset from `job`, of those that have any
     kept: dict[int, Record]  # likewise, in order, of all but the losers
     snapshot: str = ""  # that scored them; see `Origin`
+    code: str = ""  # likewise
+
+    @property
+    def record(self) -> Record:
+        """That of the first child, which must not be a loser."""
+        return self.kept[0]
 
     @property
     def jobs(self) -> range:

@@ -110,7 +110,7 @@ def evaluators(
             runner.run(_refuse_another_fitness(run, pool.first_worker, leader, disks))
 
         def evaluate(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
-            jobs = [Evaluate(next(numbers), id, msgspec.json.encode(structure), ()) for id, structure in structures]
+            jobs = [Evaluate.one(next(numbers), id, msgspec.json.encode(structure)) for id, structure in structures]
             return runner.run(_evaluate(pool, jobs))
 
         yield evaluate
@@ -144,7 +144,7 @@ def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> None:
         pool = runner.run(_pool(run, 1, held))
         for name, parents in methods.items():
             for tries, job in enumerate(numbers, 1):
-                if not isinstance(bred := runner.run(do(pool, Breed(job, job, parents))), Failed) or bred.infeasible:
+                if not isinstance(bred := runner.run(do(pool, Breed(job, job, [parents]))), Failed) or bred.infeasible:
                     break
                 if tries == BREEDING_TRIES:
                     raise InvalidInput(f"the edited project's `{name}` failed {tries} times in a row: {bred.error}")
@@ -194,7 +194,7 @@ async def _evaluate(pool: WorkerPool, jobs: list[Evaluate]) -> list[Output]:
     while len(outputs) < len(jobs):
         for each in await pool.outputs():
             if isinstance(each, Evaluated):
-                each = replace(each, record=replace(each.record, body=b""))
+                each = replace(each, kept={0: replace(each.record, body=b"")})
             if each.job != COMPLAINT:
                 outputs[each.job] = each
     return [outputs[job.job] for job in jobs]

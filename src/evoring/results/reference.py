@@ -52,7 +52,7 @@ async def _with_reference(run: Run, workspace: Workspace) -> Run:
             evaluator_bytes=peak_memory(pool.first_pid),
             shared_bytes=0 if run.snapshot and run.problem.has_project else process.loaded.shared_bytes,
         )
-    reference, body = replace(reference, seconds=result.seconds), result.record.open()
+    reference, body = replace(reference, seconds=result.seconds[0]), result.record.open()
     weights = body.weights if process.loaded.rescores else b""
     if not run.problem.noisy and await _repeats(run.problem, workspace, result) and len(weights) <= WEIGHTS_BYTES:
         structure = body.structure.decode()
@@ -69,8 +69,9 @@ async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
             for number in range(STRUCTURES):
                 if any(isinstance(each, Evaluated) for each in outputs) and time.monotonic() - began > QUICK_S:
                     break
-                if isinstance(child := await do(pool, Breed(2 * number, secrets.randbits(63), ())), Bred):
-                    outputs.append(await do(pool, Evaluate(2 * number + 1, child.id, child.structure, (), urgent=True)))
+                if isinstance(child := await do(pool, Breed(2 * number, secrets.randbits(63), [()])), Bred):
+                    order = Evaluate.one(2 * number + 1, child.ids[0], child.structures[0], urgent=True)
+                    outputs.append(await do(pool, order))
         return outputs, False
     return outputs, True
 
@@ -81,7 +82,7 @@ async def _repeats(settings: ProblemSettings, workspace: Workspace, result: Eval
     async with one_evaluator(settings, workspace) as (pool, _):
         for _attempt in range(TRIES - 1):
             try:
-                async with asyncio.timeout(1 + 3 * result.seconds + QUICK_S * STRUCTURES):
+                async with asyncio.timeout(1 + 3 * result.seconds[0] + QUICK_S * STRUCTURES):
                     again = await pool.first_worker.repeat((record,), abs(record.fitness))
             except TimeoutError:
                 return False

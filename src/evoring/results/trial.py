@@ -67,7 +67,7 @@ async def _try_problem(run: Run, workspace: Workspace, count: int, seed: int, sh
             parents = tuple(sorted((step.record for step in chosen), key=lambda each: -each.fitness * settings.sign))
             attempts.append(Attempt("breed" if parents else "random"))
             if step := await _attempt(
-                pool, attempts[-1], Breed(next(numbers), rng.getrandbits(64), parents), next(numbers)
+                pool, attempts[-1], Breed(next(numbers), rng.getrandbits(64), [parents]), next(numbers)
             ):
                 steps.append(step)
             memory_bytes = max(memory_bytes, peak_memory(pool.first_pid))
@@ -83,12 +83,12 @@ async def _try_problem(run: Run, workspace: Workspace, count: int, seed: int, sh
 async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int) -> _Step | None:
     output = await do(pool, breeding)
     if isinstance(output, Bred):
-        attempt.id = output.id.hex()
-        evaluation = Evaluate(job, output.id, output.structure, breeding.parents, urgent=True)
+        attempt.id = output.ids[0].hex()
+        evaluation = Evaluate.one(job, output.ids[0], output.structures[0], breeding.parents[0], urgent=True)
         output = await do(pool, evaluation)
         if isinstance(output, Evaluated):
             attempt.fitness, attempt.size_bytes = output.record.fitness, len(output.record.body)
-            attempt.seconds = output.seconds
+            attempt.seconds = output.seconds[0]
             return _Step(attempt, breeding, evaluation, output.record)
     assert isinstance(output, Failed)
     attempt.infeasible, attempt.seconds = output.infeasible, output.seconds
@@ -100,7 +100,7 @@ async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int
 async def _differences(pool: WorkerPool, step: _Step) -> list[str]:
     differences = []
     bred = await do(pool, step.breeding)
-    if not (isinstance(bred, Bred) and bred.id == step.record.id):
+    if not (isinstance(bred, Bred) and bred.ids[0] == step.record.id):
         differences.append(f"{step.attempt.origin} gave another structure from the same rng")
     again = await do(pool, step.evaluation)
     if not isinstance(again, Evaluated):

@@ -142,7 +142,9 @@ def held_records(folders: Sequence[Path]) -> Iterator[Record]:
         if recall(folder, Passes).standing == Standing.IN_DOUBT:
             with suppress(OSError):
                 latest = {each.job: each for each in Spool(folder / SPOOL).salvage()}
-                yield from (each.record for each in latest.values() if isinstance(each, Scored) and each.inputs)
+                yield from filter(
+                    None, (each.record for each in latest.values() if isinstance(each, Scored) and each.inputs)
+                )
 
 
 def history_in(folder: Path) -> Store:

@@ -1,0 +1,32 @@
+"""Settles an outcome that a worker has kept back, as its inputs are new, its score is wild or it has shared a file."""
+
+from evoring.evaluate.check import Check, Subject
+from evoring.evaluate.protocol import Doubted, Raised, Resume, Scored, settled
+from evoring.peer.orders import Evaluate, Job
+
+
+class Doubts:
+    """Those of one slot, which has one at a time."""
+
+    def __init__(self, check: Check | None, worker: Subject) -> None:
+        self.unrepeated: Scored | None = None  # a result that waits only for the test for a clash
+        self._check, self._worker = check, worker
+
+    async def settle(self, doubted: Doubted, job: Job | None) -> tuple[Resume, Scored | Raised | None]:
+        """The answer for the worker, and the outcome in case that has had to leave. None: the job is done again."""
+        if isinstance(outcome := doubted.outcome, Raised):
+            stands = not self._check or await self._check.vouches_for(self._worker, doubted.inputs)
+            return Resume(None, stands), outcome if stands else None
+        assert outcome.record
+        if not (self._check and isinstance(job, Evaluate)):
+            return Resume(outcome.record), settled(outcome, outcome.record)
+        parents = job.parents[0]
+        record = await self._check.confirm(self._worker, (outcome.record, *parents), outcome.inputs)
+        if record and doubted.shared:
+            self.unrepeated = settled(outcome, record)
+            try:
+                if await self._check.has_clashed(self._worker, (record, *parents), doubted.shared, outcome.seconds):
+                    record = None
+            finally:
+                self.unrepeated = None
+        return Resume(record), settled(outcome, record) if record else None
