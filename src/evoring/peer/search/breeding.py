@@ -79,7 +79,7 @@ class Breeding:
             self._pace.structure_bytes = max(self._pace.structure_bytes, *map(len, bred.structures))
         new = {child.id: child for child in children}
         known = state.children.keys() & new.keys() | state.islands.among(new)
-        for id in known | state.tried.touch([id for id in new if id not in known] if known else new):
+        for id in known | state.tried.touch(new):
             del new[id]
         state.children.update(new)
         if len(new) < len(children):

@@ -1,24 +1,24 @@
-"""A bounded set of ids that forgets the coldest first. It takes them in batches."""
+"""A bounded set of ids that forgets the coldest first."""
 
-import itertools
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+
+GENERATION = 4800  # ids, which is nearly as many as a set holds before its table grows fourfold
 
 
 class IdSet:
-    def __init__(self, least: int) -> None:
-        """It remembers between that many and half as many again."""
-        self.ids: dict[bytes, None] = {}  # the coldest first
-        self._least = least
+    """Ids enter the young generation. When that is full it becomes the old one, and the old one is forgotten."""
 
-    def touch(self, ids: Iterable[bytes]) -> set[bytes]:
-        """Those that are here, which become the warmest."""
-        known = list(filter(self.ids.__contains__, ids))
-        for id in known:
-            self.ids[id] = self.ids.pop(id)
-        return set(known)
+    def __init__(self) -> None:
+        self._young: set[bytes] = set()
+        self._old: set[bytes] = set()
+
+    def touch(self, ids: Collection[bytes]) -> set[bytes]:
+        """Those that are here. They become young again."""
+        found = self._young.intersection(ids) | self._old.intersection(ids)
+        self.add(found)
+        return found
 
     def add(self, ids: Iterable[bytes]) -> None:
-        """An id that is already here gets no warmer."""
-        self.ids.update(dict.fromkeys(ids))
-        if len(self.ids) > self._least * 1.5:
-            self.ids = dict.fromkeys(itertools.islice(self.ids, len(self.ids) - self._least, None))
+        self._young.update(ids)
+        if len(self._young) >= GENERATION:
+            self._young, self._old = set(), self._young

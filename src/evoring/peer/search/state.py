@@ -33,7 +33,6 @@ from evoring.peer.search.retries import Retries
 from evoring.peer.search.tallies import Tallies, Tally
 
 JOB_BITS = 28  # for the numbers that a session uses between two commits
-TRIED = 10_000
 MOST_FINISHED = 50_000  # while the disk takes no commit
 
 
@@ -43,8 +42,8 @@ class State:
         self.children: dict[bytes, Child] = {}  # by id
         self.inherited: list[Child] = []  # children that wait to be claimed: those of earlier sessions, or put off
         self.submitted: set[int] = set()  # the jobs of clients that are under way
-        self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and the id
-        self.tried = IdSet(TRIED)  # not saved; it spares the owners of popular structures
+        self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and packed ids
+        self.tried = IdSet()  # not saved; it spares the owners of popular structures
         self.outbox = outbox
         self.to_retry = Retries()
         self.is_restored = False
@@ -99,9 +98,9 @@ class State:
         self.count_results(1)
         self._tally_failure(failure)
 
-    def note_finished(self, id: bytes) -> None:
-        """Once it is counted. See `recent`."""
-        self.finished.append((self.made, id))
+    def note_finished(self, ids: Iterable[bytes]) -> None:
+        """Once they are counted. See `recent`."""
+        self.finished.append((self.made, b"".join(ids)))
 
     def _tally_failure(self, failure: Failed) -> None:
         self.infeasible += failure.infeasible
