@@ -1,109 +1,101 @@
 """The CPU that the evaluator port costs, apart from the user's code: `python -m tests.host.bench_evaluator`.
 
-Both processes share one core. An evaluation burns its time sweeping 8 MB, so the caches are cold after it. The driver
-breeds 10 children for 7 evaluations, each from 2 of 800 members of 25 KB, and commits what it collects to a real disk.
+The worker has a private folder and every guard, and shares one core with the pool. The driver breeds 10 children for 7
+evaluations, each from 2 of 800 members. A quarter of the results are kept, and take the place of a member.
+An evaluation of 50 ms sweeps 8 MB, so the caches are cold after it. Each figure is the least of three rounds.
 """
 
+import contextlib
+import itertools
 import os
 import random
 import sys
 import tempfile
-import time
-from collections import deque
 from pathlib import Path
 
 import uvloop
 
 from evoring import Result
-from evoring.evaluate import slot
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.pool import WorkerPool
-from evoring.host.disk import ThreadedDisk
+from evoring.evaluate.snapshot import with_snapshot
+from evoring.evaluate.workspace import Workspace
 from evoring.model.record import seal
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import Bred, Breed, Evaluate
+from tests.host.support import a_run
 
-VARIANTS = ("shipped", "wake-per-result", "no-spool", "no-parent-cache")
-
+# Seconds an evaluation, bytes of weights, evaluations in an order, orders in a round.
+CASES = {"quick": (0.0, 100, 70, 300), "single": (0.0, 100, 1, 3500), "cold": (0.05, 25_000, 1, 70)}
+PROBLEM = """
+from time import thread_time
+from evoring import Result
 
 class Burner:
-    def __init__(self, variant, cost_s):
-        import numpy
-
-        self.array, self.cost_s, self.weights, self.user_s = numpy.ones(1_000_000), cost_s, os.urandom(25_000), 0.0
-        worker = sys.modules["__main__"]
-        if variant == "wake-per-result":
-            flush = worker.Worker._flush
-            worker.Worker._flush = lambda self, urgent: flush(self, True)
-        if variant in ("wake-per-result", "no-spool"):
-            worker.SpoolWriter = lambda stem: None
-
-    def random(self, rng): ...
+    def __init__(self, cost_s, size):
+        self.cost_s, self.weights, self.own_s = cost_s, bytes(size), 0.0
+        self.memory = bytearray(8_000_000 if cost_s else 0)
 
     def breed(self, parents, rng):
-        return {"cells": [16, 32], "kind": "gru", "seed": rng.getrandbits(60)}
+        x = (n := rng.getrandbits(32)) % 977 + 0.5
+        return {"kind": "new", "age": 7, "n": n, "x": [x, x + 1, x + 2, x + 3, x + 4, x + 5, x + 6, x + 7, x + 8]}
+
+    random = print
 
     def evaluate(self, structure, parents):
-        began = time.thread_time()
-        while time.thread_time() - began < self.cost_s:
-            self.array += 1
-        now = time.thread_time()
-        self.user_s += now - began
-        return Result(now - self.user_s, self.weights)  # the fitness is all CPU so far that was not the user's
+        if not self.cost_s:
+            return Result(structure["n"] / 2**32, self.weights)
+        began = thread_time()
+        while thread_time() - began < self.cost_s:
+            self.memory.reverse()
+        self.own_s += thread_time() - began
+        return Result(structure["n"] / 2**32, self.weights, {"own_s": self.own_s})
+"""
 
 
-async def measure(variant, cost_s, count, commit):
-    slot.PARENT_CACHE_BYTES = 0 if variant == "no-parent-cache" else 4 * 1024 * 1024
-    options = {"variant": variant, "cost_s": cost_s}
-    process = WorkerProcess(ProblemSettings(factory="tests.host.bench_evaluator:Burner", options=options), {})
-    members = [seal(os.urandom(16), b'{"kind":"gru"}', (), Result(0, os.urandom(25_000))) for _ in range(800)]
-    with tempfile.TemporaryDirectory() as folder:
-        pool = WorkerPool([process], process.wait_until_loaded(), Path(folder))
-        disk = ThreadedDisk(Path(folder, "peer.db"))
-        await disk.write(lambda db: db.execute("CREATE TABLE t (n INTEGER PRIMARY KEY, body BLOB)").close())
-        parents, children, samples, number, queued, wakes = {}, deque(), [], 0, 0, 0
-        while len(samples) < count:
-            jobs = []
-            while len(parents) + len(children) < 16:
-                parents[number := number + 1] = tuple(random.sample(members, 2))
-                jobs.append(Breed(number, number, parents[number]))
-            while children and queued < 12:
-                jobs.append(Evaluate(number := number + 1, *children.popleft()))
-                queued += 1
-            pool.submit(jobs)
-            kept = []
-            for output in await pool.outputs():
-                if isinstance(output, Bred):
-                    child = (output.id, output.structure, parents.pop(output.job))
-                    children.extend([child] if random.random() < 0.7 else [])
-                else:
-                    queued -= 1
-                    samples.append((output.record.fitness, time.process_time(), time.monotonic(), wakes))
-                    kept.extend([(random.randrange(50), output.record.body)] if random.random() < 0.25 else [])
-                    kept.append((-1, os.urandom(2000)))
-            wakes += 1
-            if commit and kept:
-                disk.write(lambda db, kept=kept: db.executemany("REPLACE INTO t VALUES (?, ?)", kept).close())
-        pool.close()
-        await disk.close()
-    steady = samples[len(samples) * 2 // 5 :]
-    worker_s, ring_s, wall_s, wakes = (
-        (end - start) / len(steady) for start, end in zip(steady[0], steady[-1], strict=True)
-    )
-    print(
-        f"{variant:16} commit={commit:d} worker {worker_s * 1e6:4.0f} us  ring {ring_s * 1e6:4.0f} us  "
-        f"sum {(worker_s + ring_s) * 1e6:4.0f} us  {wakes / wall_s:4.1f} batches/s  {1 / wall_s:.1f} evaluations/s",
-        flush=True,
-    )
+def cpu_s(pid):
+    return sum(int(each.read_text().split()[0]) for each in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
 
-async def main(*variants):
-    os.sched_setaffinity(0, [random.choice(list(os.sched_getaffinity(0)))])
-    for variant in variants or VARIANTS:
-        for commit in (False, True):
-            await measure(variant, 0.05, 500, commit)
-    await measure("shipped", 0, 20_000, False)
+async def one_round(pool, members, together, orders, numbers):
+    """Gives the last figure of the problem's own."""
+    own_s, at_once = 0.0, 7 if together == 1 else 1
+    for _ in range(orders // at_once):
+        parents = [tuple(random.sample(members, 2)) for _ in range(together * at_once * 10 // 7)]
+        pool.submit([Breed(first := next(numbers), first, parents)])
+        (bred,) = await pool.outputs()
+        assert isinstance(bred, Bred)
+        columns = bred.ids, bred.structures, parents, [0.75] * len(parents)
+        starts = range(0, left := together * at_once, together)
+        pool.submit([Evaluate(next(numbers), *(each[at : at + together] for each in columns)) for at in starts])
+        while left:
+            for each in await pool.outputs():
+                left -= len(each.jobs)
+                own_s = each.metrics[0]["own_s"] if each.metrics else 0.0
+                for record in each.kept.values():
+                    members[random.randrange(len(members))] = record
+    return own_s
+
+
+async def measure(name, home):
+    cost_s, size, together, orders = CASES[name]
+    (project := home / "project").mkdir()
+    (project / "burner.py").write_text(PROBLEM)
+    settings = ProblemSettings("burner:Burner", options={"cost_s": cost_s, "size": size}, directory=str(project))
+    members = [seal(os.urandom(16), b'{"kind":"gru"}', (), Result(0, os.urandom(size))) for _ in range(800)]
+    numbers, figures, own_s = itertools.count(1000, 1000), [], 0.0
+    with contextlib.closing(Workspace(run := with_snapshot(a_run(problem=settings)))) as workspace:
+        process = WorkerProcess(run.problem, workspace.environment)
+        with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), home / "spool")) as pool:
+            for _ in range(4):
+                before_s = cpu_s(pool.first_pid) - own_s
+                own_s = await one_round(pool, members, together, orders, numbers)
+                figures.append((cpu_s(pool.first_pid) - own_s - before_s) / (together * orders))
+    print(f"{name:6} {min(figures[1:]) * 1e6:5.1f} us of the worker's for each evaluation", flush=True)
 
 
 if __name__ == "__main__":
-    uvloop.run(main(*sys.argv[1:]))
+    os.sched_setaffinity(0, [random.choice(list(os.sched_getaffinity(0)))])
+    for case in sys.argv[1:] or CASES:
+        with tempfile.TemporaryDirectory() as folder:
+            uvloop.run(measure(case, Path(folder)))

@@ -97,7 +97,7 @@ def test_a_structure_that_plain_http_submits_again_and_again_stops_killing_its_p
 @on_uvloop
 async def test_suspects_go_one_at_a_time_and_an_orderly_end_counts_against_none():
     jobs, kept, posted = [job(number, str(number), urgent=True) for number in range(3)], [], []
-    crashed = frozenset((each.id, time.time_ns() - n) for each in jobs[:2] for n in (10**9, 2 * 10**9))
+    crashed = frozenset((each.ids[0], time.time_ns() - n) for each in jobs[:2] for n in (10**9, 2 * 10**9))
     culprits = Culprits(Attempts(crashed), kept.append, lambda: asyncio.sleep(0))
     culprits.post = posted.extend
     assert all(map(culprits.hold, jobs))
@@ -137,7 +137,7 @@ async def test_a_crash_counts_unless_the_submit_has_got_further_than_on_any_mach
 @on_uvloop
 async def test_the_last_attempt_of_a_structure_has_no_other_beside_it():
     jobs, posted = [job(number, str(number), urgent=True) for number in range(3)], []
-    crashed = frozenset((jobs[1].id, time.time_ns() - n * 10**9) for n in range(1, CRASHES))
+    crashed = frozenset((jobs[1].ids[0], time.time_ns() - n * 10**9) for n in range(1, CRASHES))
     culprits = Culprits(Attempts(crashed), lambda _: None, lambda: asyncio.sleep(0))
     culprits.post = posted.append
     assert all(map(culprits.hold, jobs))

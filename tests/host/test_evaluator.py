@@ -354,7 +354,7 @@ def test_a_parent_is_written_once_and_its_room_is_used_again():
         for n in range(1, 200):
             queue.post([Breed(2 * n, 0, [(mother, mother)]), job(2 * n + 1, PID, [mother, parent(n, 10**6)])])
             assert len(queue.withdraw(lambda job: True)) == 2
-        assert len(queue._arena.segments) == 1
+        assert len(queue.arena.segments) == 1
 
 
 @on_uvloop

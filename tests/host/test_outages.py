@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from evoring.evaluate import blame, outcomes, verdicts
+from evoring.evaluate import blame, verdicts
 from evoring.evaluate.protocol import Raised
 from evoring.evaluate.spool import Spool
 from evoring.peer.orders import COMPLAINT, Evaluated
@@ -112,7 +112,7 @@ def test_no_structure_is_in_doubt_while_the_machine_cannot_write(monkeypatch):
 async def test_checkpoints_go_only_after_a_long_wait_for_the_disk(home, monkeypatch):
     with a_pool(home) as pool:
         assert await outcomes(pool, saves := f"evoring.trial().dir; {FILLS}") == [None] and not pool.ended_trials
-        monkeypatch.setattr(outcomes, "CHECKPOINTS_PATIENCE_S", 0.0)
+        monkeypatch.setattr("evoring.evaluate.outcomes.CHECKPOINTS_PATIENCE_S", 0.0)
         assert await outcomes(pool, saves) == [None]
         await until(lambda: pool.ended_trials)
 

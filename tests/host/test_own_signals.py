@@ -33,4 +33,4 @@ async def test_it_does_not_time_out_and_waits_for_a_notice_only_once(tmp_path):
             pool.submit([job(number + 1)])
             outputs += await collect(pool, 1)
             assert isinstance(outputs[-1], Evaluated), outputs[-1]
-    assert min(each.seconds for each in outputs[1:]) < outputs[0].seconds / 2
+    assert min(each.seconds[0] for each in outputs[1:]) < outputs[0].seconds[0] / 2

@@ -61,7 +61,7 @@ def a_pool(tmp_path, slot=0, **given):
 
 
 def job(number=1, urgent=False, **structure):
-    return Evaluate(number, structure_id(structure), msgspec.json.encode(structure), (), urgent)
+    return Evaluate.one(number, structure_id(structure), msgspec.json.encode(structure), (), urgent)
 
 
 async def outcome(pool, **given):
@@ -75,13 +75,13 @@ async def test_a_killed_evaluation_resumes_and_shows_only_new_progress(tmp_path)
     with a_pool(tmp_path) as pool:
         pool.submit([work])
         await until(lambda: pool.in_flight() and pool.in_flight()[0].step >= 5)
-        assert pool.in_flight()[0].id == work.id.hex()
+        assert pool.in_flight()[0].id == work.ids[0].hex()
     with a_pool(tmp_path) as pool:
         pool.submit([work])
         (result,) = await collect(pool, 1)
-        assert (pool.in_flight(), pool.ended_trials) == ([], [work.id])
+        assert (pool.in_flight(), pool.ended_trials) == ([], [work.ids[0]])
     assert result.record.candidate().metrics["began"] >= 5
-    assert (tmp_path / "trials" / work.id.hex() / "files" / "step").exists(), "the result is not yet safe"
+    assert (tmp_path / "trials" / work.ids[0].hex() / "files" / "step").exists(), "the result is not yet safe"
 
     doomed = job(steps=9, hangs_at=4)  # without checkpoints, it gets no further the second time
     for shown in (True, False):

@@ -35,7 +35,7 @@ def test_the_folder_of_a_killed_evaluation_is_removed(tmp_path, monkeypatch):
             pool,
             _,
         ):
-            job = asyncio.create_task(do(pool, Evaluate(1, bytes(16), b"{}", (), urgent=True)))
+            job = asyncio.create_task(do(pool, Evaluate.one(1, bytes(16), b"{}", (), urgent=True)))
             while not (tmp_path / "saved").exists():
                 assert not job.done(), job.result()
                 await asyncio.sleep(0.05)
