@@ -99,7 +99,7 @@ def test_stand_ins_for_peers_that_are_down_or_full_span_two_zones(zones, copies)
         members = seen_with(config, down, copies)
         for at, member in enumerate(config.members):
             assert len(zones_of(config, islice(members.holders(at), 2))) == 2
-            history = Rule(at, 3, by_capacity=True, first=rng.randrange(60))
+            history = Rule(at, copies, by_capacity=True, first=rng.randrange(60))
             for rule in Rule(at, copies), history, members.islands_rule(member.id, 2):
                 holders = {*members.holders_by(rule, full), *{rule.owner} - down - {None}} - full
                 assert len(zones_of(config, holders)) > 1 and not holders & down

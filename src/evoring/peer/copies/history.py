@@ -1,4 +1,4 @@
-"""Keeps each file of the history on two machines: its writer's while that is a member, and the next after its name.
+"""Keeps each history file in two zones or machines: at its writer while that is a member, and where its name says.
 
 A file is a set whose version is its size. Files only grow, so of two copies the larger has everything, and the one blob
 that a holder lacks is the end of the file. A peer that is no holder drops its copy once both holders have confirmed
@@ -238,7 +238,8 @@ class HistoryCopies(Keeper[str, int]):
         current = [peer for peer in holders if self._is_current(name, peer) and peer not in members.failing_disks]
         if len(current) + is_holder >= min(COPIES, len(members.config.staying)):
             self._placed[name] = _Placed(self._sizes[name], current)
-            if members.stays(members.me) and not is_holder and name not in self._dropping:
+            is_spare = not is_holder and members.span_two_zones(current, [*current, members.me])
+            if members.stays(members.me) and is_spare and name not in self._dropping:
                 self._dropping.add(name)
                 self._ctx.spawn(self._drop(name, self._placed[name]))
         elif name in self._placed and not all(self._confirmation(name, p) or self._can_wait(name, p) for p in holders):

@@ -39,7 +39,7 @@ class Holders:
         rows = self._placement.islands if rule.by_capacity else self._placement.entries
         row = rows[rule.position if rule.position < len(rows) else 0] if rows else ()
         if rule.first is not None and rule.first in self._live:
-            return [rule.first, *(peer for peer in row if peer != rule.first)]
+            return self._farthest_second([rule.first, *(peer for peer in row if peer != rule.first)])
         return row if rule.owner is None else [peer for peer in row if peer != rule.owner]
 
     def in_order(self, rule: Rule) -> Iterator[int]:
@@ -95,9 +95,13 @@ class Holders:
         held, owners = [*self._owner(rule), *chosen], len(self._owner(rule))
         while len(held) < owners + count and (peer := self._stand_in(rule, held)) is not None:
             held.append(peer)
-        if len(held) > 2:
-            held.insert(1, held.pop(min(range(1, len(held)), key=lambda at: self._shared(held[at], held[:1]))))
-        return held[owners:]
+        return self._farthest_second(held)[owners:]
+
+    def _farthest_second(self, peers: list[int]) -> list[int]:
+        """So that two copies span as much as more would."""
+        if len(peers) > 2:
+            peers.insert(1, peers.pop(min(range(1, len(peers)), key=lambda at: self._shared(peers[at], peers[:1]))))
+        return peers
 
     def _stand_in(self, rule: Rule, held: list[int]) -> int | None:
         for level, domain in self._confining(rule, held):
