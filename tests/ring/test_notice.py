@@ -161,5 +161,7 @@ def test_a_launcher_leaves_on_notice_or_says_that_it_could_not(tmp_path, launch,
         others[machine].kill()
         os.kill(spot.pids()[f"m{machine}"], signal.SIGKILL)
     others[2].process.terminate()  # there is no majority to leave
+    until(lambda: '"leave"' in (folder / "peer-m2" / "events.jsonl").read_text(), "its wish")
+    assert ask("status", "--dir", folder)["up"], "it answers clients for as long as it tries"
     said = others[2].wait(code=3)
     assert "did not leave the ring" in said and "`evoring retire`" in said

@@ -194,12 +194,12 @@ class Lifetime:
     async def _serve(self, peer: Peer, network: SocketNetwork, check: Check, pool: WorkerPool) -> None:
         """However it ends, the peer gets to save its state."""
         running, sweeper = asyncio.create_task(peer.run()), Sweeper(self._setup.trials, pool.ended_trials, peer)
+        serving = asyncio.create_task(self._serve_http(peer))
         try:
             await _first_of(
-                asyncio.wait([running]),
+                asyncio.wait([running, serving], return_when=asyncio.FIRST_COMPLETED),
                 self._told_to_exit.wait(),
                 check.refused(),
-                self._serve_http(peer),
                 self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
@@ -207,12 +207,16 @@ class Lifetime:
                 sweeper.run(),
                 oom.guard(cgroups, pool.pids, self._log) if (cgroups := cgroups_that_die_whole()) else _forever(),
             )
+            if not (self._told_to_exit.is_set() and self._options.leave_within_s):  # a leaver answers until it has left
+                await _end(serving)
             if self._told_to_exit.is_set():
                 await _first_of(asyncio.wait([running]), self._pass_notice_on(peer, pool))
         finally:
             leave_within_s = self._options.leave_within_s if self._told_to_exit.is_set() else 0.0
             peer.shut_down(leave_within_s)
-            if not (await asyncio.wait([running], timeout=leave_within_s + SHUTDOWN_S))[0]:
+            has_ended, _ = await asyncio.wait([running], timeout=leave_within_s + SHUTDOWN_S)
+            await _end(serving)
+            if not has_ended:
                 raise Unsure(f"the peer could not save its state within {SHUTDOWN_S:g} s; is its disk stuck?")
             sweeper.close()
             running.result()
@@ -316,6 +320,14 @@ async def _first_of(*coroutines: Coroutine[Any, Any, object]) -> None:
     for result in results:
         if isinstance(result, Exception):
             raise result
+
+
+async def _end(task: asyncio.Task[None]) -> None:
+    """Raises what it has raised."""
+    task.cancel()
+    await asyncio.wait([task])
+    if not task.cancelled():
+        task.result()
 
 
 async def _forever() -> None:
