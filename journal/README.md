@@ -14,6 +14,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 |---|---|---|
 | Protocols | [Successor lists](successor-lists.md) | A fixed roster, sloppy quorums of full replicas, repair by pulling |
 | | [Copies across zones](zone-placement.md) | A capped sweep over the agreed config; two zones for each set |
+| | [Retiring a lost zone](retiring-a-zone.md) | One zone at a time, named in the agreed config |
 | | [Sets of blobs](sets-of-blobs.md) | One service copies everything, with credit at both ends |
 | | [Slow disks](slow-disks.md) | Fewer rounds of syncs in a finish and a drain |
 | | [Ballots](ballots.md) | One register of facts; crash vectors compared by digest |
@@ -92,6 +93,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |
 | | [The dashboard](dashboard.md) | Each peer measures its own rate; one request waits for the finish |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
+| | [Labels, notice and limits on real platforms](platforms.md) | Scripts find the zone; a pod uses all of its notice |
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [Founding once](found-once.md), [the next members](next-config.md) | Applicants and a ticket; wishes and downtime in gossip rows |
 | | [The catalogue of acknowledged entries](catalogue.md) | Every key on every peer, so that losses are counted and not inferred |
