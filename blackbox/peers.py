@@ -76,6 +76,7 @@ class Peers:
             *(self.evoring, "peer", "run.toml", "--data", str(self.data(slot)), "--events", str(logs / "events")),
             *("--listen", f"{self.host(slot)}:{PEER_PORT}", "--http", self.http(slot)),
             *("--machine", f"machine-{setup.machine(slot)}"),
+            *(["--zone", f"zone-{setup.zone(slot)}"] if setup.zones else []),
             *(["--id", str(peer)] if peer is not None else []),
             *(word for other in join for word in ("--join", f"{self.host(other)}:{PEER_PORT}")),
             *("--evaluators", str(setup.evaluators), *options),

@@ -43,6 +43,7 @@ class Setup(Struct, frozen=True):
     requests_per_s: float = 30
     submits_per_s: float = 2
     machines: tuple[int, ...] = ()  # how many peers each has; by default one
+    zones: str = ""  # a letter for each slot, repeated as needed; by default the peers name none
     cores: int = 0  # shared by all peers; 0 leaves them unpinned
     small_disks: bool = False
     stalling_disks: bool = False
@@ -55,6 +56,9 @@ class Setup(Struct, frozen=True):
     def machine(self, slot: int) -> int:
         machines = [machine for machine, count in enumerate(self.machines) for _ in range(count)]
         return machines[slot] if slot < len(machines) else slot
+
+    def zone(self, slot: int) -> str:
+        return self.zones[slot % len(self.zones)] if self.zones else ""
 
 
 class Evaluation(Struct):

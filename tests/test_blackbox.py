@@ -59,6 +59,14 @@ def holders_on_one_machine(record):
     record.setup = msgspec.structs.replace(record.setup, machines=(5,))
 
 
+@caught_by(archive.holders_span_zones)
+def holders_in_one_zone(record):
+    record.setup = msgspec.structs.replace(record.setup, zones="aaaab")
+    last(record, "submit").body["holders"] = [0, 1, 2]
+    for launch in record.launches:
+        launch.events = [event for event in launch.events if event["event"] != "archived"]
+
+
 @caught_by(archive.acknowledged_entries_survive)
 def an_acknowledged_entry_not_found(record):
     call = last(record, "get")

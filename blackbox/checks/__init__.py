@@ -28,6 +28,7 @@ CHECKS = [
     ("P7", ending.smaller_sides_evolve_but_cannot_finish),
     ("P8", leaders.tops_are_true),
     ("P8", leaders.finish_is_exact),
+    ("P9", archive.holders_span_zones),
     ("answers", archive.answers_are_true),
     ("answers", archive.entries_are_fresh),
     ("answers", requests.errors_are_explained),

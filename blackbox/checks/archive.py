@@ -1,4 +1,4 @@
-"""P1, P3, and that what is read is what the fitness function gave."""
+"""P1, P3, the entries' part of P9, and that what is read is what the fitness function gave."""
 
 import hashlib
 from collections import Counter, defaultdict
@@ -90,6 +90,17 @@ def holders_could_sync(record: Record, timeline: Timeline, verdict: Verdict) -> 
         if record.setup.machines and timeline.is_calm(call.start - SETTLED_S, call.end):
             machines = {record.setup.machine(able[peer]) for peer in holders & set(able)}
             verdict.demand(len(machines) > 1, f"{said}, which share a machine")
+
+
+def holders_span_zones(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    """Unless the network was cut, or the peers of only one zone were up and well."""
+    slots = {launch.slot for launch in record.launches}
+    for candidate, each in acknowledgements(record).items() if record.setup.zones else ():
+        span = each.time - SETTLED_S, each.time
+        well = (slot for slot in slots if timeline.is_up(slot, *span) and not timeline.faults(*span, slot=slot))
+        if each.holders and len(set(map(record.setup.zone, well))) > 1 and not timeline.faults(*span, *CUTS):
+            evidence = f"at {record.at(each.time)} {candidate} was acknowledged on {each.holders}, all in one zone"
+            verdict.demand(not timeline.are_one_zone(each.holders), evidence)
 
 
 def acknowledged_entries_survive(record: Record, timeline: Timeline, verdict: Verdict) -> None:

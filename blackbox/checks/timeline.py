@@ -1,5 +1,7 @@
 """What the harness did to whom, and when. Every excuse comes from here, and none from what a peer says of itself."""
 
+from collections.abc import Collection
+
 from blackbox.record import NEVER, Command, Fault, FaultKind, Launch, Record
 
 CUTS: tuple[FaultKind, ...] = ("partition", "one-way")
@@ -61,10 +63,16 @@ class Timeline:
         return losses
 
     def disks_lost_together(self, since: float, until: float) -> list[set[int | None]]:
-        """Groups of as many peers as there are copies, or more, whose disks failed within 30 s."""
+        """Groups of as many peers as there are copies, or more, whose disks failed within 30 s. One zone is none."""
         losses = [(peer, crash) for peer, crash, back in self.disk_losses() if back >= since and crash <= until]
         groups = [{peer for peer, crash in losses if first <= crash <= first + 30} for _, first in losses]
-        return [group for group in groups if len(group) >= self.record.setup.copies]
+        return [group for group in groups if len(group) >= self.record.setup.copies and not self.are_one_zone(group)]
+
+    def are_one_zone(self, peers: Collection[int | None]) -> bool:
+        """Of several."""
+        setup = self.record.setup
+        zones = {setup.zone(launch.slot) for launch in self.record.launches if not launch.ids.isdisjoint(peers)}
+        return len(zones) == 1 < len(set(setup.zones))
 
     def absent(self, start: float, end: float) -> set[int]:
         """Slots of members that were not up all that time."""

@@ -10,7 +10,7 @@ from blackbox.scenarios.demands import have_exited, members_become
 from blackbox.scenarios.registry import scenario
 
 
-async def rows_are_kept(ring: Ring, owed_until: Callable[[Launch], float]) -> None:
+async def rows_are_kept(ring: Ring, owed_until: Callable[[Launch], float], promise: str = "history") -> None:
     await ring.order("history", "history", "--out", "history.csv")
     with open(ring.peers.folder / "history.csv", newline="") as file:
         rows = [(int(row["peer"]), float(row["fitness"]), row["time"]) for row in csv.DictReader(file)]
@@ -20,7 +20,7 @@ async def rows_are_kept(ring: Ring, owed_until: Callable[[Launch], float]) -> No
     for launch in ring.record.launches:
         owed = owed_until(launch)
         absent = [each for each in launch.evaluations if each.end < owed and (launch.peer, each.fitness) not in listed]
-        ring.expect("history", f"slot {launch.slot} has its rows; it lacks {len(absent)}: {absent[:1]}", not absent)
+        ring.expect(promise, f"slot {launch.slot} has its rows; it lacks {len(absent)}: {absent[:1]}", not absent)
 
 
 @scenario(peers=8, submits_per_s=0)

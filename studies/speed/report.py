@@ -14,7 +14,7 @@ import cyclopts
 from evoring.model.files import load_toml
 from evoring.proving.check import Measures, check, measure, tables
 from evoring.proving.check.facts import Facts
-from evoring.proving.check.goodput import Window
+from evoring.proving.check.goodput import Window, evaluator_s
 from evoring.proving.check.measures import due, service
 from evoring.proving.drill.logs import MANIFEST, collect
 from evoring.proving.drill.outside import OutsideFaults
@@ -31,7 +31,7 @@ def main(collected: Path, *, only: str = "", outside: Path | None = None) -> Non
     for name in sorted(name for name in drills if only in name):
         history = collect(drills[name], load_toml(outside, OutsideFaults) if outside else OutsideFaults())
         measures = measure(history)
-        print(f"\n{name}: {measures.peers} peers of {measures.evaluators}, ", end="")
+        print(f"\n{name}: {measures.peers} peers of {measures.evaluators:g}, ", end="")
         print(f"{measures.window_s:.0f} s, {measures.crashes} crashes")
         reads = (*_slowest_reads(history), *_during(history))
         for line in (*_verdicts(history), *_figures(measures), *reads, *_cores(drills[name], measures)):
@@ -79,7 +79,7 @@ def _during(history: History) -> Iterator[str]:
             continue
         facts, window = Facts(history), Window(fault.time, lifted[fault.key])
         ended = (each for each in history.all(Evaluation) if window.begin <= each.end < window.end)
-        available_s = facts.setup.slots * sum(window.overlap_s(p.begin, p.end) for p in facts.machines.processes)
+        available_s = evaluator_s(facts, window)
         yield f"during the {fault.kind}: {sum(each.work_s for each in ended) / available_s:.2%} of the cores evaluate"
         for operation in ("best", "get", "top"):
             if (found := service(facts, window, facts.calls(operation))) and (times := found.latency_s):

@@ -68,7 +68,7 @@ def named(name: str, cores: int) -> Scenario:
     base, *changes = words.split("+")
     standard = load(base)
     scenario = Variant(
-        peers=cores // standard.ring.evaluators,
+        peers=cores // max(standard.ring.widths),
         duration_s=float(seconds or standard.duration_s),
         warm_up_s=WARM_UP_S,
         requests_per_second=standard.clients.per_second * min(1, cores / STANDARD_CORES),

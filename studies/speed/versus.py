@@ -50,7 +50,7 @@ def main(
     steal = Steal(set().union(*plan.cores().values()))
     steal.start()
     options = [f"--peers={peers}", f"--duration-s={duration_s}", "--warm-up-s=20", *["--no-faults"] * no_faults]
-    options.append(f"--requests-per-second={peers * chosen.ring.evaluators / 6}")
+    options.append(f"--requests-per-second={peers * max(chosen.ring.widths) / 6}")
     for turn in range(seed, seed + rounds):
         for contender in contenders:
             os.sync()

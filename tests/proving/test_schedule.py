@@ -12,6 +12,7 @@ from evoring.proving.faults import Choice
 from evoring.proving.generate import generate
 from evoring.proving.scenario import RingSettings, Scenario, as_toml, load, shipped_names
 from evoring.proving.schedule import Cast, expand, severed
+from evoring.proving.zoned import with_zones
 
 
 def scenario(*trouble, peers=10, hosts=0, duration_s=30):
@@ -90,8 +91,7 @@ def test_random_scenarios_heal_survive_a_file_and_use_every_fault():
         assert 2 * len(cast.gone) < plan.ring.peers
         kinds.update(type(fault) for fault in plan.faults)
         sizes.add(plan.ring.peers)
-    for seed in range(200):
-        plan = generate_elastic(seed)
+    for plan in [*map(generate_elastic, range(200)), *(with_zones(generate_elastic(seed)) for seed in range(200, 300))]:
         assert msgspec.convert(tomllib.loads(as_toml(plan)), Scenario) == plan and expand(plan)
         kinds.update(type(fault) for fault in plan.faults)
     assert kinds == set(faults.Fault.__args__)

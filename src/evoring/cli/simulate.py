@@ -26,6 +26,7 @@ from evoring.proving.generate import LAB_CHURN, generate
 from evoring.proving.scenario import Scenario, as_toml, load, shipped_names
 from evoring.proving.sim.campaign import Summary, run_all
 from evoring.proving.sim.timeline import MessageLog, timeline
+from evoring.proving.zoned import with_zones
 from evoring.system.terminal import print_json, say
 
 TIMELINE_LINES = 150  # of the first failure in a campaign
@@ -78,8 +79,10 @@ def simulate(
     first_seed: Annotated[int | None, Parameter(alias="--seed", validator=validators.Number(gte=0, lt=2**62))] = None,
     seeds: Positive = 1,
     peers: str = "",
+    lighter: Positive = 1,
     churn: Annotated[float | None, Parameter(validator=validators.Number(gt=0, lte=1))] = None,
     elastic: Flag = False,
+    zones: Flag = False,
     jobs: Positive | None = None,
     list_: Flag = False,
     json: Flag = False,
@@ -99,10 +102,14 @@ def simulate(
         Run each given scenario with this many seeds.
     peers
         The size of the ring. For random ones it may be a range, and is 1-40 by default.
+    lighter
+        Divide a given scenario's weights and bandwidth by this, so that a large ring fits into memory.
     churn
         The share of peers that crash in a minute, in random rings of 100 or more. The default is 0.03.
     elastic
         In the random scenarios, peers also join and leave, and the rules change. Rings are of 4-24 by default.
+    zones
+        In the random scenarios, the peers are in zones, which are lost, cut off or given notice.
     jobs
         How many to run at once. The default is one for each core.
     list_
@@ -111,32 +118,37 @@ def simulate(
         Print one JSON object for each run.
     """
     if list_:
-        for name in shipped_names():
-            say(f"{name:<28} {load(name).description}")
+        say("\n".join(f"{name:<28} {load(name).description}" for name in shipped_names()))
         return
     if bool(scenarios) == bool(random):
         raise InvalidInput("give either scenarios or --random N; `evoring simulate --list` shows the shipped ones")
     runs: Iterable[Scenario]
     if random:
-        if seeds > 1:
-            raise InvalidInput("--seeds is for given scenarios; each random one has its own seed")
-        make, sizes = (generate_elastic, _sizes(peers or "4-24")) if elastic else (generate, _sizes(peers or "1-40"))
-        runs = (make((first_seed or 0) + index, *sizes, churn or LAB_CHURN) for index in range(random))
+        if option := "seeds" if seeds > 1 else "lighter" if lighter > 1 else "":
+            raise InvalidInput(f"--{option} is for given scenarios; each random one has its own")
+        runs = _random(range(first_seed or 0, (first_seed or 0) + random), peers, churn, elastic, zones)
     else:
-        if churn or elastic:
-            raise InvalidInput(f"--{'churn' if churn else 'elastic'} is for --random; a scenario file sets its own")
-        runs = [each for name in scenarios for each in _seeded(_resized(load(name), peers), first_seed, seeds)]
+        if option := "churn" if churn else "elastic" if elastic else "zones" if zones else "":
+            raise InvalidInput(f"--{option} is for --random; a scenario file sets its own")
+        runs = [run for name in scenarios for run in _seeded(_resized(load(name), peers, lighter), first_seed, seeds)]
     total = random or len(scenarios) * seeds
     if detail != NO_DETAIL and (total > 1 or json):
         raise InvalidInput("the options for one run in detail need a single scenario and seed, and no --json")
     if total == 1 and not json:
         passed = _run_one(next(iter(runs)), detail)
     else:
-        replay = "--random 1" + " --elastic" * elastic if random else "SCENARIO"
-        replay += (f" --peers {peers}" if peers else "") + (f" --churn {churn}" if churn else "")
+        replay = "--random 1" + " --elastic" * elastic + " --zones" * zones if random else "SCENARIO"
+        sized = {"peers": peers, "churn": churn, "lighter": lighter > 1 and lighter}
+        replay += "".join(f" --{name} {value}" for name, value in sized.items() if value)
         passed = _run_many(runs, total, min(total, jobs or allowed_cores()), replay, json)
     if not passed:
         sys.exit(1)
+
+
+def _random(seeds: range, peers: str, churn: float | None, elastic: bool, zones: bool) -> Iterable[Scenario]:
+    make, sizes = (generate_elastic, _sizes(peers or "4-24")) if elastic else (generate, _sizes(peers or "1-40"))
+    runs = (make(seed, *sizes, churn or LAB_CHURN) for seed in seeds)
+    return map(with_zones, runs) if zones else runs
 
 
 def _sizes(text: str) -> tuple[int, int]:
@@ -150,13 +162,13 @@ def _sizes(text: str) -> tuple[int, int]:
     return sizes
 
 
-def _resized(scenario: Scenario, peers: str) -> Scenario:
+def _resized(scenario: Scenario, peers: str, lighter: int) -> Scenario:
     if not peers:
-        return scenario
+        return Variant(lighter=lighter).of(scenario) if lighter > 1 else scenario
     fewest, most = _sizes(peers)
     if fewest != most:
         raise InvalidInput(f"--peers is one number for a given scenario, not {peers!r}")
-    return Variant(peers=most).of(scenario)
+    return Variant(peers=most, lighter=lighter).of(scenario)
 
 
 def _seeded(scenario: Scenario, first_seed: int | None, seeds: int) -> list[Scenario]:
@@ -180,7 +192,7 @@ def _run_one(scenario: Scenario, detail: Detail) -> bool:
         say(f"\n{simulation.errors[0]}")
     else:
         Console().print(verdict_table(simulation.report))
-        if detail.measures or scenario.name.startswith("kestrel"):
+        if detail.measures or scenario.name.startswith(("kestrel", "falcon")):
             Console().print(measure_table(measure(simulation.history)))
     if detail.save:
         try:

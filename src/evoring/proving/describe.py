@@ -9,6 +9,7 @@ from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, Peers, severed
 
 MASS_REJOIN_PEERS = 10
+LOOKS_AFTER_S = (*range(1, 10), *range(10, 30, 2), 30, 35, 40, 50)
 
 
 def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> history.Setup:
@@ -26,8 +27,8 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         population=scenario.search.islands.population,
         skew_s=skew_s,
         aged=scenario.ring.aged_archive_mb > 0,
-        slots=ring.evaluators,
-        slowdown=(1 + ring.evaluators) * ring.places / machines.cores if shares_cores else 1.0,
+        slots=ring.widths if isinstance(ring.evaluators, tuple) else ring.evaluators,
+        slowdown=(ring.places + sum(ring.widths)) / machines.cores if shares_cores else 1.0,
         cost_s=max(shape.cost_s, shape.fill_cost_s) * (1 + shape.cost_spread),
         space=scenario.workload.space,
         roster=scenario.ring.named,
@@ -36,6 +37,8 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         old_folders=scenario.fork.peers,
         restores_show=cost != "simulated" or machines.backups == "files",
         targets=scenario.targets,
+        zones=tuple(ring.zone_of(peer).partition("/")[0] for peer in range(ring.places)) if ring.zones else (),
+        site_round_trip_s=machines.site_round_trip_s,
     )
 
 
@@ -46,6 +49,16 @@ def mass_rejoin_s(scenario: Scenario, actions: Iterable[Action]) -> float | None
         if action.launches and isinstance(action.victims, tuple) and action.at_s < scenario.duration_s:
             launched[action.at_s] += len(action.victims)
     return next((at_s for at_s, peers in launched.most_common(1) if peers >= MASS_REJOIN_PEERS), None)
+
+
+def looks_at_copies_s(scenario: Scenario, actions: Iterable[Action]) -> list[float]:
+    """When to count the copies of each entry: for a while after a whole zone has first vanished for good."""
+    ring = scenario.ring
+    for action in (each for each in actions if ring.zones and isinstance(each.fault, faults.Leave)):
+        spared = set(range(ring.places)).difference(action.victims if isinstance(action.victims, tuple) else ())
+        if 0 < len(set(map(ring.site_of, spared))) < ring.site_count:
+            return [action.at_s + after_s for after_s in LOOKS_AFTER_S if action.at_s + after_s < scenario.duration_s]
+    return []
 
 
 def condition(action: Action, victims: Peers, peers: int, now: float) -> history.Fault | history.Lifted | None:

@@ -87,6 +87,17 @@ class Leave(Aimed, frozen=True, kw_only=True, tag="leave"):
     """The machine falls silent and never returns. Once everything heals, the operator retires the peer."""
 
 
+class Preempt(Aimed, frozen=True, kw_only=True, tag="preempt"):
+    """A cloud takes the machines back. Each gets SIGTERM, leaves the ring if it can, and is gone after `notice_s`."""
+
+    notice_s: Span = 15.0
+    leave_within_s: Span = 7.0  # as deploy/kubernetes.yaml sets it for 15 s of notice
+
+    def __post_init__(self) -> None:
+        if getattr(self.victims, "choose", self.victims) in ("token_holder", "best_holders"):
+            raise ValueError("the victims of a preemption must be known beforehand")
+
+
 class KillEvaluators(Aimed, frozen=True, kw_only=True, tag="kill_evaluators"):
     """SIGKILL for evaluator processes of the victims, as when a machine runs out of memory."""
 
@@ -251,6 +262,7 @@ Fault = (
     | PowerLoss
     | Terminate
     | Leave
+    | Preempt
     | KillEvaluators
     | Pause
     | SlowDisk

@@ -43,6 +43,7 @@ Recipe = tuple[str, int, int]  # the kind, age and n of a structure of the workl
 Scored = tuple[str, float]  # a candidate's id and fitness
 
 OK, NO_ANSWER = 200, 0
+COPIED_ID_BYTES = 8
 _READS = ("best", "top", "page", "get", "weights", "status", "peer", "islands")
 
 
@@ -61,7 +62,7 @@ class Setup(Item, frozen=True, kw_only=True):
     """What was run. Several machines may each write the same one."""
 
     version: int = VERSION
-    name: str = ""  # the scenario's; `kestrel`, `kestrel-fast` and `kestrel-aged` have targets
+    name: str = ""  # the scenario's; `kestrel`, `falcon` and their variants have targets
     peers: int  # places, spare ones included
     cost: Cost
     weights_bytes: int
@@ -69,7 +70,7 @@ class Setup(Item, frozen=True, kw_only=True):
     direction: Literal["maximize", "minimize"] = "maximize"
     population: int = 200
     archive_size: int = 1000
-    slots: int = 1  # evaluators a peer
+    slots: int | tuple[int, ...] = 1  # evaluators a peer, or those of each place
     skew_s: float = 0.0  # the most by which two machines' clocks differ, unless `ClockOffset`s show more
     aged: bool = False  # the disks began with candidates that the fitness log does not show
     must_finish: bool = True  # a stop rule or a `stop` is met, and whoever never returns is retired
@@ -83,6 +84,11 @@ class Setup(Item, frozen=True, kw_only=True):
     old_folders: int = 0  # that a fork imports
     restores_show: bool = True  # old disks are copies of files, which a peer can tell
     targets: Targets = Targets()
+    zones: tuple[str, ...] = ()  # of each place, if they are told
+    site_round_trip_s: float = 0.0
+
+    def slots_of(self, peer: int) -> int:
+        return self.slots[peer] if isinstance(self.slots, tuple) else self.slots
 
 
 class Mark(Item, frozen=True):
@@ -280,6 +286,14 @@ class Holdings(Item, frozen=True):
     states: tuple[int, ...] = ()  # the ids whose islands it holds, its own included
 
 
+class Copies(Item, frozen=True):
+    """Soon after the loss of a zone: the entries on the disk of one peer that was up."""
+
+    time: float  # the same for all the disks of one look
+    peer: int
+    ids: bytes  # the first COPIED_ID_BYTES of each
+
+
 class Usage(Item, frozen=True):
     """A sample of one process with its evaluators. Counters run from its launch; None: not sampled this time."""
 
@@ -313,7 +327,7 @@ class BareLoop(Item, frozen=True):
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
     | Child | Evaluation | Unspooled
-    | Inherited | Call | Listing | Holdings | Usage | WrongMachine | BareLoop | ClockOffset
+    | Inherited | Call | Listing | Holdings | Copies | Usage | WrongMachine | BareLoop | ClockOffset
 )  # fmt: skip
 ItemT = TypeVar("ItemT", bound=Item)
 

@@ -1,10 +1,17 @@
-"""The audit's look at a peer's database."""
+"""The looks at a peer's database: in the audit, and while the ring replaces the copies of a lost zone."""
 
 import contextlib
 import sqlite3
 
 from evoring.peer.storage import archive, meta
-from evoring.proving.history import Holdings
+from evoring.proving.history import COPIED_ID_BYTES, Copies, Holdings
+
+
+def read_copies(connection: sqlite3.Connection, time: float, peer: int) -> Copies:
+    ids = []
+    with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+        ids = [id[:COPIED_ID_BYTES] for id in archive.refs(connection)]
+    return Copies(time, peer, b"".join(ids))
 
 
 def read_holdings(connection: sqlite3.Connection, time: float, peer: int) -> Holdings:

@@ -24,16 +24,19 @@ from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_toml
 from evoring.model.search import ProblemSettings, Search, Section
-from evoring.proving.faults import Choice, Fault, PeerCount, Share, Span, Time
+from evoring.proving.faults import Choice, Fault, PeerCount, Preempt, Share, Span, Time
 from evoring.proving.history import Targets
 from evoring.proving.workload import Shape
 
 SHIPPED = resources.files("evoring.proving") / "scenarios"
 
+Width = Annotated[int, Meta(ge=1, le=256)]
+Mix = Annotated[tuple[tuple[Annotated[int, Meta(ge=1)], Width], ...], Meta(min_length=1)]
+
 
 class RingSettings(Section, frozen=True):
     peers: Annotated[int, Meta(ge=1, le=limits.PEERS)] = 8  # launched before the start
-    evaluators: Annotated[int, Meta(ge=1, le=64)] = 1  # of each peer
+    evaluators: Width | Mix = 1  # of each peer; or pairs of a number of peers, in proportion, and their evaluators
     spare: PeerCount = 0  # further places, where nothing runs until a `join`
     roster: PeerCount | None = None  # how many the run file names. None: `peers`
     min_peers: PeerCount = 0  # what the start waits for. 0: the roster if that is who is launched, else `peers`
@@ -78,6 +81,15 @@ class RingSettings(Section, frozen=True):
     def site_count(self) -> int:
         return len(self.sites) if isinstance(self.sites, tuple) else self.sites
 
+    @property
+    def widths(self) -> tuple[int, ...]:
+        """The evaluators of each place."""
+        return _widths(self.places, self.mix, self.shuffle)
+
+    @property
+    def mix(self) -> Mix:
+        return self.evaluators if isinstance(self.evaluators, tuple) else ((1, self.evaluators),)
+
     def host_of(self, peer: int) -> int:
         return _group_of(_shuffled(self.places, self.shuffle)[peer] if self.shuffle else peer, self.places, self.hosts)
 
@@ -98,12 +110,19 @@ def _group_of(item: int, items: int, groups: int | tuple[int, ...]) -> int:
 
 
 @cache
+def _widths(places: int, mix: Mix, seed: int) -> tuple[int, ...]:
+    counts = tuple(count for count, _ in mix)
+    widths = [mix[_group_of(place * sum(counts) // places, sum(counts), counts)][1] for place in range(places)]
+    return tuple(Random(f"widths/{seed}").sample(widths, places) if seed else widths)
+
+
+@cache
 def _shuffled(places: int, seed: int) -> list[int]:
     return Random(seed).sample(range(places), places)
 
 
 class Machines(Section, frozen=True):
-    """The hardware when nothing is wrong. Only the simulator reads it; a drill has real hardware."""
+    """The hardware when nothing is wrong. A drill has real hardware, and on one machine reads only the sites' delay."""
 
     latency_s: Time = 0.0005  # one way
     jitter_s: Time = 0.0005
@@ -170,6 +189,11 @@ class Scenario(Section, frozen=True):
             where = f"fault {number} ({fault.kind})"
             if fault.at_s + (fault.repeat - 1) * fault.every_s >= self.duration_s:
                 raise ValueError(f"{where} would begin after the faults end, at duration_s = {self.duration_s:g}")
+            if (
+                isinstance(fault, Preempt)
+                and fault.at_s + (fault.repeat - 1) * fault.every_s + fault.notice_s > self.duration_s
+            ):
+                raise ValueError(f"the notice of {where} would outlast the faults, at duration_s = {self.duration_s:g}")
             for victims in (getattr(fault, key, None) for key in ("victims", "against", "bridges")):
                 named = (victims.first or 0,) if isinstance(victims, Choice) else victims
                 if isinstance(named, tuple) and max(named, default=0) >= self.ring.places:
@@ -190,7 +214,7 @@ class Scenario(Section, frozen=True):
         """From `start` to time zero. It is fixed beforehand, so that the machines of a drill agree on it."""
         if self.warm_up != "full":
             return self.warm_up
-        return 10.0 + self.shape.members * (1.1 * self.shape.fill_cost_s / self.ring.evaluators + 0.01)
+        return 10.0 + self.shape.members * (1.1 * self.shape.fill_cost_s / min(self.ring.widths) + 0.01)
 
 
 def shipped_names() -> list[str]:

@@ -30,9 +30,11 @@ from evoring.proving.faults import (
     Leave,
     Partition,
     PowerLoss,
+    Preempt,
     Retire,
     Start,
     Stop,
+    Terminate,
     Victims,
 )
 from evoring.proving.scenario import RingSettings, Scenario
@@ -45,7 +47,7 @@ RETIRE_AFTER_HEAL_S = 5.0
 
 
 class Action(msgspec.Struct, frozen=True):
-    """One step. `fault` is never a `Churn`; its times are spent, and only its kind and settings still matter."""
+    """One step. `fault` is never a `Churn` or a `Preempt`. Its times are spent: only its kind and settings matter."""
 
     at_s: float  # after time zero
     phase: Phase
@@ -99,7 +101,10 @@ class _Expansion:
         if isinstance(fault, Partition):
             against, bridges = (None if v is None else pick(v, self.ring, rng) for v in (fault.against, fault.bridges))
             fault = replace(fault, against=against, bridges=bridges)
-        if isinstance(fault, Crash) and fault.spread_s and isinstance(victims, tuple):
+        if isinstance(fault, Preempt):
+            self._episode(Terminate(leave_within_s=fault.leave_within_s), victims, fault.at_s)
+            self._episode(Leave(), victims, fault.at_s + fault.notice_s)
+        elif isinstance(fault, Crash) and fault.spread_s and isinstance(victims, tuple):
             for peer in victims:
                 self._episode(fault, (peer,), min(fault.at_s + rng.random() * fault.spread_s, self._end_of(fault)))
         else:

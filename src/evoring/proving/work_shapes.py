@@ -34,7 +34,7 @@ def with_other_work(scenario: Scenario) -> Scenario:
 def _wide(scenario: Scenario, rng: Random) -> Scenario:
     evaluators = min(rng.choice((2, 4, 8, 8, 16, 64, 64)), MOST_EVALUATORS // scenario.ring.peers)
     ring = replace(scenario.ring, evaluators=evaluators)
-    least_s = round(ring.peers * ring.evaluators / MOST_EVALUATIONS_PER_S, 2)
+    least_s = round(ring.peers * evaluators / MOST_EVALUATIONS_PER_S, 2)
     return _costing(replace(scenario, ring=ring), max(scenario.workload.cost_s, least_s), rng)
 
 
@@ -52,13 +52,13 @@ def _costing(scenario: Scenario, cost_s: float, rng: Random) -> Scenario:
 def _continued(scenario: Scenario, rng: Random) -> Scenario:
     """The run is stopped or spends a budget, and is continued. A `continue` that comes before the finish is refused."""
     ring, workload, duration_s = scenario.ring, scenario.workload, scenario.duration_s
-    per_s = ring.peers * ring.evaluators / workload.cost_s
+    per_s = sum(ring.widths) / workload.cost_s
     first_s = duration_s * rng.uniform(0, 0.3)
     budget = max(int(per_s * (scenario.warm_up_s + first_s)), 1)
     if rng.random() < 0.6:
         space = min(budget + rng.choice((1, 10, 60)), 150)
         budget = min(budget, space * 2 // 3 + 1)
-        cost_s = round(ring.peers * ring.evaluators * (scenario.warm_up_s + first_s) / budget, 2)
+        cost_s = round(sum(ring.widths) * (scenario.warm_up_s + first_s) / budget, 2)
         workload = replace(workload, space=space, cost_s=min(cost_s, 3 * workload.cost_s))
     more = budget + rng.choice((1, 10, 10, 100_000))
     stop, trouble = StopRules(evaluations=budget), list[faults.Fault]()

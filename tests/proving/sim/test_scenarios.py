@@ -18,8 +18,9 @@ from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark, 
 from evoring.proving.scenario import load, shipped_names
 from evoring.proving.sim import simulate
 from evoring.proving.sim.timeline import timeline
+from evoring.proving.zoned import with_zones
 
-NAMED = [name for name in shipped_names() if not name.startswith(("kestrel", "half-drains"))]
+NAMED = [name for name in shipped_names() if not name.startswith(("kestrel", "falcon", "half-drains"))]
 REGRESSIONS = sorted((Path(__file__).parent / "regressions").glob("*.toml"))
 
 
@@ -167,6 +168,10 @@ EXPECTED = {
     "wrong-machines": [lambda run: [each.was_refused for each in run.history.all(WrongMachine)] == [True] * 16],
     "stopped-early-then-runs-out": [lambda run: len({each.id for each in run.history.all(Evaluation)}) == 120],
     "side-of-one": [exercised("P7")],
+    "zone-destroyed": [exercised("P9", "departures"), lambda run: "the islands of 4 peers" in run.report["P9"].summary],
+    "zone-wiped": [exercised("P9"), lambda run: list(outcomes(run).values()).count("recovered") == 5],
+    "zone-lost-after-notice": [exercised("P9"), lambda run: len(events(run, "left")) == 9],
+    "zones-cut-in-turn": [lambda run: {event.fields["peer"] for event in events(run, "retired")} == {0, 1}],
     "outbox-behind-a-bad-link": [
         lambda run: sum(e.peer == 0 and 10 < e.time - run.zero_s < 25 for e in events(run, "archived")) > 10
     ],
@@ -239,6 +244,11 @@ def test_random_scenario(seed):
 @pytest.mark.parametrize("seed", range(12))
 def test_random_scenario_with_changes(seed):
     passing(generate_elastic(seed, 4, 12))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_scenario_with_zones(seed):
+    passing(with_zones(generate(seed, 4, 9)))
 
 
 @pytest.mark.parametrize("file", REGRESSIONS, ids=lambda file: file.stem)

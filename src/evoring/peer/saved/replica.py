@@ -155,7 +155,9 @@ class SavedStateReplica(PassedOn):
                         self._adopt(owner, SavedState(manifest, {record.ref: record for record in records}))
                         self._adopted.add((owner, manifest.version))
                         self._replicator.changed()
-                        self._ctx.log("adopted", peer=owner, candidates=len(records))
+                        vector = manifest.head.stamp.vector
+                        lives = {each.session: each.evaluations for each in (*vector.earlier, vector.current)}
+                        self._ctx.log("adopted", peer=owner, candidates=len(records), lives=lives)
                 await self._replicator.until(lambda: not self._replicator.has_unsaved_results)
                 await self._discard(owner, [version for of, version in self._adopted if of == owner])
                 held = {(owner, each.version) for each in self._snapshots.of(owner)}

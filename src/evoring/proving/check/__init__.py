@@ -30,6 +30,7 @@ from evoring.proving.check.rules import check_rules
 from evoring.proving.check.storage import check_storage
 from evoring.proving.check.token import check_token
 from evoring.proving.check.verdict import Breach, Report, Verdict, verdict
+from evoring.proving.check.zones import check_zones
 from evoring.proving.history import History, NotApplied
 
 __all__ = ["Breach", "Measures", "Report", "Verdict", "check", "measure"]
@@ -43,6 +44,7 @@ _CHECKS = (
     check_token,
     check_partitions,
     check_leaders,
+    check_zones,
     check_members,
     check_departures,
     check_rules,
@@ -52,7 +54,15 @@ _CHECKS = (
     check_progress,
     check_remedies,
 )
-_IN_BOTH_SPANS = (check_survival, check_restarts, check_uniqueness, check_best, check_answers, check_remedies)
+_IN_BOTH_SPANS = (
+    check_survival,
+    check_restarts,
+    check_uniqueness,
+    check_best,
+    check_zones,
+    check_answers,
+    check_remedies,
+)
 _IN_THE_AUDIT = (check_leaders, check_storage)
 
 

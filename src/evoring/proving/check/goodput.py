@@ -1,6 +1,7 @@
 """Where the evaluators' time went, from the fitness log."""
 
 from collections import defaultdict
+from functools import lru_cache
 from math import inf
 from operator import attrgetter
 from typing import NamedTuple
@@ -51,11 +52,21 @@ class Goodput(msgspec.Struct, frozen=True):
         return self.share + self.repeated_share
 
 
-def goodput(facts: Facts, window: Window) -> Goodput:
+def evaluator_s(facts: Facts, window: Window) -> float:
+    return sum(facts.setup.slots_of(p.peer) * window.overlap_s(p.begin, p.end) for p in facts.machines.processes)
+
+
+@lru_cache(1)
+def earliest_kept(facts: Facts) -> dict[str, Evaluation]:
     first_kept: dict[str, Evaluation] = {}
     for each in kept_evaluations(facts.kept):
         if first_kept.setdefault(each.id, each).end > each.end:
             first_kept[each.id] = each
+    return first_kept
+
+
+def goodput(facts: Facts, window: Window) -> Goodput:
+    first_kept = earliest_kept(facts)
     spent_s: dict[str, float] = defaultdict(float)
     counts: dict[str, int] = defaultdict(int)
     rejoin = facts.mark("mass_rejoin")
@@ -84,7 +95,7 @@ def goodput(facts: Facts, window: Window) -> Goodput:
                 if rejoin <= each.end < rejoin + 60:
                     counts["in_rejoin"] += 1
                     counts["twice_in_rejoin"] += repeat
-    available_s = facts.setup.slots * sum(window.overlap_s(p.begin, p.end) for p in facts.machines.processes) or inf
+    available_s = evaluator_s(facts, window) or inf
     evaluations = sum(counts[fate] for fate in ("kept", "repeated", "rolled_back", "failed"))
     children = [child for child in facts.history.all(Child) if window.begin <= child.time < window.end]
     dropped, forgone = _passed_over(facts, children, first_kept)

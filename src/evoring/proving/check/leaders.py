@@ -38,8 +38,8 @@ LEADERS_SHARE = 0.5  # of a segment's budget, at least
 def check_leaders(facts: Facts) -> Verdict:
     truth, breaches = _Truth(facts), []
     for call, results in truth.at_each_top():
-        missed = next((each for each in _absent(facts, call, results) if truth.is_owed(each, call)), None)
-        missed = missed or next(_absent(facts, call, truth.held_too_long(call)), None)
+        missed = next((each for each in absent(facts, call, results) if truth.is_owed(each, call)), None)
+        missed = missed or next(absent(facts, call, truth.held_too_long(call)), None)
         if missed:
             message = (
                 f"called {call.exact_to} ranks exact in a top of {len(call.candidates)} that lacks {missed.id}, which "
@@ -60,7 +60,7 @@ def check_leaders(facts: Facts) -> Verdict:
     )
 
 
-def _absent(facts: Facts, call: Call, results: list[Evaluation]) -> Iterator[Evaluation]:
+def absent(facts: Facts, call: Call, results: list[Evaluation]) -> Iterator[Evaluation]:
     """The results that would have ranked among the exact ones. A short list claims that there are no more."""
     if ranks := min(int(call.argument), call.exact_to):
         shown = {id[: facts.id_digits]: fitness * facts.sign for id, fitness in call.candidates}

@@ -10,6 +10,7 @@ import msgspec
 from evoring.proving.check.facts import QUIET_S, Facts
 from evoring.proving.check.goodput import Goodput, Window, goodput
 from evoring.proving.check.machines import Process
+from evoring.proving.check.outage import Wave, ZoneLoss, count_age_s, wave, zone_loss
 from evoring.proving.check.recovery import Recovery, Spread, recovery, spread
 from evoring.proving.history import OK, BareLoop, Call, Cost, History, Mark, Operation, Usage
 
@@ -46,7 +47,7 @@ class Resources(msgspec.Struct, frozen=True):
 class Measures(msgspec.Struct, frozen=True):
     scenario: str
     peers: int
-    evaluators: int  # of each peer
+    evaluators: float  # of the mean peer
     cost: Cost
     window_s: float
     crashes: int
@@ -56,6 +57,10 @@ class Measures(msgspec.Struct, frozen=True):
     exactness: dict[str, Exactness]  # in the `calm` and under `churn`
     resources: Resources
     bare_share: float | None = None  # the goodput of a bare loop on the same cores
+    zone_loss: ZoneLoss | None = None
+    wave: Wave | None = None
+    count_age_s: float | None = None
+    site_round_trip_s: float = 0.0
 
     @property
     def waste(self) -> float | None:
@@ -68,7 +73,7 @@ def measure(history: History) -> Measures:
     return Measures(
         scenario=facts.setup.name,
         peers=facts.peers,
-        evaluators=facts.setup.slots,
+        evaluators=sum(map(facts.setup.slots_of, range(facts.peers))) / facts.peers,
         cost=facts.setup.cost,
         window_s=window.end - window.begin,
         crashes=sum(window.begin <= process.end < window.end for process in facts.machines.processes),
@@ -78,6 +83,10 @@ def measure(history: History) -> Measures:
         exactness=_exactness(facts, window),
         resources=_resources(facts, window),
         bare_share=_bare_share(history.all(BareLoop)),
+        zone_loss=zone_loss(facts, window),
+        wave=wave(facts, window),
+        count_age_s=count_age_s(facts, window),
+        site_round_trip_s=facts.setup.site_round_trip_s,
     )
 
 

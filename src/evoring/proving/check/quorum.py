@@ -11,12 +11,10 @@ from operator import attrgetter
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
-from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
+from evoring.proving.check.spread import is_spread, only_zone, repaired
 from evoring.proving.history import Event
-
-REPAIR_S = 30.0  # as in P1
 
 
 def can_vote(facts: Facts, time: float) -> bool:
@@ -101,21 +99,26 @@ def lost_at_once(facts: Facts, among: Iterable[int], first: float, last: float, 
 
 
 def may_have_lost_all_copies(facts: Facts, time: float, since: float = -inf) -> bool:
-    """Of anything, in the span: as many disks as the ring then kept copies were lost, with no time for repair."""
-    losses = [(peer, gone, _repaired(facts, known)) for peer, gone, known in _losses(facts) if since < known <= time]
+    """Of anything, in the span: as many disks as the ring then kept copies were lost, with no time for repair.
+
+    Disks of one zone are never enough, while everything had to have a copy outside it.
+    """
+    losses = [(peer, gone, repaired(facts, known)) for peer, gone, known in lost_disks(facts) if since < known <= time]
     befores = ((each.time, facts.epochs.before(each.config)) for each in facts.epochs.decided.values())
     small = [
-        (len(old.staying), at, _repaired(facts, at)) for at, old in befores if 0 < len(old.staying) < facts.setup.copies
+        (len(old.staying), at, repaired(facts, at)) for at, old in befores if 0 < len(old.staying) < facts.setup.copies
     ]
     for _, moment, _ in losses:
         kept = [facts.setup.copies, len(facts.epochs.at(moment).staying) or facts.setup.copies]
-        kept += [copies for copies, grown, repaired in small if grown <= moment <= repaired]
-        if len({peer for peer, begin, end in losses if begin <= moment <= end}) >= min(kept):
+        kept += [copies for copies, grown, until in small if grown <= moment <= until]
+        lost = {peer: begin for peer, begin, end in sorted(losses, reverse=True) if begin <= moment <= end}
+        zone = only_zone(facts, lost)
+        if len(lost) >= min(kept) and not (zone and is_spread(facts, zone, min(lost.values()), moment)):
             return True
     return False
 
 
-def _losses(facts: Facts) -> Iterator[tuple[int, float, float]]:
+def lost_disks(facts: Facts) -> Iterator[tuple[int, float, float]]:
     """Each place, from when its disk was out of use until it was clear that the disk was lost."""
     for peer, processes in enumerate(facts.machines.of_peer):
         for process, successor in pairwise(processes):
@@ -133,20 +136,19 @@ def _losses(facts: Facts) -> Iterator[tuple[int, float, float]]:
                 yield peer, min(ends[-1], time), time
 
 
-def _repaired(facts: Facts, time: float) -> float:
-    """The 30 s count only while no link or disk is bad, and no machine is down that may have the last copy."""
-    troubles = [(each.begin, each.end) for each in facts.conditions.all if each.fault.kind not in HARMLESS]
-    troubles += [(one.end, other.begin) for own in facts.machines.of_peer for one, other in pairwise(own)]
-    for begin, end in sorted(troubles):
-        time = max(time, end) if begin <= time + REPAIR_S else time
-    return time + REPAIR_S
-
-
 def first_loss(facts: Facts) -> float:
-    """The first moment at which most agreed voters had lost their disks, or been retired, and not caught up."""
+    """The first moment at which most agreed voters had lost their disks, or been retired, and not caught up.
+
+    The standing order alone cannot bring that about, or two sides that retire each other would excuse themselves.
+    """
+    ordered = {event.fields["peer"] for event in facts.events("retired") if "by" in event.fields}
+    own_doing = {facts.retired[id] for id in ordered}
     spans = [list(_blank_spans(facts, peer)) for peer in range(facts.peers)]
     for time in sorted({begin for own in spans for begin, _ in own}):
-        blank = [peer for peer, own in enumerate(spans) if any(begin <= time <= end for begin, end in own)]
+        open_spans = [(peer, begin) for peer, own in enumerate(spans) for begin, end in own if begin <= time <= end]
+        if all(begin in own_doing for _, begin in open_spans):
+            continue
+        blank = [peer for peer, _ in open_spans]
         before = time - facts.skew_s - 0.001
         if any(voters and facts.is_majority(blank, before, [voters]) for voters in facts.epochs.electorates(before)):
             return time
@@ -194,4 +196,6 @@ def _blank_spans(facts: Facts, peer: int) -> Iterator[tuple[float, float]]:
         if successor.launch.disk != "intact":
             yield min(process.end, successor.begin), min(each.first("sure") for each in processes[index:])
     yield from ((each.first("boot"), each.first("sure")) for each in facts.stand_ins if each.peer == peer)
-    yield from ((facts.retired[id], inf) for id in facts.ids.during(peer, -inf, inf) if id in facts.retired)
+    for id in (id for id in facts.ids.during(peer, -inf, inf) if id in facts.retired):
+        newcomers = (each for each in processes if each.id != id and each.begin > facts.retired[id])
+        yield facts.retired[id], min((each.first("sure") for each in newcomers), default=inf)

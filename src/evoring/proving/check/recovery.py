@@ -67,7 +67,7 @@ def recovery(facts: Facts, window: Window) -> Recovery:
             continue
         own = process.launch.disk == "intact"
         gone = (each for r in rollbacks for each in r.process.evaluations[r.kept : r.had])
-        lost_s[own].append(sum(each.work_s for each in gone) / facts.setup.slots)
+        lost_s[own].append(sum(each.work_s for each in gone) / facts.setup.slots_of(process.peer))
         launch_s[own] += [each.begin - process.begin for each in process.evaluations[:1]]
     repairs_s, all_down = _repairs(facts, window)
     return Recovery(

@@ -278,7 +278,7 @@ def is_in_state(facts: Facts, evaluation: Evaluation, holder: Process, since: fl
     if maker is holder:
         return True
     reports = [report for report in holder.events.get("restart", ()) if report.time <= since]
-    is_held = bool(reports) and evaluation in surely_held(reports[-1], maker, facts.setup.slots, facts.conditions)
+    is_held = bool(reports) and evaluation in surely_held(reports[-1], maker, facts.setup, facts.conditions)
     return is_held and not may_be_torn(facts, holder.peer, evaluation.end)
 
 
@@ -352,9 +352,7 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     )
     floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
     for earlier in facts.machines.lives_of(process):
-        for each in (
-            () if earlier is process else surely_held(reports[-1], earlier, facts.setup.slots, facts.conditions)
-        ):
+        for each in () if earlier is process else surely_held(reports[-1], earlier, facts.setup, facts.conditions):
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
             missing = entered and each.id not in members and _worst_score(facts, each.id) > floor
             if missing and not (may_be_torn(facts, each.peer, each.end) or _lost_to_migrants(facts, each, rivals)):

@@ -11,6 +11,7 @@ from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Holdings, Listing
 
 MOST_SHARES = 3
+MOST_SHARES_FOR_A_ZONE = 5  # outside a zone that has over three quarters of the peers, as P9 allows
 # The two sides of a partition may each spend a segment's budget, and a few entries may be on their way out.
 MOST_BUDGETS = 2
 SPARE_ENTRIES = 4
@@ -60,16 +61,20 @@ def _on_one_machine(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     copies = min(facts.setup.copies, STATE_COPIES)
     if copies < 2 or elsewhere * (MOST_SHARES - 1) * copies < len(disks) or not _sees_every_disk(facts, disks):
         return
-    things = _entry_holders(facts, disks)
+    for what, holders in holders_of_everything(facts, disks).items():
+        if len(set(map(host, holders))) == 1:
+            yield Breach(disks[0].time, tuple(holders), f"{what} is on one machine only, with peers {holders}")
+
+
+def holders_of_everything(facts: Facts, disks: list[Holdings]) -> dict[str, list[int]]:
+    """Of each entry, and of each working member's state."""
     own = ((facts.ids.at(disk.peer, disk.time), disk) for disk in disks)
     working = {id for id, disk in own if id in disk.states and id not in facts.retired}
     states = defaultdict(list)
     for disk in disks:
         for owner in working.intersection(disk.states):
             states[f"the state of peer {owner}"].append(disk.peer)
-    for what, holders in (things | states).items():
-        if len(set(map(host, holders))) == 1:
-            yield Breach(disks[0].time, tuple(holders), f"{what} is on one machine only, with peers {holders}")
+    return _entry_holders(facts, disks) | states
 
 
 def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
@@ -78,12 +83,18 @@ def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     if has_failed or facts.epochs.moves or any(each.fault.kind not in HARMLESS for each in facts.conditions.all):
         return
     share = len({id for disk in disks for id in disk.ids}) * facts.setup.copies / len(disks)
+    setup = facts.setup
+    largest = Counter(setup.zones[disk.peer] for disk in disks if setup.zones).most_common(1)
+    mean_slots = sum(setup.slots_of(disk.peer) for disk in disks) / len(disks)
     for disk in disks:
+        is_needed = any(setup.zones[disk.peer] != zone and size > 3 / 4 * len(disks) for zone, size in largest)
+        most = MOST_SHARES_FOR_A_ZONE if is_needed else MOST_SHARES
         # Ids are hashes, so a count strays from its mean by about its square root.
-        if len(disk.ids) > MOST_SHARES * share + 3 * math.sqrt(MOST_SHARES * share):
+        if len(disk.ids) > most * share + 3 * math.sqrt(most * share):
             yield facts.breach(disk.time, disk.peer, f"holds {len(disk.ids)} entries; its share is {share:.0f}")
-        if (others := len(set(disk.states) - {facts.ids.at(disk.peer, disk.time)})) > MOST_SHARES * STATE_COPIES:
-            yield facts.breach(disk.time, disk.peer, f"holds {others} peers' islands; its share is {STATE_COPIES}")
+        states = STATE_COPIES * max(1.0, setup.slots_of(disk.peer) / mean_slots)
+        if (others := len(set(disk.states) - {facts.ids.at(disk.peer, disk.time)})) > most * states:
+            yield facts.breach(disk.time, disk.peer, f"holds {others} peers' islands; its share is {states:.3g}")
 
 
 def _over_budget(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:

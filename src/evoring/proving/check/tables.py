@@ -9,6 +9,7 @@ from rich.table import Table
 from rich.text import Text
 
 from evoring.proving.check.measures import EXACT_RANKS, Measures
+from evoring.proving.check.outage import STEP_S, Dip
 from evoring.proving.check.recovery import Spread
 from evoring.proving.check.verdict import Report
 
@@ -25,6 +26,7 @@ class Row(NamedTuple):
     at_most: float | None = None
     at_least: float | None = None
     note: str = ""
+    is_due: bool = False  # so that it misses its target if it was not seen
 
     @property
     def target(self) -> str:
@@ -35,7 +37,7 @@ class Row(NamedTuple):
     @property
     def outcome(self) -> str:
         if self.value is None or not self.target:
-            return ""
+            return "missed" if self.target and self.is_due else ""
         met = self.value >= self.at_least if self.at_least is not None else self.value <= (self.at_most or 0)
         return "met" if met else "missed"
 
@@ -72,10 +74,33 @@ def _with_note(text: str, note: str) -> Text:
 
 
 def rows(measures: Measures) -> list[Row]:
-    """The targets are those of the `kestrel` scenarios and their variants; any other run is shown without."""
+    """The targets are those of `kestrel`, `falcon` and their variants; any other run is shown without."""
     family = max((name for name in _SENT_KB_S if measures.scenario.startswith(name)), key=len, default="")
     found = [*_work(measures, family), *_cost(measures, family), *_recovery(measures), *_service(measures)]
-    return found if family else [row._replace(at_most=None, at_least=None) for row in found]
+    found += [*_zone_loss(measures), *_wave(measures)]
+    if not measures.scenario.startswith("falcon"):
+        return found if family else [row._replace(at_most=None, at_least=None) for row in found]
+    at_most, at_least = _falcon_targets(measures)
+    return [row._replace(at_most=at_most.get(row.name), at_least=at_least.get(row.name)) for row in found]
+
+
+def _falcon_targets(measures: Measures) -> tuple[dict[str, float], dict[str, float]]:
+    """By the name of the row: the most, and the least."""
+    trip_ms = 1000 * measures.site_round_trip_s
+    p50_ms, p99_ms = (2 * trip_ms, 6 * trip_ms) if measures.scenario.startswith("falcon-far") else (20, 300)
+    at_most = {
+        **{f"{read}, {which}": ms for read in ("best", "top") for which, ms in (("p50", p50_ms), ("p99", p99_ms))},
+        "Zone lost: copies restored": 30,
+        "Zone lost: retired, after the order's time": 10,
+        "Zone lost: the others' goodput falls": 3,
+        "Zone lost: it is over a point lower for": 30,
+        "Wave: leavers that did not hand over": 0,
+        "Wave: the others' goodput falls": 3,
+        "Counts in status, the oldest": 5,
+        "Last done to finished everywhere": 10,
+    }
+    goodput = 98.5 if measures.scenario.startswith("falcon-fast") else 99
+    return at_most, {"Goodput": goodput, "best, answered": 99.9, "top, answered": 99.9}
 
 
 def _work(measures: Measures, family: str) -> Iterator[Row]:
@@ -129,12 +154,36 @@ def _recovery(measures: Measures) -> Iterator[Row]:
 def _service(measures: Measures) -> Iterator[Row]:
     for name, service in measures.service.items():
         has_target = name in ("best", "get")
+        yield _timed(name, service.latency_s, "p50", None, "ms")._replace(note="")
         yield _timed(name, service.latency_s, "p99", 300 if has_target else None, "ms")
-        yield Row("  answered", 100 * service.answered_share, "%", at_least=99.9 if has_target else None)
+        yield Row(f"{name}, answered", 100 * service.answered_share, "%", at_least=99.9 if has_target else None)
     for when, label, target in (("calm", "in the calm", 99.9), ("churn", "under churn", 95)):
         if found := measures.exactness.get(when):
             name, note = f"Top {EXACT_RANKS} called exact, {label}", f"of {found.calls:,} reads"
             yield Row(name, 100 * found.exact_share, "%", at_least=target, note=note)
+    if measures.count_age_s is not None:
+        yield Row("Counts in status, the oldest", measures.count_age_s, "s")
+
+
+def _zone_loss(measures: Measures) -> Iterator[Row]:
+    if loss := measures.zone_loss:
+        note = f"{loss.peers:,} peers vanished; the last of {loss.entries:,} entries"
+        yield Row("Zone lost: copies restored", loss.copies_restored_s, "s", note=note, is_due=True)
+        yield Row("Zone lost: retired, after the order's time", loss.retired_late_s, "s", is_due=True)
+        yield from _dip("Zone lost", loss.dip)
+
+
+def _wave(measures: Measures) -> Iterator[Row]:
+    if wave := measures.wave:
+        yield Row("Wave: leavers that did not hand over", wave.stayed, "", note=f"of {wave.peers:,}")
+        yield Row("Wave: the last had left after", wave.last_left_s, "s")
+        yield from _dip("Wave", wave.dip)
+
+
+def _dip(cause: str, dip: Dip | None) -> Iterator[Row]:
+    note = f"in the worst {STEP_S:g} s"
+    yield Row(f"{cause}: the others' goodput falls", 100 * dip.fall if dip else None, "points", note=note)
+    yield Row(f"{cause}: it is over a point lower for", dip.lasted_s if dip else None, "s")
 
 
 def _timed(name: str, times_s: Spread | None, which: str, at_most: float | None, unit: str = "s") -> Row:

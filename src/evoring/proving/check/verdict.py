@@ -17,7 +17,7 @@ class Breach(msgspec.Struct, frozen=True):
 
 
 class Verdict(msgspec.Struct, frozen=True):
-    name: str  # P1 to P8, `members`, `rules`, `answers`, `storage` or `progress`
+    name: str  # P1 to P9, `members`, `rules`, `answers`, `storage` or `progress`
     title: str
     outcome: Literal["kept", "breached", "not exercised"]
     summary: str  # what was examined, and how much of it the promise's own limits excused

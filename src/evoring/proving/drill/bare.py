@@ -20,7 +20,8 @@ from evoring.proving.workload import PLACE, Workload
 def run(plan: Plan, for_s: float) -> list[BareLoop]:
     """One loop for each evaluator of this machine, on the cores that the evaluator will have."""
     cores = plan.cores()
-    peers = [peer for peer in plan.layout.own_peers if peer < plan.scenario.ring.peers] * plan.scenario.ring.evaluators
+    ring = plan.scenario.ring
+    peers = [peer for peer in plan.layout.own_peers if peer < ring.peers for _ in range(ring.widths[peer])]
     if not peers:
         return []
     until = time.time() + for_s

@@ -41,6 +41,7 @@ class Board(msgspec.Struct, frozen=True):
 
     layout: Layout
     conditions: tuple[Condition, ...] = ()
+    site_round_trip_s: float = 0.0
 
     def post(self, path: Path) -> None:
         draft = path.with_suffix(".draft")
@@ -53,6 +54,10 @@ class Plight:
 
     def __init__(self, board: Board, peer: int) -> None:
         self.peer_at = board.layout.peer_at
+        ring = board.layout.ring
+        self.site_delay_s = board.site_round_trip_s / 2
+        others = range(ring.places) if self.site_delay_s else ()
+        self.far = {other for other in others if ring.site_of(other) != ring.site_of(peer)}
         cuts = [
             cut
             for each in board.conditions
@@ -115,7 +120,7 @@ class FaultyNetwork:
         plight = self._plight()
         if plight.peer_at(address) in plight.unreachable:
             return True
-        delays_s = [0.0]  # one for each copy that arrives
+        delays_s = [plight.site_delay_s * (plight.peer_at(address) in plight.far)]  # one for each copy that arrives
         for fault in plight.bad_networks:
             delays_s = [so_far_s + more_s for so_far_s in delays_s for more_s in self._fates(fault)]
         for delay_s in filter(None, delays_s):

@@ -63,7 +63,9 @@ class Director:
         gauges: Gauges,
         record: Callable[[history.Item], None],
         background: Callable[[Coroutine[Any, Any, object]], asyncio.Task[object]],
+        site_round_trip_s: float,
     ) -> None:
+        self._site_round_trip_s = site_round_trip_s
         self._layout, self._cast, self._fleet, self._seats = layout, cast, fleet, seats
         self._clients, self._gauges = clients, gauges
         self._record, self._background = record, background
@@ -180,6 +182,9 @@ class Director:
         if matters and action.downs and not past and self._own.intersection(victims):
             whom = f"peer {victims[0]}" if len(victims) == 1 else f"{len(victims)} peers"
             self._refuse(f"power loss of {whom}", "a drill silences a peer, but cannot drop its unsynced writes")
+        if isinstance(fault, Leave) and isinstance(action.victims, tuple):
+            for process in (each for peer in action.victims for each in self._fleet.up(peer) if each.asked_at):
+                self._fleet.silence(process)  # its notice has run out
         for peer in victims:
             if action.launches and isinstance(fault, Crash):
                 self._seats.note_return(peer, fault)
@@ -198,7 +203,9 @@ class Director:
             if isinstance(fault, Kill):
                 self._fleet.kill(process)
             elif isinstance(fault, Terminate):
-                await self._fleet.terminate(process, self._seats.leave_within_s.get(peer, 0.0))
+                if within_s := self._seats.leave_within_s.get(peer, 0.0):
+                    self._record(history.Notice(time.time(), peer, within_s))
+                await self._fleet.terminate(process, within_s)
             else:
                 self._fleet.silence(process)
 
@@ -273,7 +280,7 @@ class Director:
             self._seats.note_leaving(process.peer)
 
     def _post(self) -> None:
-        Board(self._layout, tuple(self._conditions.values())).post(self._seats.board_file)
+        Board(self._layout, tuple(self._conditions.values()), self._site_round_trip_s).post(self._seats.board_file)
 
     async def _retire(self, places: Peers, action: Action) -> None:
         """Retiring needs a majority. Without one, the remedy is to start the peers on empty disks."""

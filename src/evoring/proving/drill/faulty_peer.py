@@ -24,6 +24,7 @@ def main() -> None:
         parser.add_argument(name, type=Path)
     for name in ("--listen", "--http", "--advertise"):
         parser.add_argument(name)
+    parser.add_argument("--zone", default="")
     parser.add_argument("--id", type=int)
     parser.add_argument("--evaluators", type=int, default=1)
     parser.add_argument("--leave-on-exit", action="store_true")

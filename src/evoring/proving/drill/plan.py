@@ -58,12 +58,12 @@ class Plan:
     def cores(self) -> dict[int, set[int]]:
         """The cores of each peer that is pinned."""
         allowed, peers = sorted(os.sched_getaffinity(0))[-allowed_cores() :], self.layout.own_peers
-        each = self.scenario.ring.evaluators
-        if self.pin and len(peers) * each > len(allowed):
+        widths = self.scenario.ring.widths
+        if self.pin and (needed := sum(widths[peer] for peer in peers)) > len(allowed):
             raise InvalidInput(
-                f"--pin needs a core for each of this machine's {len(peers) * each} evaluators; it has {len(allowed)}"
+                f"--pin needs a core for each of this machine's {needed} evaluators; it has {len(allowed)}"
             )
-        return {peer: {allowed.pop() for _ in range(each)} for peer in peers if self.pin}
+        return {peer: {allowed.pop() for _ in range(widths[peer])} for peer in peers if self.pin}
 
     def run(self, logs: Path) -> Run:
         """The same on every machine, but for the folder in which the fitness function keeps its log."""

@@ -82,7 +82,8 @@ class Seats:
         id = peer if id is None and peer < self._layout.ring.named else id
         http_address = http_address or self._layout.http_address(peer)
         address = self._address(peer)
-        options: tuple[str, ...] = ("--advertise", address, "--evaluators", str(self._layout.ring.evaluators))
+        options: tuple[str, ...] = ("--advertise", address, "--evaluators", str(self._layout.ring.widths[peer]))
+        options += ("--zone", zone) if (zone := self._layout.ring.zone_of(peer)) else ()
         if peer in self.leave_within_s:
             options += ("--leave-on-exit", "--grace-s", str(self.leave_within_s[peer] / LEAVING_SHARE))
         listen, http = _listening(address), _listening(http_address)

@@ -86,7 +86,8 @@ class _Session:
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[object]] = set()
         cast, run = Cast(scenario.ring.peers, scenario.ring.spare), plan.run(log.raw)
-        filtered = any(isinstance(action.fault, PortFault) for action in self._actions)
+        apart_s = scenario.machines.site_round_trip_s if layout.machines == 1 else 0.0
+        filtered = apart_s > 0 or any(isinstance(action.fault, PortFault) for action in self._actions)
         self._fleet = Fleet(record, log.raw, plan.cores(), log.earlier_launches)
         self._seats = Seats(
             layout, self._fleet, cast, folder, scenario.seed, filtered, _leave_times(self._actions, layout)
@@ -97,7 +98,7 @@ class _Session:
         self._clients = Clients(scenario, self._request, record, time.time, layout.machine, layout.machines)
         self._gauges = Gauges(self._fleet, self._request, record)
         self._director = Director(
-            layout, cast, self._fleet, self._seats, self._clients, self._gauges, record, self._background
+            layout, cast, self._fleet, self._seats, self._clients, self._gauges, record, self._background, apart_s
         )
         self._director.last_launches = {launch.peer: launch.time for launch in log.earlier_launches}
 
@@ -209,6 +210,7 @@ class _Session:
             self._progress(f"faults and clients for {left_s:.0f} s, then {scenario.settle_s:g} s to settle")
             self._background(self._clients.load(left_s))
             self._background(self._gauges.keep_sampling(0.98 * left_s))
+            self._background(self._look_at_copies(zero))
         healing = [action for action in actions if action.at_s <= scenario.duration_s]
         for action in healing:
             await self._perform(action, zero)
@@ -218,6 +220,14 @@ class _Session:
         self._record(history.Mark(time.time(), "calm"))
         for action in actions[len(healing) :]:
             await self._perform(action, zero)
+
+    async def _look_at_copies(self, zero: float) -> None:
+        for at in (zero + at_s for at_s in describe.looks_at_copies_s(self._scenario, self._actions)):
+            if at > time.time():
+                await _until(at)
+                looks = (asyncio.to_thread(disks.copies, each.data, at, each.peer) for each in self._fleet.up())
+                for look in await asyncio.gather(*looks):
+                    self._record(look)
 
     async def _perform(self, action: Action, zero: float) -> None:
         await _until(zero + action.at_s)

@@ -76,7 +76,7 @@ class Process:
         check = Check(stage.run, self._socket, self.join, self._log, kept, self._keep_check, is_applicant)
         problem = stage.costed(place.id, self.pid, log := FitnessLog(self._record))
         checked = Checked(check, stage.costed(place.id, self.pid), place.installation, scenario.problem, log)
-        width = scenario.machines.burnt, scenario.ring.evaluators
+        width = scenario.machines.burnt, scenario.ring.widths[place.id]
         self._evaluator = Evaluator(problem, self.medium, self.loop, *width, checked)
         self.loop.create_task(self._live(check, self._evaluator)).add_done_callback(self._returned)
 

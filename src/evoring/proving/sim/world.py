@@ -23,7 +23,7 @@ from evoring.proving.check.fork import unfinished_imports
 from evoring.proving.clients import AUDIT_WEIGHTS
 from evoring.proving.faults import Stop
 from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Usage
-from evoring.proving.holdings import read_holdings
+from evoring.proving.holdings import read_copies, read_holdings
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
 from evoring.proving.sim.loop import Stuck
@@ -229,12 +229,20 @@ class _World:
         stage.loop.call_at(self._nemesis.heal_at + RESCUE_AFTER_HEAL_S, self._nemesis.rescue_the_stranded)
         if (rejoin_s := describe.mass_rejoin_s(stage.scenario, actions)) is not None:
             stage.loop.call_later(rejoin_s, self._mark, "mass_rejoin")
+        for at_s in describe.looks_at_copies_s(stage.scenario, actions):
+            stage.loop.call_later(at_s, self._look_at_copies)
         for action in actions:
             if (wait_s := self._zero_s + action.at_s - self._stage.now()) > 0:
                 await asyncio.sleep(wait_s)
             if action is actions[-1]:
                 await self._await_the_last_stop()
             self._nemesis.apply(action)
+
+    def _look_at_copies(self) -> None:
+        now = self._stage.now()
+        self._stage.history.extend(
+            read_copies(self._machines[peer].medium.connection, now, peer) for peer in self._live()
+        )
 
     async def _await_the_last_stop(self) -> None:
         """It must not overtake a `continue` or cut an import short, and a mended ring needs its time to repair."""
