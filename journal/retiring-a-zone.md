@@ -25,7 +25,7 @@ In the simulator, we cut a peer off 0.3 ms before it wrote "retire zone 4", and 
 | Design | That schedule | A zone is lost, and the rest are requeued |
 |---|---|---|
 | Run state only | Two zones retired | Retired |
-| Consensus only | One | Never retired: voters catch up only when the absent are retired, and consensus needs them caught up |
+| Consensus only | One | Not run. By reasoning never, since voters catch up only when the absent are retired, and consensus needs them caught up |
 | Consensus if a majority has caught up, else the run state | Two, if half of the peers have just restarted | Retired |
 | **The same, and a peer that finds itself retired drops the retirements that it carries** | One | Retired |
 
