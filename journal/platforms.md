@@ -15,17 +15,21 @@ Before Kubernetes 1.35 a pod cannot see its node's labels without a cluster-wide
 | Ring | `--grace-s` | Left in time | The last, after |
 |---|---|---|---|
 | Simulated, 100 peers | 10 | 50 of 50 | 3.6 s |
+| Simulated, 100 peers | 14 | 50 of 50 | 4.7 s, on a later commit |
 | Simulated, 24 peers of 64 evaluators | 14 | 12 of 12 | 2.8 s |
 | Real, 24 peers on 3 cores, twice | 10 | **4 and 9 of 12** | |
 | Real, 24 peers on 4 cores, twice | 14 | 12 of 12 | 7.6 and 7.4 s |
+| The same, with the machine's load at 105 on 32 cores, and HTTP kept open | 14 | **6 of 12** | |
 | Real, 12 peers on 4 cores | 14 | 6 of 6 | 4.1 s |
 | Real, 8 peers on 2 cores | 14 | 4 of 4 | 8.0 s |
 | Real, 8 peers on 4 cores, with 100 MB of archive each | 14 | 4 of 4 | 5.3 s |
 
 The first setting followed our own rule of 5 s below the notice, and so used 7 s of the 15. Those 5 s are for a launcher to see its peer die, which a pod does not need. The runs with 14 also had a core more, but their last leavers needed over 7 s.
 The ring agreed within 0.8 s that the peers were leaving. The rest is copying, and where that was named, islands were the last to be done. A peer that runs out of time now says what it has not handed over.
+So peers that are starved of CPU can still miss the notice. They give up their votes and stay members, for the standing order to retire.
+Two things might shorten it, and neither was tried. A leaver passes on its copies of islands whose owners are up and do that themselves. And it adopts the islands of those that left just before it, and has to hand them over again.
 
-The drill found one difference from the simulator. A real peer closed its HTTP port at SIGTERM, and so refused clients for all of its notice: 87% of reads of the best were answered in a run of 24 peers. It now answers until it has left, and all were, in a run of 8.
+The drill found one difference from the simulator. A real peer closed its HTTP port at SIGTERM, and so refused clients for all of its notice: 87% of reads of the best were answered in a run of 24 peers. It now answers until it has left, and all were, in runs of 8 and 24.
 
 ## The other mismatches
 
