@@ -1,8 +1,9 @@
-"""What the history costs. `python -m studies.history keep [PAIRS [SECONDS]]`, and `python -m studies.history gather`.
+"""What the history costs. `python -m studies.history keep [PAIRS [SECONDS]]`, `gather` or `flood`.
 
 `keep` runs rings of two peers, with the standard workload sleeping 50 ms, and compares the CPU time of a peer's process
 with the history and its copies, and without. That comes out of the evaluator's core, so its share is points of goodput.
 `gather` gives four peers a million rows, with the pitch problem's structures and metrics, and times the command.
+`flood [ROWS_PER_S [CHILDREN]]` feeds one history orders of small structures, copies it to another, and times both.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -21,7 +23,8 @@ from pathlib import Path
 import msgspec
 
 from evoring.client import Client
-from evoring.host.history import HISTORY, HistoryLog
+from evoring.host.history.folder import HISTORY
+from evoring.host.history.log import HistoryLog
 from evoring.host.process import PeerOptions, run_peer
 from evoring.launch.addresses import reserve
 from evoring.launch.creation import create_run
@@ -29,7 +32,8 @@ from evoring.model.candidate import Candidate, Origin, Result, structure_id
 from evoring.model.files import write_run
 from evoring.model.record import Record, seal
 from evoring.model.search import ProblemSettings, Run, Search
-from evoring.peer.ports import Evaluate, Evaluated, History
+from evoring.peer.orders import Evaluate, Evaluated
+from evoring.peer.ports import History
 from evoring.pitch import PitchProblem
 from evoring.proving.workload import FACTORY
 
@@ -105,8 +109,8 @@ async def fill(folder: Path, peer: int, structures: list[bytes], metrics: dict[s
             Origin(peer, 1.8e9 + number * 0.8, "", f"{number % 4:032x}"),
         )
         record = seal(id, structure, (), Result(rng.random(), b"", figures), origin)
-        job = Evaluate(number, id, structure, tuple(rng.choices(members, k=2) if members else ()), peer=peer)
-        log.add(job, Evaluated(number, record, rng.random()), number)
+        job = Evaluate.one(number, id, structure, tuple(rng.choices(members, k=2) if members else ()), peer=peer)
+        log.add(job, Evaluated(number, [record.fitness], [origin.time], [rng.random()], {0: {**figures}}, {}), number)
         members = [*members[-799:], record] if number % 4 == 0 else members
         if number % 1000 == 0:
             await log.sizes()
@@ -141,6 +145,39 @@ def gather(folder: Path) -> None:
     timed("stopped", "--data", *disks)
 
 
+async def flood(folder: Path, rows_per_s: int = 100_000, children: int = 50, seconds: int = 8) -> None:
+    """A quarter of the children become parents. The threads' time includes that of the system calls."""
+    rng, logs = random.Random(0), [HistoryLog(folder / name, 400e6) for name in ("own", "copy")]
+    structures = [msgspec.json.encode({"x": [rng.uniform(-5, 5) for _ in range(5)]}) for _ in range(50_000)]
+    members, sent, on_the_loop_s, began = list[Record](), dict[str, int](), 0.0, time.monotonic()
+    for number in range(1, rows := rows_per_s * seconds, children):
+        ids, now = [rng.randbytes(16) for _ in range(children)], time.time()
+        origin = Origin(0, now, "", f"{number % 7:032x}")
+        members = members[-400:] + [seal(id, b"{}", (), Result(0.0), origin) for id in ids[::4]]
+        parents = [(rng.choice(members), rng.choice(members)) for _ in ids]
+        order = Evaluate(0, ids, rng.choices(structures, k=children), parents, ())
+        fitness, costs = [rng.random() for _ in ids], [rng.uniform(2e-5, 4e-5) for _ in ids]
+        output = Evaluated(0, fitness, [now] * children, costs, {}, {})
+        before = time.thread_time()
+        logs[0].add(order, output, number, 1, number)
+        on_the_loop_s += time.thread_time() - before
+        await asyncio.sleep(began + number / rows_per_s - time.monotonic())
+        if (number + children) % rows_per_s <= children:
+            for name, size in (await logs[0].sizes()).items():
+                if size > (held := sent.get(name, 0)):
+                    sent[name] = await logs[1].keep(name, held, (await logs[0].find(name, held))[name])
+    assert sum(sent.values()) == rows
+    threads = [each for each in threading.enumerate() if each.name == "history"]
+    own_s, copy_s = (time.clock_gettime(time.pthread_getcpuclockid(each.ident or 0)) for each in threads)
+    size = sum(path.stat().st_size for path in (folder / "own").iterdir())
+    print(f"{rows / (time.monotonic() - began):,.0f} rows a second, of {size / rows:.0f} bytes on disk")
+    for where, used_s in (("on the loop", on_the_loop_s), ("off it", own_s), ("at the holder", copy_s)):
+        print(f"{1e6 * used_s / rows:.2f} us a row {where}")
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        keep(Path(scratch), *map(int, sys.argv[2:])) if sys.argv[1] == "keep" else gather(Path(scratch))
+        if sys.argv[1] == "flood":
+            asyncio.run(flood(Path(scratch), *map(int, sys.argv[2:])))
+        else:
+            keep(Path(scratch), *map(int, sys.argv[2:])) if sys.argv[1] == "keep" else gather(Path(scratch))

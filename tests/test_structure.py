@@ -20,11 +20,13 @@ FUNCTION_LINES = 70
 
 # Lowest first. A part may import only those before it.
 PACKAGES = [
-    "migrate.documents", "model", "system", "peer", "migrate", "web", "client", "evaluate", "host", "launch",
-    "results", "pitch", "proving", "optimize", "cli",
+    "migrate.documents", "migrate.history_lines", "model", "system", "peer", "migrate", "web", "client", "evaluate",
+    "host", "launch", "results", "pitch", "proving", "optimize", "cli",
 ]  # fmt: skip
 PEER_PARTS = [
+    "orders",
     "ports",
+    "singly",
     "waiting",
     "storage",
     "membership.peerset",

@@ -9,8 +9,10 @@ import time
 
 import pytest
 
-from evoring.host import history as log_module
-from evoring.host.history import CAUSES, OTHER_CAUSES, HistoryLog, find, sizes
+from evoring.host.history import batching, writer
+from evoring.host.history.folder import find, sizes
+from evoring.host.history.log import HistoryLog
+from evoring.host.history.tables import CAUSES, OTHER_CAUSES
 from evoring.model import causes
 from evoring.model.candidate import Origin, Result
 from evoring.model.errors import Unsure
@@ -19,7 +21,7 @@ from evoring.model.history import History, Store
 from evoring.model.record import seal
 from evoring.model.views import Cause
 from evoring.model.vitals import Build, Gauge, Vitals, outliers
-from evoring.peer.ports import Evaluate, Evaluated, Failed
+from evoring.peer.orders import Evaluate, Evaluated, Failed
 
 STRUCTURE = b'{"x":18446744073709551617}'
 
@@ -28,7 +30,14 @@ def add(log, numbers, peer=0):
     for number in numbers:
         id = random.Random(number).randbytes(16)
         record = seal(id, STRUCTURE, (), Result(number, b"weights!" * 99, {"size": 2.0}), Origin(peer, 5.0, "abc"))
-        log.add(Evaluate(number, id, STRUCTURE, (record,), peer=peer), Evaluated(number, record, 0.25), number)
+        output = Evaluated(number, [record.fitness], [5.0], [0.25], {0: {"size": 2.0}}, {0: record})
+        log.add(Evaluate.one(number, id, STRUCTURE, (record,), peer=peer), output, number)
+
+
+@pytest.fixture
+def single_rows(monkeypatch):
+    """Each block has one row."""
+    monkeypatch.setattr(batching, "BLOCK_BYTES", 1)
 
 
 def session(folder, work, limit_bytes=1e9):
@@ -60,14 +69,17 @@ def test_rows_come_back_in_order_across_restarts_and_without_weights(tmp_path):
     assert not any(b"weights" in path.read_bytes() for path in tmp_path.iterdir())
 
 
-def test_a_torn_end_costs_its_row_and_rolled_back_rows_hide_no_gap(tmp_path):
+def test_a_torn_end_costs_its_row_and_rolled_back_rows_hide_no_gap(tmp_path, single_rows):
     session(tmp_path, lambda log: add(log, range(1, 11)))
     (segment,) = tmp_path.iterdir()
     segment.write_bytes(segment.read_bytes()[:-20] + bytes(50))
     session(tmp_path, lambda log: add(log, [4, 5, 11, 12]))
     rows, history = read([tmp_path], {0: 12})
     assert [row.number for row in rows] == [*range(1, 10), 4, 5, 11, 12]
-    assert history.notes == ["1 rows were lost with a crash or a failing disk: peer 0"]
+    assert history.notes == [
+        f"{segment.name}, of {tmp_path}, is torn at its end; the rows before that were read",
+        "1 rows were lost with a crash or a failing disk: peer 0",
+    ]
 
 
 def test_the_oldest_rows_make_room_and_are_said_to_have(tmp_path):
@@ -97,11 +109,11 @@ def test_copies_count_once_and_damage_and_absences_are_named(tmp_path):
     session(two, keep)
     first, second, _ = files
     for path in (one / first, one / second, two / second):
-        path.write_bytes(path.read_bytes()[:-9])
+        path.write_bytes(path.read_bytes()[:40] + path.read_bytes()[41:])
     rows, history = read([one, two], {1: 40}, total=55)
     assert [row.number for row in rows] == [*range(1, 6), *range(11, 16)] and history.missing == 45
     assert history.notes == [
-        f"{second}, of {one}, could not be read",
+        f"{second}, of {one}, is damaged, which costs 5 of its rows",
         "40 rows are on a disk that was wiped, replaced or not read: peer 1",
         "5 rows are of peers that have left the ring or were retired",
     ]
@@ -110,16 +122,16 @@ def test_copies_count_once_and_damage_and_absences_are_named(tmp_path):
 def test_a_copy_grows_by_what_it_lacks_in_any_order_and_the_largest_is_read(tmp_path):
     one, two = tmp_path / "one", tmp_path / "two"
 
-    async def work(writer):
+    async def work(log):
         holder, held, pieces = HistoryLog(two, 1e9), 0, []
         for first in range(1, 40, 10):
-            add(writer, range(first, first + 10))
-            ((name, size),) = (await writer.sizes()).items()
-            pieces.append((held, (await writer.find(name, held))[name]))
+            add(log, range(first, first + 10))
+            ((name, size),) = (await log.sizes()).items()
+            pieces.append((held, (await log.find(name, held))[name]))
             held = size
         answers = [await holder.keep(name, *pieces[at]) for at in (1, 0, 2, 1, 0, 1, 2)]
         assert answers == [0, pieces[1][0], pieces[1][0], *[pieces[2][0]] * 3, pieces[3][0]]
-        assert await holder.keep(name, pieces[3][0], pieces[3][1][:-5]) == pieces[3][0]
+        assert await holder.keep(name, pieces[3][0], pieces[3][1][:-12]) == pieces[3][0]
         await holder.discard(name, pieces[2][0])
         holder.close()
 
@@ -135,7 +147,7 @@ def test_a_peer_that_goes_on_under_another_id_keeps_the_rows_apart(tmp_path):
     assert (len(rows), history.notes, [name[0] for name in sizes(tmp_path)]) == (8, [], ["3", "9"])
 
 
-def test_rows_wait_while_the_disk_is_full_and_none_is_written_twice(tmp_path, monkeypatch):
+def test_rows_wait_while_the_disk_is_full_and_none_is_written_twice(tmp_path, monkeypatch, single_rows):
     write, room = os.write, [1000]
 
     def filling(descriptor, data):
@@ -155,10 +167,10 @@ def test_rows_wait_while_the_disk_is_full_and_none_is_written_twice(tmp_path, mo
     assert [row.number for row in read([tmp_path], {0: 50})[0]] == list(range(1, 51))
 
 
-def test_a_hung_disk_costs_rows_but_neither_time_nor_memory(tmp_path, monkeypatch):
+def test_a_hung_disk_costs_rows_but_neither_time_nor_memory(tmp_path, monkeypatch, single_rows):
     write, thawed = os.write, threading.Event()
     monkeypatch.setattr(os, "write", lambda *arguments: thawed.wait() and write(*arguments))
-    monkeypatch.setattr(log_module, "BACKLOG_BYTES", 20_000)
+    monkeypatch.setattr(writer, "BACKLOG_BYTES", 20_000)
 
     async def work(log):
         add(log, [1])

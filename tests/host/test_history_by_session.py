@@ -7,11 +7,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from evoring.host.history import HistoryLog, find, sizes
+from evoring.host.history.folder import find, sizes
+from evoring.host.history.log import HistoryLog
 from evoring.model.gaps import Count
 from evoring.model.history import DESCENT, History, Store
 from evoring.model.search import IslandSettings
-from evoring.peer.ports import Evaluate, Failed
+from evoring.peer.orders import Evaluate, Failed
 from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.peer.search.state import State
 
@@ -38,7 +39,7 @@ class Process:
         for _ in range(count):
             self.state.count_evaluation(output := Failed(0, "raised", "", 0.0))
             if has_rows:
-                job = Evaluate(0, bytes(16), b"{}", (), peer=0)
+                job = Evaluate.one(0, bytes(16), b"{}", (), peer=0)
                 self.log.add(job, output, self.state.evaluations, self.session, self.state.made)
         return self.state.snapshot(())
 

@@ -1,11 +1,9 @@
-"""What a torn file of the history is taken to hold."""
+"""What a torn segment that a release wrote is taken to hold."""
 
 import gzip
 
-import pytest
-
-from evoring.host.history import SEGMENT_BYTES, find, sizes
-from evoring.model.errors import Unsure
+from evoring.host.history.files import SEGMENT_BYTES
+from evoring.host.history.folder import find, sizes
 from tests.host.test_history import session
 
 NAME = "0-1.jsonl.gz"
@@ -17,9 +15,8 @@ def test_a_file_that_is_cut_short_passes_for_no_large_one_and_is_refilled(tmp_pa
     cut = next(at for at in range(len(whole) // 2, len(whole)) if whole[at - 1] >= 128)
     (tmp_path / NAME).write_bytes(whole[:cut])
     assert sizes(tmp_path) == {NAME: 1}
-    with pytest.raises(Unsure):
-        session(tmp_path, lambda log: log.keep(NAME, 1, gzip.compress(rows[1:])))
-    assert session(tmp_path, lambda log: log.keep(NAME, 0, whole)) == len(rows)
+    assert session(tmp_path, lambda log: log.keep(NAME, 1, whole[:-1])) == 1
+    assert session(tmp_path, lambda log: log.keep(NAME, 1, whole)) == len(rows)
     assert gzip.decompress(find(tmp_path, NAME)[NAME]) == rows
 
 

@@ -6,7 +6,7 @@ import sys
 # It holds the import of the web server where the history's import would meet it, until that has had its chance.
 PROGRAM = """
 import asyncio, sys, threading, pathlib
-from evoring.host.history import HistoryLog
+from evoring.host.history.log import HistoryLog
 from evoring.web import late
 
 class Meeting:

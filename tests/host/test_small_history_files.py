@@ -3,11 +3,11 @@
 import gzip
 import os
 
-from evoring.host.history import Backlog, Files
+from evoring.host.history.files import Files
 
 
 def test_copies_of_descents_do_not_pile_up(tmp_path):
-    files = Files(tmp_path, 20_000, Backlog())
+    files = Files(tmp_path, 20_000)
 
     def keep_rows(peer, time):
         files.keep(f"{peer}-{time}.jsonl.gz", 0, gzip.compress(os.urandom(4_000)))
@@ -26,7 +26,7 @@ def test_copies_of_descents_do_not_pile_up(tmp_path):
 
 def test_no_pattern_is_compiled_for_a_file_that_is_asked_for_by_name(tmp_path, monkeypatch):
     """Python would keep each."""
-    files = Files(tmp_path, 20_000, Backlog())
+    files = Files(tmp_path, 20_000)
     files.keep(name := "1-5.descent.json", 0, b"{}")
     monkeypatch.setattr("re.compile", None)
     assert files.find(name, 0) == {name: b"{}"} and not files.find("1-6.descent.json", 0)

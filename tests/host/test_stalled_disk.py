@@ -19,8 +19,10 @@ from evoring.evaluate import slot, spool
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.spool import Spool
 from evoring.host import disk as disk_module
-from evoring.host.history import Backlog, Files
+from evoring.host.history.files import Files
+from evoring.host.history.writer import Backlog, Encoded, Writer
 from evoring.model.errors import Unsure
+from evoring.model.segments import frames_in
 from evoring.peer.ports import DiskError, Evaluated
 from evoring.system import relay
 from tests.host.support import on_uvloop, until, wait_for
@@ -105,16 +107,18 @@ def test_the_mark_of_a_stall_goes_once_the_disk_has_worked_for_a_while(tmp_path,
 
 def test_the_spool_and_the_history_go_on_in_new_files_once_theirs_are_deleted(tmp_path):
     writer = spool.SpoolWriter(bytes(tmp_path / "spool" / "1-1"))
-    history = Files(tmp_path / "history", 1e6, backlog := Backlog())
+    history = Writer(files := Files(tmp_path / "history", 1e6), backlog := Backlog())
     for row in (b"earlier\n", b"later\n"):
         for folder in tmp_path.iterdir():
             shutil.rmtree(folder)
         writer.append(row)
-        backlog.add(0, row)
+        backlog.add(Encoded(0, len(row), row, 1.0))
         history.append()
     history.close()
-    assert [path.read_bytes()[-6:] for path in tmp_path.glob("*/*")] == [b"later\n"] * 2
-    assert list(history.sizes.values()) == [6]
+    (segment,) = tmp_path.glob("history/*")
+    assert [path.read_bytes()[-6:] for path in tmp_path.glob("*/*") if path != segment] == [b"later\n"]
+    assert [frame.encoded() for frame in frames_in(segment.read_bytes())] == [b"later\n"]
+    assert list(files.sizes.values()) == [6]
 
 
 @pytest.mark.parametrize("log", ["is full", "hangs"])

@@ -26,7 +26,7 @@ def disks(monkeypatch):
     files = {}
 
     def add(history, job, output, number, *_):
-        own, name = files.setdefault(history, {}), f"{job.peer}-{(number - 1) // ROWS_A_FILE}.jsonl.gz"
+        own, name = files.setdefault(history, {}), f"{job.peer}-{(number - 1) // ROWS_A_FILE}.rows"
         own[name] = own.get(name, b"") + b"x"
 
     async def sizes(history):

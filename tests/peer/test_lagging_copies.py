@@ -11,7 +11,7 @@ from evoring.peer.saved.replicator import Replicator
 from evoring.proving.faults import Partition
 from evoring.proving.workload import Shape
 from tests.peer.test_founding import play
-from tests.peer.test_history_copies import SMALL, disks  # noqa: F401
+from tests.peer.test_history_copies import ROWS_A_FILE, SMALL, disks  # noqa: F401
 from tests.peer.test_narrow_uplinks import busy_ring
 from tests.peer.watched import calm, evolving, watch
 
@@ -53,6 +53,37 @@ def test_a_peer_does_not_outrun_the_copies_of_its_history(disks, monkeypatch):  
     scenario = calm(2, SMALL, workload=Shape(cost_s=0.2, weights_bytes=100), warm_up=0, duration_s=152, settle_s=1)
     made, copied = play(scenario, script, must_pass=False)[1]
     assert made - copied < 100 and copied > 150
+
+
+def test_a_flood_of_rows_is_never_more_than_15_seconds_of_work_for_a_narrow_holder(disks, monkeypatch):  # noqa: F811
+    add, keep, threads, listeners = History.add, History.keep, {}, {}
+
+    def add_and_announce(history, order, output, number, *rest):
+        add(history, order, output, number, *rest)
+        if number % ROWS_A_FILE == 0:
+            listeners[history]()
+
+    async def keep_a_file_a_second(history, name, offset, content):
+        async with threads.setdefault(history, asyncio.Lock()):
+            await asyncio.sleep(len(content) / ROWS_A_FILE)
+        return await keep(history, name, offset, content)
+
+    async def script(ask, machines):
+        lacking = []
+        await asyncio.sleep(3)
+        for _ in range(60):
+            await asyncio.sleep(1)
+            nodes = evolving(machines)
+            copied = sum(len(rows) for name, rows in disks[nodes[1].ctx.history].items() if name.startswith("0-"))
+            lacking.append(nodes[0].state.evaluations - copied)
+        return max(lacking), copied
+
+    monkeypatch.setattr(History, "add", add_and_announce)
+    monkeypatch.setattr(History, "keep", keep_a_file_a_second)
+    monkeypatch.setattr(History, "watch_segments", lambda history, listener: listeners.update({history: listener}))
+    scenario = calm(2, SMALL, workload=Shape(cost_s=0.025, weights_bytes=100), warm_up=0, duration_s=65, settle_s=1)
+    lacking, copied = play(scenario, script, must_pass=False)[1]
+    assert lacking <= 15 * ROWS_A_FILE and copied > 40 * ROWS_A_FILE
 
 
 def test_members_that_died_while_a_holder_pulled_slowly_are_not_sent(monkeypatch):

@@ -46,7 +46,7 @@ def test_what_its_own_disk_will_not_yield_is_named_and_holds_up_no_drain(disks, 
     find = History.find
 
     async def fail(history, name, offset=0):
-        if name == "0-2.jsonl.gz":
+        if name == "0-2.rows":
             await asyncio.sleep(1000 * hangs)
             raise Unsure("the history's disk fails")
         return await find(history, name, offset)

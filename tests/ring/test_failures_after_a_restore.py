@@ -2,7 +2,7 @@
 
 import shutil
 
-from evoring.host.history import HISTORY, find
+from evoring.host.history.folder import HISTORY, find
 from evoring.model import causes
 from evoring.model.history import fullest_tables
 from tests.ring.harness import until, write_search

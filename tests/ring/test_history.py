@@ -1,7 +1,6 @@
 """`evoring history`, `failures` and `reevaluate`, and what status says of single peers."""
 
 import csv
-import gzip
 import json
 import math
 import shutil
@@ -11,7 +10,8 @@ from unittest.mock import ANY
 
 import polars
 
-from evoring.host.history import HISTORY, find, sizes
+from evoring.host.history.folder import HISTORY, find, sizes
+from evoring.model.segments import frames_in, in_order, rows_in
 from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
 
 UNEVEN = """
@@ -52,8 +52,8 @@ def without_checks(rows):
 
 def rows_of(peer, folder):
     """That count."""
-    lines = b"".join(map(gzip.decompress, find(folder / HISTORY, f"{peer}-*.gz").values()))
-    return lines.count(b"\n") - lines.count(b'"purpose":"check"')
+    found = find(folder / HISTORY, f"{peer}-*.rows").values()
+    return sum(row.purpose != "check" for each in found for row in rows_in(in_order(frames_in(each))))
 
 
 def copies(ring, peers):

@@ -3,7 +3,7 @@
 import shutil
 from dataclasses import replace
 
-from evoring.host.history import HISTORY
+from evoring.host.history.folder import HISTORY
 from tests.ring.harness import ask, until, write_search
 from tests.ring.test_history import rows_of
 
@@ -17,7 +17,7 @@ def test_rows_that_a_restore_took_back_stand_in_for_none_that_are_lost(tmp_path,
         ring.processes[0].wait()
 
     def segments():
-        return {path.name.removesuffix(".gz") for path in (data / HISTORY).glob("*.jsonl*")}
+        return {path.name for path in (data / HISTORY).glob("*.rows")}
 
     def work():
         command = ring.command(0)  # a backup of a local ring needs no `recover`

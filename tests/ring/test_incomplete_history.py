@@ -5,7 +5,7 @@ import shutil
 from dataclasses import replace
 
 from evoring.client import Client
-from evoring.host.history import HISTORY
+from evoring.host.history.folder import HISTORY
 from evoring.model.errors import EvoringError
 from tests.ring.harness import evoring, until
 from tests.ring.test_history import gathered, search_of

@@ -4,6 +4,7 @@ from collections import deque
 
 from evoring.evaluate.samples import Sample
 from evoring.peer.ports import WITHDRAWN, Evaluate, Evaluated, Failed, History
+from evoring.peer.singly import as_order
 
 WAITING = 1000
 UNCOUNTED = 0  # the number of such a row
@@ -26,4 +27,4 @@ class Repeats:
         while self._waiting:
             (claimed, *parents), output = self._waiting.popleft()
             job = Evaluate(output.job, claimed.id, claimed.open().structure, tuple(parents), peer=peer)
-            history.add(job, output, UNCOUNTED)
+            history.add(*as_order(job, output), UNCOUNTED)

@@ -23,7 +23,8 @@ from evoring.host import oom
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
-from evoring.host.history import HISTORY, HistoryLog
+from evoring.host.history.folder import HISTORY
+from evoring.host.history.log import HistoryLog
 from evoring.host.lingering import Lingering
 from evoring.host.missed_finish import FinishNotes
 from evoring.host.network.addresses import Address, parse_address

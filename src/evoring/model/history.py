@@ -1,65 +1,43 @@
 """The history: a row for every evaluation, without weights, in files.
 
-    PEER-MILLISECONDS.jsonl.gz       a segment of that peer's rows; the one being written lacks the .gz
+    PEER-MILLISECONDS.rows           a segment of that peer's rows; see `segments`
     PEER-MILLISECONDS.failures.json  its failures by cause, which outlast the rows
     PEER-MILLISECONDS.descent.json   the sessions that its count stood for at that time; see `gaps`
     PEER-0.rotated                   empty: its oldest segments were deleted for room
 
 A file's name is unique in the run, so copies of it on several peers count once. A file only grows, so the copy with the
-largest *size* has everything: that is the bytes of a segment's rows, and the number of failures in a table.
+largest *size* has everything: that is the number of rows in a segment, and of failures in a table.
 """
 
-import gzip
+import functools
 import itertools
 import re
-import zlib
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from typing import Literal, NamedTuple, TypeVar
+from operator import attrgetter
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from evoring.migrate import history_lines
 from evoring.migrate.documents import history_never_kept
-from evoring.model import causes
-from evoring.model.candidate import Metrics
+from evoring.migrate.history_lines import LINES
+from evoring.model import causes, segments
 from evoring.model.errors import NotFound, Unsure
-from evoring.model.gaps import NO_SESSION, Count, Coverage, Descent
+from evoring.model.gaps import Count, Coverage, Descent
+from evoring.model.rows import Block, Evaluation, Stretch
 from evoring.model.search import Restored
 
 A = TypeVar("A")
 T = TypeVar("T")
-Outcome = Literal["ok", "failed", "infeasible", "pruned"]
-Purpose = Literal["search", "submit", "check", "import", "inherited"]
 
-SEGMENT, FAILURES, DESCENT, ROTATED = ".jsonl.gz", ".failures.json", ".descent.json", ".rotated"
-NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.jsonl\.gz|\.failures\.json|\.descent\.json|\.rotated)")
+SEGMENT, FAILURES, DESCENT, ROTATED = ".rows", ".failures.json", ".descent.json", ".rotated"
+WITH_ROWS = SEGMENT, LINES
+NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.rows|\.jsonl\.gz|\.failures\.json|\.descent\.json|\.rotated)")
 READ_AHEAD = 6
-
-
-class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
-    """A line of a segment."""
-
-    peer: int
-    number: int  # that peer's count of evaluations; a restart from an older state repeats some. 0 for a check
-    id: str
-    time: float  # when it began: Unix seconds, by that peer's clock
-    cost_s: float
-    parents: tuple[str, ...]
-    structure_json: msgspec.Raw = msgspec.field(name="structure")
-    fitness: float | None = None
-    metrics: Metrics = {}
-    lineage: str = ""  # of a result
-    outcome: Outcome = "ok"
-    error: str | None = None
-    purpose: Purpose = "search"  # a check repeats an evaluation, to verify that the peers' fitness functions agree
-    session: int = NO_SESSION
-    place: int = 0  # that session's count
-
-    @property
-    def structure(self) -> object:
-        return msgspec.json.decode(self.structure_json)
+UNREAD, DAMAGED = "could not be read", "is damaged"
 
 
 class Store(NamedTuple):
@@ -94,27 +72,32 @@ class History:
 
     def batches(self) -> Iterator[list[Evaluation]]:
         self.rows, self.missing, self.notes = 0, 0, []
-        holders, _, silent = catalogue(self._stores)
+        holders, _, silent = files = catalogue(self._stores)
         if silent:
             self.notes.append(f"could not read {_some(silent)}")
-        segments = sorted((name for name in holders if name.endswith(SEGMENT)), key=_numbers_in)
         coverage: dict[int, Coverage] = defaultdict(Coverage)
-        for name, content in _ahead(lambda name: _fetch(name, holders[name], gzip.decompress), segments):
-            if content is None:
-                self.notes.append(f"{name}, of {holders[name][0].label}, could not be read")
-            elif batch := _decode(content):
+        rotated, overtaken = {_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)}, []
+        names = sorted((name for name in holders if name.endswith(WITH_ROWS)), key=_numbers_in)
+        for name, (rows_in_it, fault) in _ahead(files.open, names):
+            if fault == UNREAD and _numbers_in(name)[0] in rotated:  # a quick ring rotates while it is read
+                overtaken.append(name)
+            elif fault:
+                self.notes.append(f"{name}, of {holders[name][0].label}, {fault}")
+            if batch := rows_in_it():
                 self.rows += len(batch)
-                counted = (row for row in batch if row.number)
-                for (peer, session), group in itertools.groupby(counted, key=lambda row: (row.peer, row.session)):
+                counted = filter(attrgetter("number"), batch)
+                for (peer, session), group in itertools.groupby(counted, key=attrgetter("peer", "session")):
                     rows = list(group)
                     numbers, places = [row.number for row in rows], [row.place for row in rows]
                     coverage[self._writer(name, peer)].add_rows(session, numbers, places)
                 yield batch
+        if overtaken:
+            self.notes.append(f"{_some(overtaken, 3)} {UNREAD}, and may have been rotated away meanwhile")
         descents = (name for name in holders if name.endswith(DESCENT))
         for name, descent in _ahead(lambda name: _fetch(name, holders[name], _decode_descent), descents):
             if descent:
                 coverage[self._writer(name, _numbers_in(name)[0])].add_descent(descent)
-        self._account(coverage, rotated={_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)})
+        self._account(coverage, rotated)
 
     def _writer(self, name: str, peer: int) -> int:
         """A peer from before a restore counts as a former member, though a present one may have its id."""
@@ -151,14 +134,33 @@ class Catalogue(NamedTuple):
     silent: list[str]  # the labels of the stores that could not be listed
 
     def read(self, name: str) -> bytes | None:
-        """The largest copy that is intact, as it is stored."""
+        """The largest copy that is intact, as it is stored. Of a segment, all that is intact in any copy."""
+        if name.endswith(SEGMENT):
+            return segments.joined(self._frames(name)[0]) or (None if self.sizes[name] else b"\n")
+        return _fetch(name, self.holders[name], _unless_damaged if name.endswith(LINES) else bytes)
 
-        def checked(content: bytes) -> bytes:
-            if name.endswith(SEGMENT):
-                gzip.decompress(content)
-            return content
+    def open(self, name: str) -> tuple[Callable[[], list[Evaluation]], str]:
+        """Fetches a segment. Gives a function for its rows, which take far more memory, and what is wrong with it."""
+        if name.endswith(SEGMENT):
+            frames, fault = self._frames(name)
+            return functools.partial(segments.rows_in, frames), fault
+        lines = _fetch(name, self.holders[name], history_lines.lines_in)
+        return functools.partial(history_lines.rows_in, lines or b"", Evaluation), UNREAD * (lines is None)
 
-        return _fetch(name, self.holders[name], checked)
+    def _frames(self, name: str) -> tuple[list[segments.Frame], str]:
+        frames, fault = list[segments.Frame](), UNREAD
+        for store in self.holders[name]:
+            if (content := _fetch(name, [store], bytes)) is None:
+                continue
+            frames = segments.in_order([*frames, *segments.frames_in(content)])
+            if lost := max(self.sizes[name], frames[-1].end if frames else 0) - segments.count_rows(frames):
+                is_damaged = fault.startswith(DAMAGED) or store is self.holders[name][0]
+                fault = f"{DAMAGED if is_damaged else 'was read only in part'}, which costs {lost:,} of its rows"
+            elif content.strip() and not segments.read_trailer(content):
+                fault = "is torn at its end; the rows before that were read"
+            else:
+                return frames, ""
+        return frames, fault
 
 
 def catalogue(stores: Iterable[Store]) -> Catalogue:
@@ -174,23 +176,38 @@ def catalogue(stores: Iterable[Store]) -> Catalogue:
     return Catalogue(holders, {name: each[0][0] for name, each in copies.items()}, silent)
 
 
-def inherited(segment: bytes, keeps_its_score: Callable[[Evaluation], bool]) -> bytes:
+def inherited(name: str, segment: bytes, keeps_its_score: Callable[[int], bool]) -> bytes:
     """An old segment as a fork keeps it. Its rows count for no peer, and a score that may not hold is set apart."""
 
-    def line(row: Evaluation) -> bytes:
-        if row.fitness is not None and not keeps_its_score(row):
+    def change(row: Evaluation) -> Evaluation:
+        if row.fitness is not None and not keeps_its_score(row.peer):
             row = msgspec.structs.replace(row, fitness=None, metrics={**row.metrics, "old_fitness": row.fitness})
-        return msgspec.json.encode(msgspec.structs.replace(row, purpose="inherited", number=0, place=0)) + b"\n"
+        return msgspec.structs.replace(row, purpose="inherited", number=0, place=0)
 
-    return gzip.compress(b"".join(map(line, _decode(gzip.decompress(segment)))), 6, mtime=0)
+    def changed(frame: segments.Frame) -> segments.Frame:
+        block = Block.decode(frame.encoded())
+        block.stretches = [Stretch(each.peer, each.session, "inherited", 0, 0, each.rows) for each in block.stretches]
+        for offset, fitness in enumerate(() if keeps_its_score(order_of(name)[1]) else block.fitness):
+            if fitness is not None:
+                block.fitness[offset] = None
+                block.metrics.setdefault(offset, {})["old_fitness"] = fitness
+        return segments.frame_of(block.encode(), frame.first, len(block.ids), segments.THOROUGH)
+
+    if name.endswith(LINES):
+        return history_lines.rewritten(segment, Evaluation, change)
+    return segments.joined(map(changed, segments.packed(segments.frames_in(segment))))
 
 
 def size_of(name: str, content: bytes) -> int:
+    """Rows that damage has taken do not count."""
     if name.endswith(SEGMENT):
+        return segments.count_rows(segments.in_order(segments.frames_in(content)))
+    if name.endswith(LINES):
         return int.from_bytes(content[-4:], "little")  # gzip ends with the length of what it holds
     return table_size(content) if name.endswith(FAILURES) else 1
 
 
+@functools.lru_cache(1024)
 def order_of(name: str) -> tuple[int, int]:
     """When a file was begun, and by which peer."""
     peer, time = _numbers_in(name)
@@ -216,22 +233,16 @@ def _sizes(store: Store) -> dict[str, int] | None:
     return None
 
 
-def _fetch(name: str, holders: list[Store], decode: Callable[[bytes], T]) -> T | None:
+def _fetch(name: str, holders: list[Store], decode: Callable[[bytes], T | None]) -> T | None:
     for store in holders:
-        with suppress(Unsure, NotFound, gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError, UnicodeError):
-            return decode(store.read(name))
+        with suppress(Unsure, NotFound, msgspec.DecodeError, UnicodeError):
+            if (decoded := decode(store.read(name))) is not None:
+                return decoded
     return None
 
 
-def _decode(content: bytes) -> list[Evaluation]:
-    """A crash or a full disk may have torn a line."""
-    batch = []
-    for line in content.splitlines():
-        try:
-            batch.append(_decode_line(line))
-        except (msgspec.DecodeError, UnicodeError):
-            continue
-    return batch
+def _unless_damaged(lines: bytes) -> bytes | None:
+    return None if history_lines.lines_in(lines) is None else lines
 
 
 def _ahead(work: Callable[[A], T], items: Iterable[A]) -> Iterator[tuple[A, T]]:
@@ -250,5 +261,4 @@ def _some(labels: list[str], shown: int = 12) -> str:
     return ", ".join(labels[:shown]) + f" and {len(labels) - shown:,} more" * (len(labels) > shown)
 
 
-_decode_line = msgspec.json.Decoder(Evaluation).decode
 _decode_descent = msgspec.json.Decoder(Descent).decode

@@ -53,15 +53,17 @@ class Build(msgspec.Struct, array_like=True, frozen=True):
 class Gauge:
     def __init__(self) -> None:
         self._percent = self._steady_percent = self._log_cost = self._mean_s = 0.0
-        self._seen = self._successes = 0
+        self._seen = self._samples = self._successes = 0
         self._costs_s: deque[float] = deque(maxlen=COSTS_KEPT)
 
-    def note(self, failed: bool, cost_s: float) -> None:
+    def note(self, failed: bool, cost_s: float, count: int = 1) -> None:
+        """Of several evaluations that ended alike, one's cost will do as a sample."""
         cost_s = max(cost_s, 1e-6)
-        self._seen += 1
-        self._mean_s += (cost_s - self._mean_s) / min(self._seen, FEWEST)
+        self._seen += count
+        self._samples += 1
+        self._mean_s += (cost_s - self._mean_s) / min(self._samples, FEWEST)
         window = min(max(WINDOW_S / self._mean_s, FEWEST), MOST)
-        self._percent += (100 * failed - self._percent) / min(self._seen + ASSUMED_SUCCESSES, window)
+        self._percent += (100 * failed - self._percent) / max(min(self._seen + ASSUMED_SUCCESSES, window) / count, 1)
         band = min(DEADBAND_PERCENT * math.sqrt(FEWEST / min(max(self._seen, FEWEST), window)), self._percent / 3)
         self._steady_percent = min(max(self._steady_percent, self._percent - band), self._percent + band)
         if not failed:

@@ -20,7 +20,7 @@ from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Structure, structure_id
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
-from evoring.model.history import Evaluation
+from evoring.model.rows import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.optimize import inputs, outcome
 from evoring.optimize.identities import run_in

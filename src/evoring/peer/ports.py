@@ -14,12 +14,13 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 
-from evoring.model.candidate import Metrics
 from evoring.model.errors import EvoringError
 from evoring.model.gaps import NO_SESSION, Descent
 from evoring.model.record import Record
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
+from evoring.peer import orders
+from evoring.peer.orders import Failed as Failed
 
 T = TypeVar("T")
 
@@ -136,19 +137,6 @@ class Evaluated(msgspec.Struct, array_like=True, tag=3, frozen=True):
     is_loser: bool = False  # then the record has no weights
 
 
-class Failed(msgspec.Struct, array_like=True, tag=4, frozen=True):
-    """A job raised, crashed its process, timed out or gave something unusable."""
-
-    job: int
-    error: str  # one line
-    traceback: str
-    seconds: float
-    infeasible: bool = False  # the problem says so, which is no failure
-    began: bool = True  # False: it has no outcome, as its machine could not evaluate
-    pruned: Metrics | None = None  # its last report, if it was; it is then `infeasible` too
-    may_be_at_fault: bool = False  # the structure, although the job has no outcome
-
-
 class Held(msgspec.Struct, frozen=True):
     """No job's output: a result that is kept back while its evaluator is checked."""
 
@@ -213,9 +201,14 @@ class History:
     """This peer's evaluations and failures, for people; see `model.history`. This one keeps none."""
 
     def add(
-        self, job: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
+        self,
+        order: orders.Evaluate,
+        output: orders.Evaluated | Failed,
+        number: int,
+        session: int = NO_SESSION,
+        place: int = 0,
     ) -> None:
-        """Never blocks and never raises, and nor do the next three."""
+        """`number` and `place` are those of the first row. It never blocks or raises, and nor do the next three."""
 
     def add_descent(self, peer: int, descent: Descent) -> None: ...
 
@@ -223,6 +216,9 @@ class History:
 
     def count_apart(self, peer: int) -> None:
         """Later failures go into a new table, since the one here may be older than its copies."""
+
+    def watch_segments(self, listener: Callable[[], None]) -> None:
+        """It is called whenever this peer has filled a segment."""
 
     def vitals(self) -> tuple[Vitals, Build]:
         return Vitals(), Build()
@@ -232,7 +228,7 @@ class History:
         return {}
 
     async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
-        """The files whose names match a glob, in order. Of a segment, the rows from `offset` on."""
+        """The files whose names match a glob, in order. Of a segment, at least the rows from `offset` on."""
         return {}
 
     async def keep(self, name: str, offset: int, content: bytes) -> int:

@@ -10,7 +10,8 @@ import msgspec
 from evoring.model import causes
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.extras import require_pitch_extra
-from evoring.model.history import FAILURES, Evaluation, History, catalogue, order_of
+from evoring.model.history import FAILURES, History, catalogue, order_of
+from evoring.model.rows import Evaluation
 from evoring.model.search import Run
 from evoring.model.syncing import put_in_place
 from evoring.model.views import Failures

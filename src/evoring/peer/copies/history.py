@@ -16,6 +16,7 @@ import contextlib
 import hashlib
 import math
 import zlib
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from typing import NamedTuple, TypeVar
 
@@ -37,9 +38,10 @@ HISTORY = "history"  # the kind of set
 COPIES = 2
 EVERY_S = 8.0
 LATE_S = 5.0  # rows that wait this long beyond EVERY_S are about to be 15 s old
+PILE = 4, 1.0  # so many segments that wait for one holder, for so long, would be too late as well
 AUDIT_S = 30.0  # after a change of members, since a holder that lost its place has dropped its copy
 AWAITED_S = (15.0, 90.0)  # at least, and at most
-AWAITED_BYTES_PER_S = 1_000_000  # of all the files here
+AWAITED_ROWS_PER_S = 1500  # of all the files here
 FAILING_FOR_S = 3 * EVERY_S
 FILES_AT_ONCE = 8
 CALL_S = 4.0
@@ -87,10 +89,12 @@ class HistoryCopies(Keeper[str, int]):
         self._unreadable_since: dict[str, float] = {}
         self._reading_since: list[float] = []
         self._new_rows_since: dict[tuple[str, int], float] = {}  # by file and holder, while they are being offered
-        self._turns = Credit(FILES_AT_ONCE)
+        self._turns, self._turns_of_new_rows = Credit(FILES_AT_ONCE), Credit(FILES_AT_ONCE)
+        self._has_told_of_rotation = False
         self._began = self._audited_at = -math.inf
         self._audited = ctx.config
         self._awaited_s = AWAITED_S[0]
+        ctx.history.watch_segments(self.hurry.set)
         transfer.serve(HISTORY, self._read, lambda _: Priority.HISTORY)
         ctx.rpc.serve(ListHistory, lambda request, _: ctx.history.sizes())
         ctx.rpc.serve(FindHistory, lambda request, _: ctx.history.find(request.pattern))
@@ -118,7 +122,9 @@ class HistoryCopies(Keeper[str, int]):
 
     def is_falling_behind(self) -> bool:
         """Whether this peer's latest rows are about to be 15 s late at a healthy holder."""
-        return any(now() - t > LATE_S and peer not in self._failed_at for (_, peer), t in self._new_rows_since.items())
+        ages = [(peer, now() - t) for (_, peer), t in self._new_rows_since.items() if peer not in self._failed_at]
+        piles = Counter(peer for peer, age_s in ages if age_s > PILE[1])
+        return any(age_s > LATE_S or piles[peer] >= PILE[0] for peer, age_s in ages)
 
     @property
     def left_behind(self) -> list[str]:
@@ -208,7 +214,7 @@ class HistoryCopies(Keeper[str, int]):
             self._audited, self._audited_at = ctx.config, now()
         for peer in [peer for peer, time in self._failed_at.items() if now() - time > FAILING_FOR_S]:
             del self._failed_at[peer]
-        self._awaited_s = min(max(AWAITED_S[0], sum(sizes.values()) / AWAITED_BYTES_PER_S), AWAITED_S[1])
+        self._awaited_s = min(max(AWAITED_S[0], sum(sizes.values()) / AWAITED_ROWS_PER_S), AWAITED_S[1])
         self._placed = {name: placed for name, placed in self._placed.items() if name in sizes}
         self._unreadable_since = {name: since for name, since in self._unreadable_since.items() if name in sizes}
         self._holders, self._files_of, self._doubted = {}, {}, set()
@@ -226,6 +232,9 @@ class HistoryCopies(Keeper[str, int]):
         sizes = await ctx.history.sizes()
         for name in [name for name in sizes if name.endswith(ROTATED) and ctx.config.is_former(order_of(name)[1])]:
             await ctx.history.discard(name, sizes.pop(name))  # readers say why rows are missing only of members
+        if f"{ctx.me}-0{ROTATED}" in sizes and not self._has_told_of_rotation:
+            self._has_told_of_rotation = True
+            ctx.log("history_full", disk_mb=ctx.run.history.disk_mb)
         if is_leaving and self._listed_to_leave is None:
             self._confirmed = {}  # a leaver cannot wait for the audit
         self._listed_to_leave = listed if is_leaving else None
@@ -262,11 +271,10 @@ class HistoryCopies(Keeper[str, int]):
         began, placed = now(), self._placed.get(key)
         if order_of(key)[1] == self._ctx.me and (placed is None or placed.size < version):
             self._new_rows_since[key, peer] = began
-        async with contextlib.AsyncExitStack() as turn:
-            if (key, peer) not in self._new_rows_since:  # those must not queue behind old files
-                await turn.enter_async_context(self._turns.slot(peer))
+        is_new = (key, peer) in self._new_rows_since  # those must not queue behind old files
+        async with (self._turns_of_new_rows if is_new else self._turns).slot(peer):
             is_in_vain = self._failed_at.get(peer, -math.inf) > began or not self._ctx.members.is_alive(peer)
-            stored = None if is_in_vain else await super()._supply(key, version, peer)
+            stored = None if is_in_vain or key not in self._sizes else await super()._supply(key, version, peer)
         self._new_rows_since.pop((key, peer), None)
         if stored == Stored.UNREADABLE and key in self._sizes:
             self._unreadable_since.setdefault(key, now())

@@ -37,6 +37,7 @@ from evoring.peer.search.repeats import Repeats
 from evoring.peer.search.retries import PACK_BYTES, UNCOUNTED
 from evoring.peer.search.state import Child, State
 from evoring.peer.search.submit_queue import Outcome, SubmitQueue
+from evoring.peer.singly import as_order
 from evoring.peer.waiting import AutoResetEvent, now, within
 
 AHEAD_BATCHES = 3.5  # a child is bred in one, claimed in the next, and queued in the third
@@ -419,7 +420,7 @@ class Breeder:
         was_made = isinstance(output, Evaluated) or (output.began and output.error != WITHDRAWN)
         if was_made:
             state.count_evaluation(output)
-            self._ctx.history.add(order, output, state.evaluations, self._ctx.session, state.made)
+            self._ctx.history.add(*as_order(order, output), state.evaluations, self._ctx.session, state.made)
         if isinstance(output, Evaluated) and not output.is_loser:
             state.outbox.post(output.record, waited_s=self._waited_s(output))
         state.outbox.expected.pop(order.id, None)

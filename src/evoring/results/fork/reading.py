@@ -11,7 +11,7 @@ from collections import Counter, deque
 
 from evoring.evaluate.problem import is_close
 from evoring.model.errors import InvalidInput
-from evoring.model.history import SEGMENT, catalogue, inherited
+from evoring.model.history import WITH_ROWS, catalogue, inherited
 from evoring.model.record import Record
 from evoring.peer.quorum.owed import Imports
 from evoring.results.fork.intake import Intake
@@ -122,9 +122,9 @@ class Reader:
                 raise InvalidInput(f"its file for the history {name} is missing or damaged")
             if content is None or fork.restores:
                 return content
-            return inherited(content, lambda row: with_scores and row.peer not in fork.drop_peers)
+            return inherited(name, content, lambda peer: with_scores and peer not in fork.drop_peers)
 
-        if names := [name for name in part.files if fork.restores or name.endswith(SEGMENT)]:
+        if names := [name for name in part.files if fork.restores or name.endswith(WITH_ROWS)]:
             found = await self._source.call(lambda: catalogue(part.source.history()))
             for name in filter(found.holders.__contains__, names):
                 if content := await self._source.call(functools.partial(read, name)):

@@ -14,7 +14,7 @@ from evoring.evaluate.memory import recall
 from evoring.evaluate.protocol import Scored
 from evoring.evaluate.spool import Spool
 from evoring.host.folder import DATABASE, SPOOL, id_in
-from evoring.host.history import HISTORY, find, sizes
+from evoring.host.history.folder import HISTORY, find, sizes
 from evoring.host.stopped import untouched
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.history import Store, catalogue

@@ -1,0 +1,174 @@
+"""A peer's folder of the history: its own files and its copies of others', within a limit."""
+
+import functools
+import os
+import time
+from pathlib import Path
+
+from evoring.host.history import folder
+from evoring.migrate.history_lines import LINES, lines_in
+from evoring.model import segments
+from evoring.model.history import DESCENT, ROTATED, SEGMENT, WITH_ROWS, order_of, size_of
+
+SEGMENT_BYTES = 2_000_000
+IDLE_S = 15.0  # a copy that has not grown for so long is packed
+UNWANTED = 2**62  # the size that a full folder claims of a segment which it would delete at once
+
+
+class Files:
+    """Its methods block, and raise OSError."""
+
+    def __init__(self, path: Path, limit_bytes: float) -> None:
+        self.path = path
+        self.segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
+        self.being_written = ""
+        self._room_bytes = limit_bytes - self.segment_bytes
+        self._aside: dict[str, bytes] = {}  # files that are only in memory
+        self._on_disk: dict[str, int] = {}  # the bytes of each segment
+        self._loose: dict[str, float] = {}  # the segments that need packing, and when each last grew
+
+    @functools.cached_property
+    def sizes(self) -> dict[str, int]:
+        paths = folder.paths(self.path, "*")
+        ends = {name: folder.end_of(path) for name, path in paths.items() if name.endswith(SEGMENT)}
+        self._on_disk = {name: path.stat().st_size for name, path in paths.items() if name.endswith(WITH_ROWS)}
+        self._loose = {name: time.monotonic() for name, (_, is_loose) in ends.items() if is_loose}
+        on_disk = {name: ends[name][0] if name in ends else folder.size_of(path) for name, path in paths.items()}
+        return {name: size_of(name, content) for name, content in self._aside.items()} | on_disk
+
+    def list_again(self) -> None:
+        vars(self).pop("sizes", None)
+
+    def new_name(self, peer: int, suffix: str) -> str:
+        """Later than any that is here, whatever the clock says, as the order of names is the order of rotation."""
+        times = [order_of(name)[0] + 1 for name in self.sizes if name.startswith(f"{peer}-")]
+        return f"{peer}-{max([int(time.time() * 1000), *times])}{suffix}"
+
+    def find(self, pattern: str, offset: int) -> dict[str, bytes]:
+        found = folder.find(self.path, pattern, offset)
+        for name in [name for name in found if not found[name] and name != self.being_written]:
+            if offset < self.sizes.get(name, 0):  # its end is damaged, and a larger copy can now mend that
+                self.sizes[name] = folder.intact_end_of(self.path / name)
+        return found | {name: content for name, content in self._aside.items() if folder.matches(name, pattern)}
+
+    def set_aside(self, name: str, content: bytes) -> None:
+        self._aside[name], self.sizes[name] = content, size_of(name, content)
+
+    def add_descent(self, peer: int, content: bytes) -> None:
+        """If the disk refuses it, its copies are made from memory."""
+        name = self.new_name(peer, DESCENT)
+        try:
+            self.put(name, content)
+            self.sizes[name] = 1
+        except OSError:
+            self.set_aside(name, content)
+
+    def keep(self, name: str, offset: int, content: bytes) -> int:
+        """As `History.keep`."""
+        held = self.sizes.get(name, 0)
+        if not held and self._would_rotate(name):
+            self._note_rotated(name)
+            return UNWANTED
+        if not content or name == self.being_written:
+            return held
+        if name.endswith(SEGMENT):
+            if offset > held or not (frames := segments.in_order(segments.frames_in(content), held)):
+                return held
+            self._extend(name, frames)
+        else:
+            size = len(lines_in(content) or b"") if name.endswith(LINES) else size_of(name, content)
+            if size <= held:
+                return held
+            self.put(name, content)
+            for other in folder.forms_of(name)[1:]:
+                (self.path / other).unlink(missing_ok=True)
+            self.sizes[name] = size
+        size = self.sizes[name]
+        if not held:
+            self.make_room()
+        return size
+
+    def discard(self, name: str, size: int) -> None:
+        if self.sizes.get(name) == size and name != self.being_written:
+            for form in folder.forms_of(name):
+                (self.path / form).unlink(missing_ok=True)
+            for by_name in (self.sizes, self._aside, self._on_disk, self._loose):
+                by_name.pop(name, None)
+
+    def note_growth(self, name: str, frames: list[segments.Frame]) -> None:
+        self.sizes[name] = frames[-1].end
+        self._on_disk[name] = self._on_disk.get(name, 0) + sum(len(frame.whole) for frame in frames)
+        if name in self._loose or any(frame.is_loose for frame in frames):
+            self._loose[name] = time.monotonic()
+
+    def make_room(self, finished: str = "") -> None:
+        """Packs the segments that do not grow any more, and deletes the oldest that pass the limit."""
+        sizes = self.sizes
+        for name, grew_at in list(self._loose.items()):
+            if name == finished or (name != self.being_written and time.monotonic() - grew_at > IDLE_S):
+                self._pack(name)
+        closed = {name: size for name, size in self._on_disk.items() if name != self.being_written}
+        excess = sum(closed.values()) - self._room_bytes
+        for name in sorted(closed, key=order_of) if excess > 0 else ():
+            self.discard(name, sizes[name])
+            self._note_rotated(name)
+            self._drop_descents_before(*order_of(name))
+            if (excess := excess - closed[name]) <= 0:
+                break
+
+    def put(self, name: str, content: bytes) -> None:
+        self.path.mkdir(0o700, exist_ok=True)
+        draft = self.path / "draft"
+        try:
+            _write_synced(draft, "wb", content)
+            draft.replace(self.path / name)
+        finally:
+            draft.unlink(missing_ok=True)
+        if name.endswith(WITH_ROWS):
+            self._on_disk[name] = len(content)
+
+    def _extend(self, name: str, frames: list[segments.Frame]) -> None:
+        path, held = self.path / name, self.sizes.get(name, 0)
+        if held and (found := folder.size_of(path) if path.exists() else 0) < held:
+            self.sizes[name] = found
+            raise OSError("the copy was damaged")
+        self.path.mkdir(0o700, exist_ok=True)
+        _write_synced(path, "ab", segments.joined(frames))
+        self.note_growth(name, frames)
+
+    def _pack(self, name: str) -> None:
+        """A disk that is too full for that must still get to rotate. A torn file stays so, for readers to report."""
+        del self._loose[name]
+        try:
+            frames = segments.in_order(segments.frames_in(content := (self.path / name).read_bytes()))
+            if frames and segments.read_trailer(content) == (frames[-1].end, frames[-1].is_loose):
+                self.put(name, segments.joined(segments.packed(frames)))
+        except OSError:
+            return
+
+    def _would_rotate(self, name: str) -> bool:
+        """Whether the folder has no room for another segment, and has only later ones."""
+        if not name.endswith(WITH_ROWS) or name == self.being_written:
+            return False
+        is_full = sum(self._on_disk.values()) - self._on_disk.get(self.being_written, 0) > self._room_bytes * 0.99
+        return is_full and order_of(name) < min(map(order_of, self._on_disk))
+
+    def _note_rotated(self, name: str) -> None:
+        if (marker := f"{order_of(name)[1]}-0{ROTATED}") not in self.sizes:
+            (self.path / marker).touch(0o600)
+            self.sizes[marker] = 1
+
+    def _drop_descents_before(self, time: int, peer: int) -> None:
+        """That peer's, and those of peers that have no rows here, with which they would go."""
+        if earlier := [name for name in self.sizes if name.endswith(DESCENT) and order_of(name)[0] < time]:
+            with_rows = {order_of(name)[1] for name in self.sizes if name.endswith(WITH_ROWS)} - {peer}
+            for name in earlier:
+                if order_of(name)[1] not in with_rows:
+                    self.discard(name, 1)
+
+
+def _write_synced(path: Path, mode: str, content: bytes) -> None:
+    with open(path, mode, opener=functools.partial(os.open, mode=0o600)) as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())

@@ -1,0 +1,190 @@
+"""The History port.
+
+Rows gather in memory, and one thread does all that touches the disk. So a disk that hangs or is full costs rows of the
+history, whose numbers then show the gap, and never time or a result. A healthy disk costs none: a full block wakes the
+thread, and it stops compressing if it falls behind.
+"""
+
+import asyncio
+import concurrent.futures
+import queue
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from evoring.host.history.batching import Batcher, purpose_of
+from evoring.host.history.files import Files
+from evoring.host.history.tables import Tables
+from evoring.host.history.writer import Backlog, Writer
+from evoring.model.errors import Unsure
+from evoring.model.gaps import NO_SESSION, Descent
+from evoring.model.history import NAME
+from evoring.model.rows import Stretch
+from evoring.model.vitals import Build, Gauge, Vitals
+from evoring.peer.orders import Evaluate, Evaluated, Failed
+from evoring.peer.ports import History, until_tick
+from evoring.web import late
+
+T = TypeVar("T")
+
+WRITE_AFTER_S = 2.0
+CLOSE_S = 3.0
+
+
+class HistoryLog(History):
+    def __init__(self, folder: Path, limit_bytes: float) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._backlog = Backlog()
+        self._batcher = Batcher(self._backlog)
+        self._files = Files(folder, limit_bytes)
+        self._writer = Writer(self._files, self._backlog, self._on_full_segment)
+        self._tables = Tables(self._files)
+        self._listener: Callable[[], None] = lambda: None
+        self._gauge = Gauge()
+        self._version: str | None = None
+        self._code: str | None = None
+        self._peer = 0
+        self._was_refused = False  # the last write
+        self._timer: asyncio.TimerHandle | None = None
+        self._chores: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._serve, name="history", daemon=True)
+        self._thread.start()
+        self._write_soon(0)
+
+    def vitals(self) -> tuple[Vitals, Build]:
+        build = Build(self._version, self._code)
+        return self._gauge.read(build), build
+
+    def watch_segments(self, listener: Callable[[], None]) -> None:
+        self._listener = listener
+
+    def add(
+        self, order: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
+    ) -> None:
+        purpose, rows = purpose_of(order, output, number), 1
+        if isinstance(output, Evaluated):
+            rows, self._code = len(output.fitness), output.code
+            if purpose == "search":
+                self._gauge.note(False, output.seconds[0], rows)
+        elif purpose == "search" and not output.infeasible and output.pruned is None:
+            self._gauge.note(True, output.seconds)
+        self._batcher.add(order, output, Stretch(order.peer, session, purpose, number, place, rows))
+        self._write_soon(order.peer)
+        if self._batcher.is_full:
+            self._write_now()
+
+    def add_descent(self, peer: int, descent: Descent) -> None:
+        self._try_later(lambda: self._files.add_descent(peer, msgspec.json.encode(descent)))
+
+    def count_apart(self, peer: int) -> None:
+        self._try_later(lambda: self._tables.count_apart(peer))
+
+    def add_failure(self, peer: int, id: bytes | None, structure: bytes | None, failure: Failed) -> None:
+        self._tables.add(peer, id, structure, failure)
+        self._write_soon(peer)
+
+    async def sizes(self) -> dict[str, int]:
+        return await self._on_the_thread(lambda: dict(self._files.sizes))
+
+    async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
+        return await self._on_the_thread(lambda: self._files.find(pattern, offset))
+
+    async def set_aside(self) -> None:
+        def work() -> None:
+            if self._was_refused:  # or they have only just come
+                self._writer.set_aside(self._peer)
+                self._tables.set_aside(self._peer)
+
+        await self._on_the_thread(work)
+
+    async def keep(self, name: str, offset: int, content: bytes) -> int:
+        def work() -> int:
+            held = self._files.sizes.get(name, 0)
+            if (size := self._files.keep(name, offset, content)) > held:
+                self._tables.forget(name)
+            return size
+
+        if not NAME.fullmatch(name):
+            raise Unsure(f"{name[:80]!r} is not the name of a file of the history")
+        return await self._on_the_thread(work)
+
+    async def discard(self, name: str, size: int) -> None:
+        await self._on_the_thread(lambda: self._files.discard(name, size))
+
+    def close(self) -> None:
+        """Writes what is waiting, unless the disk hangs."""
+        if self._timer:
+            self._timer.cancel()
+        self._batcher.seal()
+        self._chores.put(None)
+        self._thread.join(CLOSE_S)
+
+    def _try_later(self, work: Callable[[], None]) -> None:
+        def chore() -> None:
+            with suppress(OSError):
+                work()
+
+        self._chores.put(chore)
+
+    def _write_soon(self, peer: int) -> None:
+        self._peer = peer
+        if self._timer is None:
+            self._timer = self._loop.call_later(until_tick(time.time(), WRITE_AFTER_S, 1.0), self._on_timer)
+
+    def _on_timer(self) -> None:
+        self._timer = None
+        self._write_now()
+
+    def _write_now(self) -> None:
+        self._batcher.seal()
+        if self._chores.empty():  # the thread writes before any chore
+            self._chores.put(self._learn_version)
+
+    def _on_full_segment(self) -> None:
+        with suppress(RuntimeError):  # the loop has closed
+            self._loop.call_soon_threadsafe(self._listener)
+
+    def _learn_version(self) -> None:
+        """Not at the start, which it would delay."""
+        if self._version is None:
+            with late.IMPORTING:
+                import importlib.metadata
+
+                self._version = ""
+                with suppress(importlib.metadata.PackageNotFoundError, OSError):
+                    self._version = importlib.metadata.version("evoring")
+
+    async def _on_the_thread(self, work: Callable[[], T]) -> T:
+        future: concurrent.futures.Future[T] = concurrent.futures.Future()
+
+        def chore() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(work())
+                except OSError as error:
+                    future.set_exception(Unsure(f"the history's disk fails: {error}"))
+
+        self._batcher.seal()
+        self._chores.put(chore)
+        return await asyncio.wrap_future(future)
+
+    def _serve(self) -> None:
+        while chore := self._chores.get():
+            self._flush()
+            chore()
+        self._flush()
+        with suppress(OSError):
+            self._writer.close()
+
+    def _flush(self) -> None:
+        self._was_refused = False
+        for write in (self._writer.append, lambda: self._tables.write(self._peer)):
+            try:
+                write()
+            except OSError:
+                self._was_refused = True

@@ -1,0 +1,107 @@
+"""Appends a peer's own rows to its latest segment."""
+
+import os
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from evoring.host.history.files import Files
+from evoring.model import segments
+from evoring.model.history import SEGMENT
+
+BACKLOG_BYTES = 64_000_000
+BEHIND_AT = 1 / 8  # of that; blocks are then written as they are
+HASTY_BYTES_PER_S = 4_000_000  # beyond which the search for repeats would take over a tenth of a core
+
+
+class Encoded(NamedTuple):
+    """A `Block`."""
+
+    peer: int
+    rows: int
+    content: bytes
+    gathered_s: float  # how long its rows took to come
+
+
+class Backlog:
+    """One thread adds blocks and another takes them, and each has its own count."""
+
+    def __init__(self) -> None:
+        self.blocks: deque[Encoded] = deque()
+        self._added_bytes = self._taken_bytes = 0
+
+    @property
+    def fullness(self) -> float:
+        return (self._added_bytes - self._taken_bytes) / BACKLOG_BYTES
+
+    def add(self, block: Encoded) -> None:
+        if self.fullness < 1:
+            self._added_bytes += len(block.content)
+            self.blocks.append(block)
+
+    def take(self) -> Encoded:
+        self._taken_bytes += len((block := self.blocks.popleft()).content)
+        return block
+
+
+class Writer:
+    """Its methods block, and raise OSError. A segment is synced when it is closed."""
+
+    def __init__(self, files: Files, backlog: Backlog, on_full_segment: Callable[[], None] = lambda: None) -> None:
+        self._files = files
+        self._backlog = backlog
+        self._on_full_segment = on_full_segment
+        self._segment: int | None = None  # a descriptor
+        self._peer = self._rows = self._bytes = 0  # of that segment
+
+    def append(self) -> None:
+        """Writes the blocks that wait now. What a full disk refuses is left for the next try."""
+        if self._segment is not None and not os.fstat(self._segment).st_nlink:  # deleted, and perhaps the rest too
+            self._files.list_again()
+            self.close()
+        for _ in range(len(self._backlog.blocks)):
+            block = self._backlog.blocks[0]
+            if self._segment is None or self._peer != block.peer or self._bytes >= self._files.segment_bytes:
+                self._segment = self._begin(block.peer)
+            frame = segments.frame_of(block.content, self._rows, block.rows, self._effort(block))
+            self._bytes += (written := os.write(self._segment, frame.whole))
+            if written < len(frame.whole):  # readers skip the torn frame
+                raise OSError("short write")
+            self._files.note_growth(self._files.being_written, [frame])
+            self._rows = frame.end
+            self._backlog.take()
+
+    def close(self) -> None:
+        descriptor, self._segment, self._files.being_written = self._segment, None, ""
+        if descriptor is not None:
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+    def set_aside(self, peer: int) -> None:
+        """Makes a segment in memory of the backlog."""
+        frames: list[segments.Frame] = []
+        for _ in range(len(self._backlog.blocks)):
+            block = self._backlog.take()
+            frames.append(segments.frame_of(block.content, frames[-1].end if frames else 0, block.rows, segments.QUICK))
+        if frames:
+            self._files.set_aside(self._files.new_name(peer, SEGMENT), segments.joined(frames))
+
+    def _begin(self, peer: int) -> int:
+        files, finished = self._files, self._files.being_written
+        self.close()
+        if finished:
+            self._on_full_segment()
+        files.make_room(finished)
+        files.path.mkdir(0o700, exist_ok=True)
+        name = files.new_name(peer, SEGMENT)
+        descriptor = os.open(files.path / name, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._peer, self._rows, self._bytes, files.being_written, files.sizes[name] = peer, 0, 0, name, 0
+        return descriptor
+
+    def _effort(self, block: Encoded) -> segments.Effort:
+        if self._backlog.fullness >= BEHIND_AT:
+            return segments.NO_EFFORT
+        is_a_flood = len(block.content) > max(HASTY_BYTES_PER_S * block.gathered_s, segments.LOOSE_BYTES)
+        return segments.HASTY if is_a_flood else segments.QUICK

@@ -1,0 +1,124 @@
+"""What a peer asks of its evaluator, and what it gets back.
+
+Every child has a job number for its breeding and another for its evaluation, and every job has exactly one outcome.
+The jobs of an *order* are numbered consecutively, and travel as columns, so that quick children cost the peer little.
+An order goes to one worker. Its outcomes may come in several parts, and in any order.
+"""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from evoring.model.candidate import Metrics
+from evoring.model.record import Record
+
+WITHDRAWN = "withdrawn"
+COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, and of a `Held`
+
+Parents = tuple[Record, ...]  # of one child; none for a random structure
+
+
+class Breed(msgspec.Struct, frozen=True, gc=False):
+    """For each child, call the problem's `breed`, or its `random` if there are no parents.
+
+    The children draw from one `Random(seed)`. What is left of an order that is cut short gets another seed.
+    """
+
+    job: int  # of the first child
+    seed: int
+    parents: Sequence[Parents]
+
+    @property
+    def jobs(self) -> range:
+        return range(self.job, self.job + len(self.parents))
+
+
+class Evaluate(msgspec.Struct, frozen=True, gc=False):
+    job: int  # of the first child
+    ids: Sequence[bytes]
+    structures: Sequence[bytes]
+    parents: Sequence[Parents]
+    bars: Sequence[float]  # a result with a lower score is a *loser*, which nothing would keep
+    floor: float = math.inf  # one with a higher score may be a leader, and is handed over within 0.2 s (P8)
+    peer: int = 0  # for the results' origin
+    urgent: bool = False  # a client is waiting
+
+    @classmethod
+    def one(
+        cls, job: int, id: bytes, structure: bytes, parents: Parents = (), urgent: bool = False, peer: int = 0
+    ) -> "Evaluate":
+        """An order of one structure, whose result is kept whatever its score."""
+        return cls(job, (id,), (structure,), (parents,), (-math.inf,), math.inf, peer, urgent)
+
+    @property
+    def jobs(self) -> range:
+        return range(self.job, self.job + len(self.ids))
+
+
+class Bred(msgspec.Struct, frozen=True, gc=False):
+    """Consecutive children of one order."""
+
+    job: int  # of the first
+    ids: Sequence[bytes]
+    structures: Sequence[bytes]  # JSON as the problem made it; an id is that of the canonical form
+    seconds: float  # for all of them
+
+    @property
+    def jobs(self) -> range:
+        return range(self.job, self.job + len(self.ids))
+
+
+class Evaluated(msgspec.Struct, frozen=True, gc=False):
+    """The results of consecutive children of one order."""
+
+    job: int  # of the first
+    fitness: Sequence[float]
+    began: Sequence[float]  # Unix seconds
+    seconds: Sequence[float]
+    metrics: dict[int, Metrics]  # by offset from `job`, of those that have any
+    kept: dict[int, Record]  # likewise, in order, of all but the losers
+    snapshot: str = ""  # that scored them; see `Origin`
+    code: str = ""  # likewise
+
+    @property
+    def record(self) -> Record:
+        """That of the first child, which must not be a loser."""
+        return self.kept[0]
+
+    @property
+    def jobs(self) -> range:
+        return range(self.job, self.job + len(self.fitness))
+
+
+class Failed(msgspec.Struct, frozen=True):
+    """A job raised, crashed its process, timed out or gave something unusable."""
+
+    job: int
+    error: str  # one line
+    traceback: str
+    seconds: float
+    infeasible: bool = False  # the problem says so, which is no failure
+    began: bool = True  # False: it has no outcome, as its machine could not evaluate
+    pruned: Metrics | None = None  # its last report, if it was; it is then `infeasible` too
+    may_be_at_fault: bool = False  # the structure, although the job has no outcome
+
+
+class Held(msgspec.Struct, frozen=True):
+    """No job's output: a result that is kept back while its evaluator is checked."""
+
+    job: int
+    record: Record
+
+
+class Spooled(msgspec.Struct, frozen=True, gc=False):
+    """The outcome of one evaluation, as a worker of the previous process wrote it down."""
+
+    previous: int  # the job that the same worker had evaluated before
+    job: int
+    id: bytes  # a failure needs none
+    outcome: Record | Failed | None  # None for a loser
+
+
+Job = Breed | Evaluate
+Output = Bred | Evaluated | Failed | Held
