@@ -146,7 +146,7 @@ class History:
     """This peer's evaluations and failures, for people; see `model.history`. This one keeps none."""
 
     def add(
-        self, job: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
+        self, order: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
     ) -> None:
         """`number` and `place` are those of the first row. It never blocks or raises, and nor do the next three."""
 
@@ -157,6 +157,9 @@ class History:
     def count_apart(self, peer: int) -> None:
         """Later failures go into a new table, since the one here may be older than its copies."""
 
+    def watch_segments(self, listener: Callable[[], None]) -> None:
+        """It is called whenever this peer has filled a segment."""
+
     def vitals(self) -> tuple[Vitals, Build]:
         return Vitals(), Build()
 
@@ -165,7 +168,7 @@ class History:
         return {}
 
     async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
-        """The files whose names match a glob, in order. Of a segment, the rows from `offset` on."""
+        """The files whose names match a glob, in order. Of a segment, at least the rows from `offset` on."""
         return {}
 
     async def keep(self, name: str, offset: int, content: bytes) -> int:

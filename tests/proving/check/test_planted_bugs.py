@@ -39,6 +39,7 @@ from evoring.peer.restart.restore import Restart
 from evoring.peer.saved.replica import SavedStateReplica
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
+from evoring.peer.search.outcomes import Outcomes
 from evoring.peer.search.state import State
 from evoring.peer.storage.store import Store, Unreadable
 from evoring.peer.termination.finish import Termination
@@ -218,8 +219,12 @@ def ignoring_the_spool(patch):
 
 @bug("P2", "long-evaluations-interrupted", "on a disk that worked")
 def holding_each_result_for_10_s(patch):
-    on_outputs = Breeder._on_outputs
-    patch(Breeder, "_on_outputs", lambda *arguments: asyncio.get_running_loop().call_later(10, on_outputs, *arguments))
+    on_results = Outcomes.on_results
+
+    def later(outcomes, outputs):
+        asyncio.get_running_loop().call_later(10, on_results, outcomes, list(outputs))
+
+    patch(Outcomes, "on_results", later)
     ignoring_the_spool(patch)
 
 

@@ -10,7 +10,6 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from evoring.model.gaps import Count, Descent
-from evoring.model.record import Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.orders import Failed, Parents, Spooled
