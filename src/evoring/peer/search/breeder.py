@@ -324,7 +324,7 @@ class Breeder:
         for child in children:
             child.was_granted = True
         # This comes before the room counts: a peer that is stuck may have none.
-        self._repeats.note_new(at_random=not all([child.parents for child in children]))
+        self._repeats.note_new(at_random=() in [child.parents for child in children])
         count = max(0, math.ceil(min(len(children), room)))
         self._evaluating.unordered += children[:count]
         if count < len(children):

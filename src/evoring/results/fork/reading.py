@@ -49,7 +49,7 @@ class Reader:
         if self._keeps_the_ranking(part):
             board = part.seal.board  # the old ring dropped what was below its floor, though this one may have room
             intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])))
-            intake.expected.update(each[:2] for each in board.leaders if part.has_copies)
+            intake.expected.update(each[:2] for each in part.seal.ranking() if part.has_copies)
         intake.log("importing", folder=where, results=left, rescoring=not self._may_keep(part))
         largest = max((each.size_bytes for each in part.seal.results.values()), default=1)
         to_feed = 2 * intake.slots * len(intake.members) // max(1, readers)  # its share of the ring's evaluators
