@@ -81,7 +81,7 @@ def test_counts_are_as_recent_as_they_claim_and_a_peer_keeps_only_the_rows_of_it
 def test_the_claims_of_other_groups_are_settled():
     run, nodes, _ = observe(ring(settle_s=12))
     known = [
-        any(node.claims.known.is_recent(bytes.fromhex(each.id)) for node in nodes.values())
+        any(node.claims.known.recent_among([bytes.fromhex(each.id)]) for node in nodes.values())
         for each in run.history.all(Evaluation)
         if each.end < 15
     ]

@@ -111,11 +111,13 @@ def test_in_a_soak_disk_and_memory_level_off(monkeypatch):
 
     A restart reads the disk and nothing else, so it does not slow down either.
     """
-    monkeypatch.setattr(idset, "BUCKET_BYTES", idset.MARK_BYTES)
+    monkeypatch.setattr(idset, "GENERATION", 256)
     for module, name, value in [(known, "IN_MEMORY", 50), (known, "REMEMBERED", 200), (claims, "SAVE_EVERY_S", 2.0)]:
         monkeypatch.setattr(module, name, value)
+    entries = known.entries
     for module in (known, claims):
         monkeypatch.setattr(module, "BUCKETS", 64)
+        monkeypatch.setattr(module, "entries", lambda ids: ((bucket >> 10, mark) for bucket, mark in entries(ids)))
     monkeypatch.setattr(progress, "HISTORY_SAMPLES", 10)
     disk_bytes, memory_bytes = [], []
 

@@ -7,7 +7,7 @@ from tests.peer.watched import evolving, watch
 
 WAVES, EACH, STAYING = 4, 3, 7
 # These are bounded, or not keyed by peer.
-BOUNDED = {"IdSet.buckets", "KnownIds.counts", "KnownIds._recent", "ProgressTable._former", "Stall._made"}
+BOUNDED = {"KnownIds._older", "KnownIds._recent", "ProgressTable._former", "Stall._made"}
 BOUNDED |= {"RecentDifferences._by_base"}  # its keys begin with an epoch, which may equal an id
 SCENARIO = f"""
 warm_up = 5

@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.peer.search import claims, known
+from evoring.peer.search import claims, grants, known
 from evoring.proving.faults import Kill
 from evoring.proving.history import Evaluation
 from tests.peer.test_failures import Small, ran_out, scored, search
@@ -15,7 +15,7 @@ SPACE = 1500
 def little_memory(monkeypatch):
     monkeypatch.setattr(known, "IN_MEMORY", 50)
     monkeypatch.setattr(claims, "SAVE_EVERY_S", 2.0)
-    monkeypatch.setattr("evoring.peer.search.idset.BUCKET_BYTES", 0)  # so that breeders remember nothing themselves
+    monkeypatch.setattr("evoring.peer.search.idset.GENERATION", 0)  # so that breeders remember nothing themselves
 
 
 @pytest.mark.parametrize("disk", [None, "intact", "empty"])
@@ -49,16 +49,17 @@ def test_status_says_when_ids_are_forgotten(monkeypatch):
 
 
 def test_grants_beyond_the_limit_are_forgotten_and_not_taken_for_results(monkeypatch):
-    monkeypatch.setattr(claims, "GRANTS", 2)
+    monkeypatch.setattr(grants, "MEMORY_BYTES", 2 * (grants.BATCH_BYTES + grants.INDEXED_ID_BYTES))
     verdicts = []
 
     def look(stage, machines):
         if 5 < stage.now() < 6.5:
             table, boot = evolving(machines)[0].claims, evolving(machines)[1].ctx.members.mine.incarnation
-            for number in range(10):
-                verdicts.append(table._decide(claims.Claim(bytes([number]) * 16, boot, 2**60, 0), 1))
+            ids = [bytes([n, len(verdicts)]) * 8 for n in range(10)]
+            verdicts.extend(table._decide((1, boot, 2**60 + n), [id], set()) for n, id in enumerate(ids))
             table.settle()
-            verdicts.extend(table._decide(claims.Claim(bytes([n]) * 16, boot, 2**60, 0), 1) for n in range(10))
+            assert not table.known.recent_among(ids) and table.known.forgetting
+            verdicts.extend(table._decide((1, boot, 2**61), [id], set()) for id in ids[:8])
 
     watch(calm(peers=3, duration_s=8), look)
-    assert set(verdicts) == {claims.Verdict.GRANTED}
+    assert verdicts and not any(verdicts)

@@ -16,7 +16,7 @@ from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.saved.manifest import EMPTY_SLOT, SESSIONS_KEPT, Head, Manifest, Session, Stamp, VersionVector
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.search import known
-from evoring.peer.search.idset import BUCKET_BYTES, MARK_BYTES, IdSet
+from evoring.peer.search.idset import GENERATION, IdSet
 from evoring.peer.search.known import KnownIds
 
 untimed = settings(deadline=None)
@@ -187,22 +187,15 @@ def test_storing_a_fork_deletes_no_candidate_of_the_version_beside_it(held, fork
     assert (plan.kept, plan.unwanted, plan.lacking) == ([held], set(), fork.refs() - held.refs())
 
 
-IDS_A_BUCKET = BUCKET_BYTES // MARK_BYTES
-
-
-@untimed
-@example([(False, 0), (True, IDS_A_BUCKET)])
-@given(st.lists(st.tuples(st.booleans(), st.integers(0, 2 * IDS_A_BUCKET))))
-def test_a_bucket_of_ids_forgets_the_least_recently_used(steps):
-    ids, warmest_first = IdSet(1), []
-    for adds, number in [*((True, number) for number in range(IDS_A_BUCKET)), *steps]:
-        if adds:
-            ids.add(an_id(number))
-        else:
-            assert ids.touch(an_id(number)) == (number in warmest_first)
-        if adds or number in warmest_first:
-            warmest_first = list(dict.fromkeys([number, *warmest_first]))[:IDS_A_BUCKET]
-    assert [number for number in range(3 * IDS_A_BUCKET) if ids.touch(an_id(number))] == sorted(warmest_first)
+def test_a_set_of_ids_keeps_the_recently_used_and_forgets_the_rest():
+    ids, all_ids = IdSet(), [an_id(number) for number in range(5 * GENERATION)]
+    warm = all_ids[:10]
+    for start in range(0, len(all_ids), 100):
+        assert not ids.touch(all_ids[start : start + 100])
+        ids.add(all_ids[start : start + 100])
+        assert ids.touch(warm) == set(warm)
+    held = ids.touch(all_ids)
+    assert set(all_ids[len(warm) - GENERATION :]) <= held and len(held) <= 2 * GENERATION + 100
 
 
 @given(st.lists(st.sets(st.integers(0, 40)), max_size=5))
@@ -214,5 +207,5 @@ def test_known_ids_merge_to_their_union_and_hold_each_once(sets):
     for numbers in sets:
         mine.merge({0: (len(numbers), b"".join(same_bucket(number)[-known.MARK_BYTES :] for number in numbers))})
     union = set().union(*sets)
-    assert {number for number in range(50) if mine.is_recent(same_bucket(number))} == union
+    assert {number for number in range(50) if mine.recent_among([same_bucket(number)])} == union
     assert mine._recent_ids == len(union)

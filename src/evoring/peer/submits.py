@@ -53,9 +53,9 @@ class Submit:
         holders = await within(ACKNOWLEDGE_S, asyncio.shield(node.migration.send_with_receipt(record)))
         if holders is None:
             raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
-        node.state.note_finished(id)
+        node.state.note_finished([id])
         for peer in replicas(node.ctx, node.ctx.members.position_of(id)):
-            node.ctx.rpc.call(peer, Known([id]), TELL_S, node.ctx.health.tries(4))
+            node.ctx.rpc.call(peer, Known(id), TELL_S, node.ctx.health.tries(4))
         shown = node.token.best_score
         if shown is None or record.fitness * node.ctx.sign > shown:
             with contextlib.suppress(Unsure):  # without a majority it is answered all the same: the entry is safe

@@ -43,13 +43,12 @@ def deltas() -> None:
 
 def claims() -> None:
     from evoring.peer.search.claimant import Claimant
-    from evoring.peer.search.claims import Verdict
 
-    def grant(self: Claimant, claim: Any, can_wait: bool) -> None:
+    def grant(self: Claimant, number: int, ids: Any, can_wait: bool) -> None:
         if can_wait:
-            self._unrefused[claim.number] = claim, 0.0
+            self._unrefused |= dict.fromkeys(ids, (number, 0.0))
         else:
-            asyncio.get_running_loop().call_soon(self._on_verdict, claim.id, Verdict.GRANTED)
+            asyncio.get_running_loop().call_soon(self._on_verdicts, list(ids), {})
 
     Claimant.claim = grant  # type: ignore[method-assign]
 

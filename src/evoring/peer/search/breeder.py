@@ -29,7 +29,7 @@ from evoring.peer.ports import (
 from evoring.peer.saved.manifest import Waiting
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.claimant import Claimant
-from evoring.peer.search.claims import Claim, Verdict, replicas
+from evoring.peer.search.claims import Refused, Verdict
 from evoring.peer.search.failures import Failures, Taken, TakeOver
 from evoring.peer.search.idset import IdSet
 from evoring.peer.search.migration import Migration
@@ -82,8 +82,10 @@ class Breeder:
         self._wake = wake
         self._allowance = allowance
         self._on_progress = on_progress
-        self._claimant = Claimant(ctx, self._on_verdict, lambda: len(self._evaluating) < self.slots)
-        self._tried = IdSet(512)  # spares the owners of popular structures
+        self._claimant = Claimant(
+            ctx, self._on_verdicts, lambda: len(self._evaluating) < self.slots, lambda: state.evaluations
+        )
+        self._tried = IdSet()  # spares the owners of popular structures
         self._breeding: dict[int, tuple[int, tuple[Record, ...]]] = {}  # by job: island and parents
         self._evaluating: dict[int, tuple[Evaluate, Child]] = {}
         self._unsent: list[Job] = []
@@ -302,10 +304,9 @@ class Breeder:
         if waiting.restarts >= FATAL_RESTARTS:
             state.inherited.remove(state.children.pop(waiting.id))
             state.failures += 1
-            self._tried.add(waiting.id)
+            self._tried.add([waiting.id])
             # The claim settles as known, or the next peer that breeds this structure would go down as often.
-            for peer in replicas(self._ctx, self._ctx.members.position_of(waiting.id)):  # the owner may be starting too
-                self._ctx.rpc.call(peer, self._claim_for(child), COMMIT_WAIT_S, tries=5)
+            self._claimant.insist(waiting.number, waiting.id)
             error = f"the peer went down {waiting.restarts + 1} times before this evaluation could end"
             self.failures.log(waiting, Failed(waiting.number, error, "", 0.0))
             return
@@ -354,26 +355,24 @@ class Breeder:
         elif isinstance(output, Bred):
             state, id = self._state, output.id
             self._structure_bytes = max(self._structure_bytes, len(output.structure))
-            if id in state.children or id in state.islands or self._tried.touch(id):
+            if id in state.children or id in state.islands or self._tried.touch([id]):
                 self._repeats.note_repeat(island, at_random=not parents, is_in_progress=id in state.children)
             else:
                 waiting = Waiting(state.new_number(), id, output.structure, tuple(each.ref for each in parents), island)
                 self._claim(state.add_child(waiting, parents))
 
-    def _claim_for(self, child: Child) -> Claim:
-        return Claim(
-            child.waiting.id, self._ctx.members.mine.incarnation, child.waiting.number, self._state.evaluations
-        )
-
     def _claim(self, child: Child) -> None:
-        self._claimant.claim(self._claim_for(child), can_wait=not self._runs_low(len(self._evaluating)))
+        self._claimant.claim(
+            child.waiting.number, [child.waiting.id], can_wait=not self._runs_low(len(self._evaluating))
+        )
 
     def _runs_low(self, jobs: int) -> bool:
         queued = jobs - self.slots
         return queued * self._cost_s < LOW_S * self.slots or queued <= self.slots
 
-    def _on_verdict(self, id: bytes, verdict: Verdict) -> None:
-        self._take(id, verdict, has_room=verdict != Verdict.KNOWN and self.has_room())
+    def _on_verdicts(self, granted: list[bytes], refused: Refused) -> None:
+        for id, verdict in (dict.fromkeys(granted, Verdict.GRANTED) | refused).items():
+            self._take(id, verdict, has_room=verdict != Verdict.KNOWN and self.has_room())
         # Otherwise the job goes with the next batch, which saves waking for each.
         if self._runs_low(len(self._evaluating) - len(self._unsent)):
             self._wake.set()
@@ -398,7 +397,7 @@ class Breeder:
                 is_in_progress = verdict == Verdict.IN_PROGRESS
                 self._repeats.note_repeat(child.waiting.island, not child.parents, is_in_progress=is_in_progress)
             if verdict == Verdict.KNOWN:
-                self._tried.add(id)
+                self._tried.add([id])
             self._on_progress()
 
     def _begin(self, child: Child) -> None:
@@ -482,8 +481,8 @@ class Breeder:
     def _forget(self, child: Child) -> None:
         id = child.waiting.id
         del self._state.children[id]
-        self._tried.add(id)
-        self._state.note_finished(id)
+        self._tried.add([id])
+        self._state.note_finished([id])
 
     def _waited_s(self, output: Evaluated) -> float:
         """Since it was made. On a full core an evaluator may wait long for its turn to hand a result over (P8)."""

@@ -2,20 +2,26 @@
 
 Most claims are granted, so one that can wait goes in a notice, which is answered only with refusals. Silence grants it.
 Each refusal makes the next few claims ask for an answer. If one is lost, more do, and many if its owner was up.
+A full batch is always answered, since that costs little for each id and keeps no fast evaluator waiting.
 """
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from evoring.peer.context import Context
-from evoring.peer.search.claims import CLAIMS_PER_DATAGRAM, Claim, Notice, Refusals, Verdict, replicas
+from evoring.peer.search.claims import Claim, Notice, Refusals, Refused, Verdict, replicas
+from evoring.peer.search.packed import by_segment, pack
 from evoring.peer.waiting import now
 
 CLAIM_S = 0.25
 CLAIM_WAIT_S = 5.0
 SILENCE_S = 0.15
+FULL_BATCH = 8  # ids of one segment
+IDS_PER_DATAGRAM = 24
+INSIST_S = 1.0
+INSIST_TRIES = 5
 ANSWERS_PER_REFUSAL = 2
 ANSWERS_PER_TIMEOUT = 20
 ANSWERS_PER_LOSS = 200
@@ -24,71 +30,104 @@ START_S = 5.0  # when a ring starts, a claim that is not answered has met an own
 
 
 class Claimant:
-    def __init__(self, ctx: Context, on_verdict: Callable[[bytes, Verdict], None], is_idle: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        ctx: Context,
+        on_verdicts: Callable[[list[bytes], Refused], None],
+        is_idle: Callable[[], bool],
+        evaluations: Callable[[], int],
+    ) -> None:
+        """`on_verdicts(granted, refused)` is called in a later turn of the loop, for any part of a batch."""
         self._ctx = ctx
-        self._on_verdict = on_verdict
+        self._on_verdicts = on_verdicts
         self._is_idle = is_idle
-        self._unrefused: dict[int, tuple[Claim, float]] = {}  # by number, with when each was sent
-        self._unsent: dict[int, list[Claim]] = {}  # by owner
+        self._evaluations = evaluations
+        self._unrefused: dict[bytes, tuple[int, float]] = {}  # by id: the claim's number, and when it was sent
+        self._unsent: dict[int, list[tuple[int, list[bytes]]]] = {}  # by owner
         self._answers_due = ANSWERS_PER_REFUSAL
         self._began = now()
         self._loss_seen_at = -math.inf
         ctx.rpc.serve(Refusals, self._on_refusals)
 
-    def claim(self, claim: Claim, can_wait: bool) -> None:
-        """One that can wait leaves with the next `send`, and is granted by a later `collect`."""
-        ctx, owner = self._ctx, self._ctx.members.owner_of(claim.id)
-        is_trusted = ctx.health.tries(1) == 1 and owner != ctx.me and owner not in ctx.members.suspects
-        if can_wait and is_trusted and not self._answers_due:
-            self._unsent.setdefault(owner, []).append(claim)
-        else:
-            self._answers_due = max(0, self._answers_due - (owner != ctx.me))
-            ctx.rpc.ask(owner, claim, CLAIM_S, partial(self._settle, claim, owner), ctx.health.telling_timeouts)
+    def claim(self, number: int, ids: Sequence[bytes], can_wait: bool) -> None:
+        """The ids are distinct. Those that can wait may leave with the next `send`, for a later `collect` to grant."""
+        ctx, tries = self._ctx, self._ctx.health.telling_timeouts
+        can_wait = can_wait and ctx.health.tries(1) == 1
+        for part in by_segment(ctx.config, ids):
+            owner = ctx.members.owner_of(part[0])
+            is_trusted = owner != ctx.me and owner not in ctx.members.suspects
+            if can_wait and is_trusted and not self._answers_due and len(part) < FULL_BATCH:
+                self._unsent.setdefault(owner, []).append((number, part))
+            else:
+                self._answers_due = max(0, self._answers_due - (owner != ctx.me))
+                then = partial(self._settle, number, part, owner)
+                ctx.rpc.ask(owner, self._claim(number, part), CLAIM_S, then, tries)
+
+    def insist(self, number: int, id: bytes) -> None:
+        """Claim an id at every replica, since its owner may be starting. No verdict follows."""
+        for peer in replicas(self._ctx, self._ctx.members.position_of(id)):
+            self._ctx.rpc.call(peer, self._claim(number, [id]), INSIST_S, INSIST_TRIES)
 
     def send(self) -> None:
+        if not self._unsent:
+            return
         unsent, self._unsent, sent = self._unsent, {}, now()
-        for owner, claims in unsent.items():
-            self._unrefused.update((claim.number, (claim, sent)) for claim in claims)
-            for start in range(0, len(claims), CLAIMS_PER_DATAGRAM):
-                self._ctx.rpc.tell((owner,), Notice(claims[start : start + CLAIMS_PER_DATAGRAM]))
+        for owner, parts in unsent.items():
+            self._unrefused |= {id: (number, sent) for number, ids in parts for id in ids}
+            step = IDS_PER_DATAGRAM // max(len(ids) for _, ids in parts)
+            for start in range(0, len(parts), step):
+                self._ctx.rpc.tell((owner,), Notice([self._claim(*part) for part in parts[start : start + step]]))
 
     def collect(self, at_once: bool = False) -> list[bytes]:
         """The ids that silence has granted."""
-        sent_by = now() - (0.0 if at_once or not self._unrefused else SILENCE_S + self._ctx.health.slack_s)
-        granted = [claim for claim, sent in self._unrefused.values() if sent <= sent_by]
-        return [self._unrefused.pop(claim.number)[0].id for claim in granted]
+        if not self._unrefused:
+            return []
+        sent_by = now() - (0.0 if at_once else SILENCE_S + self._ctx.health.slack_s)
+        granted = [id for id, (_, sent) in self._unrefused.items() if sent <= sent_by]
+        for id in granted:
+            del self._unrefused[id]
+        return granted
+
+    def _claim(self, number: int, ids: list[bytes]) -> Claim:
+        return Claim(pack(ids), self._ctx.members.mine.incarnation, number, self._evaluations())
 
     def _on_refusals(self, refusals: Refusals, sender: int) -> None:
-        for number, verdict in refusals.verdicts.items():
-            if unrefused := self._unrefused.pop(number, None):
-                self._settle(unrefused[0], sender, verdict)
+        for number, refused in refusals.claims:
+            if ids := [id for id in refused if id in self._unrefused and self._unrefused[id][0] == number]:
+                for id in ids:
+                    del self._unrefused[id]
+                self._settle(number, ids, sender, {id: refused[id] for id in ids})
 
-    def _settle(self, claim: Claim, owner: int, verdict: Verdict | None) -> None:
-        is_late = verdict is None and now() > self._began + START_S
-        if verdict != Verdict.GRANTED:
+    def _settle(self, number: int, ids: list[bytes], owner: int, refused: Refused | None) -> None:
+        is_late = refused is None and now() > self._began + START_S
+        if refused != {}:
             more = ANSWERS_PER_TIMEOUT if is_late else ANSWERS_PER_REFUSAL
             self._answers_due = min(self._answers_due + more, ANSWERS_PER_LOSS)
-        if verdict is None or verdict == Verdict.ASK_ANOTHER:
-            self._ctx.spawn(self._insist(claim, owner if is_late else None, {owner} if verdict is None else set()))
+        if refused is None or Verdict.ASK_ANOTHER in refused.values():
+            unheard = {owner} if refused is None else set()
+            self._ctx.spawn(self._ask_around(number, ids, owner if is_late else None, unheard))
         else:
-            self._on_verdict(claim.id, verdict)
+            self._conclude(ids, refused)
 
-    async def _insist(self, claim: Claim, silent: int | None, unheard: set[int]) -> None:
+    def _conclude(self, ids: list[bytes], refused: Refused) -> None:
+        self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
+
+    async def _ask_around(self, number: int, ids: list[bytes], silent: int | None, unheard: set[int]) -> None:
         """An unheard peer may have granted it, and would take a dropped child for done. So it gives way to no grant."""
         began = now()
         while True:
-            for peer in replicas(self._ctx, self._ctx.members.position_of(claim.id)):
+            for peer in replicas(self._ctx, self._ctx.members.position_of(ids[0])):
                 # The next replica may not have the owner's latest grants, so a lost packet should not lead to it.
                 tries = 2 if peer == silent and now() - self._loss_seen_at < LOSS_LASTS_S else 1
-                verdict = await self._ctx.rpc.call(peer, claim, CLAIM_S, tries)
-                if verdict is not None and peer == silent:
+                refused = await self._ctx.rpc.call(peer, self._claim(number, ids), CLAIM_S, tries)
+                if refused is not None and peer == silent:
                     self._answers_due, self._loss_seen_at = ANSWERS_PER_LOSS, now()
-                if verdict is None:
+                if refused is None:
                     unheard.add(peer)
-                elif verdict == Verdict.IN_PROGRESS and unheard - {peer}:
-                    return self._on_verdict(claim.id, Verdict.GRANTED)
-                elif verdict != Verdict.ASK_ANOTHER:
-                    return self._on_verdict(claim.id, verdict)
+                elif Verdict.ASK_ANOTHER not in refused.values():
+                    if unheard - {peer}:
+                        refused = {id: verdict for id, verdict in refused.items() if verdict == Verdict.KNOWN}
+                    return self._conclude(ids, refused)
             if now() - began > (2 * CLAIM_S if self._is_idle() else CLAIM_WAIT_S):
-                return self._on_verdict(claim.id, Verdict.GRANTED)
+                return self._conclude(ids, {})
             await asyncio.sleep(CLAIM_S / 2)

@@ -2,7 +2,7 @@
 
 An id is *granted* to one breeder, and becomes *known* once that breeder's row in the progress table shows the result to
 be safe on another peer. So a claim costs one call, and no second message. Until then the grant lapses if its breeder
-goes down or restarts, but never because it is slow.
+goes down or restarts, but never because it is slow. A claim names a batch of ids of one segment, under one number.
 
 Whoever is asked answers, and tells the id's other replicas. Replicas that were apart exchange what they missed. None of
 this needs to be certain, as long as every doubt ends in a grant: a mistake is then one repeat, never a dropped child.
@@ -12,27 +12,28 @@ import asyncio
 import contextlib
 import enum
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 
+from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.membership.config import KEYS, Span
 from evoring.peer.rpc.calls import Message, Request
-from evoring.peer.search.known import BUCKETS, KnownIds, Tails, bucket_of
+from evoring.peer.search.grants import Batch, Grant, Grants
+from evoring.peer.search.known import BUCKETS, KnownIds, Tails, entries
+from evoring.peer.search.packed import pack, unpack
 from evoring.peer.waiting import AutoResetEvent, now, within
 
-GRANTS = 100_000  # a peer that is alone has no other to make its results safe
 REPLICAS = 3
 PASS_ON_EVERY_S = 10  # and sooner, once there are this many grants:
 PASS_ON_GRANTS = 12
-CLAIMS_PER_DATAGRAM = 24
+PASS_ON_AT_ONCE = 2000
+SETTLE_BYTES = 4000 * ID_BYTES  # in one turn of the loop
 READ_S = 1.0
 SYNC_S = 3.0
 PAGE_BUCKETS = 4096
 PAGE_BYTES = 250_000
 SAVE_EVERY_S = 30.0
-
-Grant = tuple[int, int, int]  # the breeder, its incarnation, and the number of its claim
 
 
 class Verdict(enum.IntEnum):
@@ -42,8 +43,11 @@ class Verdict(enum.IntEnum):
     ASK_ANOTHER = 3
 
 
-class Claim(Request[Verdict], frozen=True):
-    id: bytes
+Refused = dict[bytes, Verdict]  # by id. The rest of the claim is granted
+
+
+class Claim(Request[Refused], frozen=True):
+    ids: bytes
     incarnation: int
     number: int
     evaluations: int  # that the breeder has made
@@ -56,23 +60,23 @@ class Notice(Request[None], frozen=True):
 
 
 class Refusals(Request[None], frozen=True):
-    verdicts: dict[int, Verdict]  # by the claim's number
+    claims: list[tuple[int, Refused]]  # each with its number
 
 
 class Granted(Request[None], frozen=True):
-    grants: dict[bytes, Grant]
+    batches: list[Batch]
 
 
 class Known(Request[bool], frozen=True):
     """Ids whose results the sender has saved."""
 
     traffic = "repair"
-    ids: list[bytes]
+    ids: bytes
 
 
 class Missed(Message, frozen=True):
     tails: Tails
-    grants: dict[bytes, Grant]
+    grants: list[Batch]
     next_bucket: int
 
 
@@ -80,6 +84,7 @@ class SyncClaims(Request[Missed], frozen=True):
     traffic = "repair"
     first_bucket: int
     counts: list[int]
+    grants_until: int  # a bucket. The first page brings the grants of the whole range
 
 
 class Claims:
@@ -89,15 +94,18 @@ class Claims:
         self.last_claims: dict[int, Claim] = ctx.members.by_peer()
         self._ctx = ctx
         self._settled_claims = settled_claims
-        self._grants: dict[bytes, Grant] = {}
-        self._unsent: dict[bytes, Grant] = {}
+        self._grants = Grants()
+        self._unsent: dict[Span, list[Batch]] = {}
+        self._unsent_ids = 0
+        self._is_settling = False
         self._synced: set[tuple[Span, int]] = set()  # with peers that have been in touch since
         self._answers_from = float("inf")
         self._wake = AutoResetEvent()
+        self._flooded = AutoResetEvent()
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Claim, self._on_claim)
         ctx.rpc.serve(Notice, self._on_notice)
-        ctx.rpc.serve(Granted, lambda news, _: self._grants.update(news.grants))
+        ctx.rpc.serve(Granted, lambda news, _: self._hold(news.batches))
         ctx.rpc.serve(Known, self._on_known)
         ctx.rpc.serve(SyncClaims, self._on_sync)
 
@@ -111,80 +119,115 @@ class Claims:
         passed_on = 0
         for second in itertools.count():
             await asyncio.sleep(self._ctx.tick_in(1.0))
-            if second >= passed_on + PASS_ON_EVERY_S or len(self._unsent) >= PASS_ON_GRANTS:
+            if second >= passed_on + PASS_ON_EVERY_S or self._unsent_ids >= PASS_ON_GRANTS:
                 passed_on = second
                 self._pass_on()
 
-    async def save(self, commit_delay_s: float = 0.0) -> None:
-        await self.known.save(commit_delay_s)
+    async def save(self) -> None:
+        await self.known.save(0.0, is_last=True)
 
     def settle(self) -> None:
         """Call when the progress table has moved."""
-        is_former = self._ctx.config.is_former
-        for id, (peer, incarnation, number) in list(self._grants.items()):
-            reported_incarnation, settled = self._settled_claims(peer)
-            if incarnation == reported_incarnation and number < settled:
-                self.known.add(id)
-            elif incarnation >= reported_incarnation and len(self._grants) <= GRANTS and not is_former(peer):
-                continue
-            del self._grants[id]
+        if not self._is_settling and next(turns := self._settle_in_turns(), False):
+            self._is_settling = True
+            self._ctx.spawn(self._go_on_settling(turns))
+
+    async def _go_on_settling(self, turns: Iterator[bool]) -> None:
+        for _ in turns:
+            await asyncio.sleep(0)
+        self._is_settling = False
+
+    def _settle_in_turns(self) -> Iterator[bool]:
+        grants, is_former, settled = self._grants, self._ctx.config.is_former, bytearray()
+        held = grants.all()
+        reports = {peer: (*self._settled_claims(peer), is_former(peer)) for peer in {grant[0] for grant in held}}
+        for grant in sorted(held):  # so that replicas take the ids in one order
+            incarnation, safe_below, has_left = reports[grant[0]]
+            if grant[1] == incarnation and grant[2] < safe_below:
+                settled += grants.pop(grant)
+            elif grant[1] < incarnation or has_left:
+                grants.pop(grant)
+            if len(settled) >= SETTLE_BYTES:
+                self.known.add(bytes(settled))
+                settled.clear()
+                yield True
+        self.known.add(bytes(settled))
+        for grant in grants.excess():
+            grants.pop(grant)
+            self.known.has_forgotten = True
+        if self.known.is_flooded:
+            self._flooded.set()
 
     def _on_known(self, news: Known, sender: int) -> bool:
-        for id in news.ids:
-            self.known.add(id)
+        self.known.add(news.ids)
         return True
 
-    def _on_claim(self, claim: Claim, sender: int) -> Verdict | Awaitable[Verdict]:
+    def _hold(self, batches: list[Batch]) -> None:
+        for grant, ids in batches:
+            self._grants.add_packed(self._ctx.config.span_of(ids), grant, ids)
+
+    def _on_claim(self, claim: Claim, sender: int) -> Refused | Awaitable[Refused]:
         self.last_claims[sender] = claim
+        ids = unpack(claim.ids)
         if now() < self._answers_from:
-            return Verdict.ASK_ANOTHER
-        if self.known.has_older(bucket_of(claim.id)) and not self.known.is_recent(claim.id):
-            return self._decide_from_disk(claim, sender)
-        return self._decide(claim, sender)
+            return dict.fromkeys(ids, Verdict.ASK_ANOTHER)
+        grant, known = (sender, claim.incarnation, claim.number), set(self.known.recent_among(ids))
+        if doubted := self.known.to_look_up(_without(ids, known)):
+            return self._decide_from_disk(grant, ids, known, doubted)
+        return self._decide(grant, ids, known)
 
     def _on_notice(self, notice: Notice, sender: int) -> Awaitable[None] | None:
-        verdicts = {claim.number: self._on_claim(claim, sender) for claim in notice.claims}
+        answers = [(claim.number, answer) for claim in notice.claims if (answer := self._on_claim(claim, sender))]
 
         async def refuse() -> None:
-            decided = {number: v if isinstance(v, Verdict) else await v for number, v in verdicts.items()}
-            refused: dict[int, Verdict] = {number: v for number, v in decided.items() if v != Verdict.GRANTED}
-            self._ctx.rpc.tell([sender] if refused else [], Refusals(refused))
+            decided = [(number, each if isinstance(each, dict) else await each) for number, each in answers]
+            if refused := [each for each in decided if each[1]]:
+                self._ctx.rpc.tell([sender], Refusals(refused))
 
-        return refuse() if any(verdict is not Verdict.GRANTED for verdict in verdicts.values()) else None
+        return refuse() if answers else None
 
-    async def _decide_from_disk(self, claim: Claim, sender: int) -> Verdict:
+    async def _decide_from_disk(
+        self, grant: Grant, ids: Sequence[bytes], known: set[bytes], doubted: list[bytes]
+    ) -> Refused:
         with contextlib.suppress(Unsure):
-            if (is_known := await within(READ_S, self.known.is_older(claim.id))) is not None:
-                return Verdict.KNOWN if is_known else self._decide(claim, sender)
-        return Verdict.ASK_ANOTHER
+            if (older := await within(READ_S, self.known.older_among(doubted))) is not None:
+                return self._decide(grant, ids, known.union(older, self.known.recent_among(ids)))
+        return dict.fromkeys(ids, Verdict.ASK_ANOTHER)
 
-    def _decide(self, claim: Claim, sender: int) -> Verdict:
-        members, asked = self._ctx.members, (sender, claim.incarnation, claim.number)
-        if self.known.is_recent(claim.id):
-            return Verdict.KNOWN
-        grant = self._grants.get(claim.id)
-        if grant is not None and grant != asked:
-            incarnation_now = max(members.incarnation_of(grant[0]), claim.incarnation if grant[0] == sender else 0)
-            if grant[1] >= incarnation_now and members.is_alive(grant[0]):
-                return Verdict.IN_PROGRESS
-        self._grants[claim.id] = self._unsent[claim.id] = asked
-        if members.owner_of(claim.id) != self._ctx.me:  # the owner is up, and may be asked for the same id next
+    def _decide(self, grant: Grant, ids: Sequence[bytes], known: set[bytes]) -> Refused:
+        """An id that this grant already has is granted again whoever else holds it, since it will settle as known."""
+        config, grants = self._ctx.config, self._grants
+        grants.index(span := config.span_of(ids[0]), config.spans)
+        is_owner, holders = self._ctx.members.owner_of(ids[0]) == self._ctx.me, grants.holders
+        refused = dict.fromkeys(filter(known.__contains__, ids) if known else (), Verdict.KNOWN)
+        new = _without(ids, known.union(grants.ids_of(grant)))
+        if contested := list(filter(holders.__contains__, new)):
+            standing = {rival for rival in set(map(holders.__getitem__, contested)) if self._stands(rival, grant)}
+            refused |= {id: Verdict.IN_PROGRESS for id in contested if holders[id] in standing}
+            new = _without(new, refused)
+        if new:
+            grants.add(grant, new)
+            self._unsent.setdefault(span, []).append((grant, pack(new)))
+            self._unsent_ids += len(new)
+        if not is_owner or self._unsent_ids >= PASS_ON_AT_ONCE:  # the owner may be asked for the same id next
             self._pass_on()
-        return Verdict.GRANTED
+        return refused
+
+    def _stands(self, rival: Grant, asked: Grant) -> bool:
+        members, breeder = self._ctx.members, rival[0]
+        incarnation_now = max(members.incarnation_of(breeder), asked[1] if breeder == asked[0] else 0)
+        return rival[1] >= incarnation_now and members.is_alive(breeder)
 
     def _pass_on(self) -> None:
-        by_segment: dict[int, dict[bytes, Grant]] = {}
-        for id, grant in self._unsent.items():
-            by_segment.setdefault(self._ctx.members.position_of(id), {})[id] = grant
-        self._unsent = {}
-        for segment, grants in by_segment.items():
-            self._ctx.rpc.tell(replicas(self._ctx, segment), Granted(grants))
+        unsent, self._unsent, self._unsent_ids = self._unsent, {}, 0
+        for batches in unsent.values():
+            self._ctx.rpc.tell(replicas(self._ctx, self._ctx.members.position_of(batches[0][1])), Granted(batches))
 
     async def _keep_saved(self) -> None:
         while True:
-            await asyncio.sleep(self._ctx.tick_in(SAVE_EVERY_S))
-            await self.known.move_to_disk()
-            await self.save(commit_delay_s=2.0)
+            await self._flooded.wait(self._ctx.tick_in(SAVE_EVERY_S))
+            await self.known.move_to_disk(SAVE_EVERY_S)
+            await self.known.save(2.0, is_last=False)
 
     def _on_change(self, peer: int) -> None:
         if peer == self._ctx.me:  # it was taken for dead, so others have answered in its place
@@ -221,28 +264,34 @@ class Claims:
         return all([await self._sync_buckets(peer, *each) for each in ranges])
 
     async def _sync_buckets(self, peer: int, first: int, end: int) -> bool:
+        grants_until = end
         while first < end:
-            counts = self.known.counts_from(first, min(PAGE_BUCKETS, end - first))
-            if (missed := await self._ctx.rpc.call(peer, SyncClaims(first, counts), SYNC_S)) is None:
+            request = SyncClaims(first, self.known.counts_from(first, min(PAGE_BUCKETS, end - first)), grants_until)
+            if (missed := await self._ctx.rpc.call(peer, request, SYNC_S)) is None:
                 return False
-            self.known.merge(missed.tails)
-            self._grants = missed.grants | self._grants
-            await self.known.move_to_disk()
-            first = missed.next_bucket
+            self._hold(missed.grants)
+            await self.known.make_room(self.known.merge(missed.tails))
+            first, grants_until = missed.next_bucket, 0
         return True
 
     async def _on_sync(self, request: SyncClaims, sender: int) -> Missed:
         tails: Tails = {}
         first, theirs, size_bytes = request.first_bucket, request.counts, 0
-        end, has_more = first + len(theirs), map(int.__gt__, self.known.counts_from(first, len(theirs)), theirs)
-        for bucket in itertools.compress(itertools.count(first), has_more):
+        end, mine = first + len(theirs), self.known.counts_from(first, len(theirs))
+        held = self._grants.batches(self._ctx.config) if request.grants_until else ()
+        grants = [(grant, ids) for grant, ids in held if first <= next(entries(ids))[0] < request.grants_until]
+        for at in itertools.compress(itertools.count(), map(int.__gt__, mine, theirs)):
             with contextlib.suppress(Unsure):
-                tails[bucket] = self.known.counts[bucket], await self.known.tail(bucket, theirs[bucket - first])
-                size_bytes += len(tails[bucket][1]) + PAGE_BYTES // 500  # at most so many reads
+                tails[first + at] = mine[at], await self.known.tail(first + at, mine[at] - theirs[at])
+                size_bytes += len(tails[first + at][1]) + PAGE_BYTES // 500  # at most so many reads
             if size_bytes > PAGE_BYTES:
-                end = bucket + 1
+                end = first + at + 1
                 break
-        return Missed(tails, {id: grant for id, grant in self._grants.items() if first <= bucket_of(id) < end}, end)
+        return Missed(tails, grants, end)
+
+
+def _without(ids: Sequence[bytes], others: Collection[bytes]) -> Sequence[bytes]:
+    return list(itertools.filterfalse(others.__contains__, ids)) if others else ids
 
 
 def replicas(ctx: Context, segment: int) -> list[int]:

@@ -1,26 +1,24 @@
-"""A bounded set of ids that forgets the coldest first, at 8 bytes an id."""
+"""A bounded set of ids that forgets the coldest first."""
 
-MARK_BYTES = 8
-BUCKET_BYTES = 32 * MARK_BYTES
+from collections.abc import Collection, Iterable
+
+GENERATION = 4800  # ids, which is nearly as many as a set holds before its table grows fourfold
 
 
 class IdSet:
-    """Each bucket is a string of marks, the most recently used first. A full one loses its tail."""
+    """Ids enter the young generation. When that is full it becomes the old one, and the old one is forgotten."""
 
-    def __init__(self, buckets: int) -> None:
-        self.buckets: dict[int, bytes] = {}
-        self._bucket_count = buckets
+    def __init__(self) -> None:
+        self._young: set[bytes] = set()
+        self._old: set[bytes] = set()
 
-    def touch(self, id: bytes) -> bool:
-        """Whether the id is here. If so it becomes the warmest of its bucket."""
-        known = id[-MARK_BYTES:] in self.buckets.get(self._bucket(id), b"")
-        if known:
-            self.add(id)
-        return known
+    def touch(self, ids: Collection[bytes]) -> set[bytes]:
+        """Those that are here. They become young again."""
+        found = self._young.intersection(ids) | self._old.intersection(ids)
+        self.add(found)
+        return found
 
-    def add(self, id: bytes) -> None:
-        bucket, mark = self._bucket(id), id[-MARK_BYTES:]
-        self.buckets[bucket] = (mark + self.buckets.get(bucket, b"").replace(mark, b""))[:BUCKET_BYTES]
-
-    def _bucket(self, id: bytes) -> int:
-        return int.from_bytes(id[5:8]) % self._bucket_count
+    def add(self, ids: Iterable[bytes]) -> None:
+        self._young.update(ids)
+        if len(self._young) >= GENERATION:
+            self._young, self._old = set(), self._young

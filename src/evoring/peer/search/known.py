@@ -3,27 +3,46 @@
 An id's first two bytes are its *bucket*, so a range of the ring is a range of buckets whoever owns it. A bucket is a
 string of marks, each the last six bytes of an id, oldest first. Its count says how many it has ever taken. Two replicas
 take the same ids in nearly the same order, so the one with the lower count lacks only the other's tail.
+
+The disk's work is rationed. In a *flood*, ids come faster than buckets are moved, so each move carries more of them.
+Look-ups on disk are rationed too, but each that finds its id earns more. So all are made while they prevent repeats.
 """
 
+import asyncio
 import itertools
+import math
 import sqlite3
-from collections.abc import Iterator
+import struct
+from collections.abc import Iterator, Sequence
 
+from evoring.model.candidate import ID_BYTES
+from evoring.peer.search.packed import pack, unpack
 from evoring.peer.storage import meta
 from evoring.peer.storage.store import Store
+from evoring.peer.waiting import now
 
 KEY = "known"
 BUCKETS = 1 << 16
 MARK_BYTES = 6  # a new id is taken for a known one in 1 of 25 runs of a billion
-IN_MEMORY = 200_000
+IN_MEMORY = 200_000  # twice as many are a flood
+IN_A_FLOOD = 4_000_000  # beyond these, moves do not pause; beyond twice as many, new ids are not taken
 REMEMBERED = 16_000_000  # three replicas of 5 million a peer, in 100 MB
-MOVE_IDS = 2000  # to disk, in one transaction
+MOVE_IDS = 20_000  # to disk, in one transaction, and at most so many buckets:
+MOVE_BUCKETS = 250
+MOVED_BUCKETS_PER_S = 1500
+LOOK_UPS_PER_S = 2000
+LOOK_UPS_PER_FIND = 2000  # so look-ups are left out only while under 0.05% of them would find their id
+LOOK_UPS_SAVED_UP = 100_000
+LEFT_OUT_SHOWS_S = 60.0
 
 Tails = dict[int, tuple[int, bytes]]  # by bucket: its count, and its last marks
 
+_ENTRY = struct.Struct(f">H{ID_BYTES - 2 - MARK_BYTES}x{MARK_BYTES}s")
 
-def bucket_of(id: bytes) -> int:
-    return int.from_bytes(id[:2]) * BUCKETS >> 16
+
+def entries(packed: bytes) -> Iterator[tuple[int, bytes]]:
+    """The bucket and the mark of each id."""
+    return _ENTRY.iter_unpack(packed)
 
 
 def key_of(bucket: int) -> str:
@@ -32,85 +51,151 @@ def key_of(bucket: int) -> str:
 
 class KnownIds:
     def __init__(self, store: Store) -> None:
-        self.counts: dict[int, int] = {}
-        self.forgetting = False
+        self.has_forgotten = False
         self._store = store
         self._recent: dict[int, bytes] = {}
         self._recent_ids = 0
+        self._older: dict[int, int] = {}  # by bucket: its count, less the marks in memory
         self._changed = False
+        self._moving = asyncio.Lock()
+        self._look_ups: float = LOOK_UPS_SAVED_UP
+        self._looked_at = self._left_out_at = -math.inf
+
+    @property
+    def forgetting(self) -> bool:
+        return self.has_forgotten or now() < self._left_out_at + LEFT_OUT_SHOWS_S
+
+    @property
+    def is_flooded(self) -> bool:
+        return self._recent_ids > 2 * IN_MEMORY
 
     async def load(self) -> None:
         if saved := await self._store.get(KEY, tuple[dict[int, int], dict[int, bytes], bool]):
-            self.counts, self._recent, self.forgetting = saved
+            counts, self._recent, self.has_forgotten = saved
             self._recent_ids = sum(map(len, self._recent.values())) // MARK_BYTES
+            for bucket, count in counts.items():
+                self._set_count(bucket, count)
 
-    async def save(self, commit_delay_s: float) -> None:
-        if self._changed:
+    async def save(self, commit_delay_s: float, is_last: bool) -> None:
+        """A flood is soon moved to disk anyway, so only an exit is worth saving it for."""
+        if self._changed or (is_last and self.is_flooded):
+            recent, counts = dict(self._recent) if is_last or not self.is_flooded else {}, dict(self._older)
+            counts |= {bucket: counts.get(bucket, 0) + len(marks) // MARK_BYTES for bucket, marks in recent.items()}
             self._changed = False
-            if not await self._store.put(KEY, (dict(self.counts), dict(self._recent), self.forgetting), commit_delay_s):
+            if not await self._store.put(KEY, (counts, recent, self.has_forgotten), commit_delay_s):
                 self._changed = True
 
     def counts_from(self, first_bucket: int, buckets: int) -> list[int]:
-        return list(map(self.counts.get, range(first_bucket, first_bucket + buckets), itertools.repeat(0)))
+        older, recent, span = self._older.get, self._recent.get, range(first_bucket, first_bucket + buckets)
+        return [older(bucket, 0) + len(recent(bucket, b"")) // MARK_BYTES for bucket in span]
 
-    def is_recent(self, id: bytes) -> bool:
-        return _holds(self._recent.get(bucket_of(id), b""), id[-MARK_BYTES:])
+    def recent_among(self, ids: Sequence[bytes]) -> list[bytes]:
+        marks_of = self._recent.get
+        is_held = [marks_of(bucket, b"").rfind(mark) % MARK_BYTES == 0 for bucket, mark in entries(pack(ids))]
+        return list(itertools.compress(ids, is_held))
 
-    def has_older(self, bucket: int) -> bool:
-        return self.counts.get(bucket, 0) * MARK_BYTES > len(self._recent.get(bucket, b""))
+    def to_look_up(self, ids: Sequence[bytes]) -> list[bytes]:
+        """Those that may be on disk, or none if the ration is used up."""
+        if not self._older:
+            return []
+        time, older = now(), self._older.get
+        self._look_ups = min(self._look_ups + (time - self._looked_at) * LOOK_UPS_PER_S, LOOK_UPS_SAVED_UP)
+        self._looked_at = time
+        if self._look_ups <= 0:
+            self._left_out_at = time
+            return []
+        wanted = list(itertools.compress(ids, [older(bucket, 0) > 0 for bucket, _ in entries(pack(ids))]))
+        self._look_ups -= len(wanted)
+        return wanted
 
-    async def is_older(self, id: bytes) -> bool:
-        return bool(
-            await self._store.read(lambda connection: _holds(_row(connection, bucket_of(id)), id[-MARK_BYTES:]))
-        )
+    async def older_among(self, ids: Sequence[bytes]) -> list[bytes]:
+        def read(connection: sqlite3.Connection) -> list[bool]:
+            return [_row(connection, bucket).rfind(mark) % MARK_BYTES == 0 for bucket, mark in entries(pack(ids))]
 
-    def add(self, id: bytes) -> None:
-        bucket, mark = bucket_of(id), id[-MARK_BYTES:]
-        if not _holds(marks := self._recent.get(bucket, b""), mark):
-            self._recent[bucket], self.counts[bucket] = marks + mark, self.counts.get(bucket, 0) + 1
-            self._recent_ids, self._changed = self._recent_ids + 1, True
+        found = list(itertools.compress(ids, await self._store.read(read) or ()))
+        self._look_ups += LOOK_UPS_PER_FIND * len(found)
+        return found
 
-    def merge(self, tails: Tails) -> None:
+    def add(self, packed: bytes) -> None:
+        """An id that is held twice only skews a count, so a flood is not searched for those that are here."""
+        recent, marks_of, added = self._recent, self._recent.get, len(packed) // ID_BYTES
+        if self._recent_ids > 2 * IN_A_FLOOD:
+            self.has_forgotten, added = True, 0
+        elif self.is_flooded:
+            for bucket, mark in entries(packed):
+                recent[bucket] = marks_of(bucket, b"") + mark
+        else:
+            for bucket, mark in entries(packed):
+                if (marks := marks_of(bucket, b"")).rfind(mark) % MARK_BYTES:
+                    recent[bucket] = marks + mark
+                else:
+                    added -= 1
+        self._recent_ids += added
+        self._changed |= added > 0
+
+    def merge(self, tails: Tails) -> int:
+        """Gives the number of ids that it has added to those in memory."""
+        before = self._recent_ids
         for bucket, (count, marks) in tails.items():
             mine = self._recent.get(bucket, b"")
             self._recent[bucket] = joined = _join(mine, marks)
             self._recent_ids += (len(joined) - len(mine)) // MARK_BYTES
-            self.counts[bucket] = max(self.counts.get(bucket, 0), count)
+            self._set_count(bucket, max(self._older.get(bucket, 0) + len(mine) // MARK_BYTES, count))
             self._changed = True
+        return self._recent_ids - before
 
-    async def tail(self, bucket: int, their_count: int) -> bytes:
+    async def tail(self, bucket: int, lacking: int) -> bytes:
         """Twice what they lack, since the order differs a little."""
-        size, recent = 2 * (self.counts[bucket] - their_count) * MARK_BYTES, self._recent.get(bucket, b"")
-        if size > len(recent) and self.has_older(bucket):
+        size, recent = 2 * lacking * MARK_BYTES, self._recent.get(bucket, b"")
+        if size > len(recent) and self._older.get(bucket, 0) > 0:
             recent = (await self._store.read(lambda connection: _row(connection, bucket)) or b"") + recent
         return recent[-size:]
 
-    async def move_to_disk(self) -> None:
-        """Until the rest fit in memory. Buckets take turns, and ids leave memory only once they are written."""
-        while self._recent_ids > IN_MEMORY:
-            is_full = sum(self.counts.values()) > REMEMBERED
-            moving, size = {}, 0
-            for bucket, marks in self._recent.items():
+    async def move_to_disk(self, for_s: float) -> None:
+        """At the rationed pace, until the rest fit in memory or the time is up."""
+        ends = now() + for_s
+        while (began := now()) < ends and await self._move():
+            if self._recent_ids < IN_A_FLOOD:
+                await asyncio.sleep(began + MOVE_BUCKETS / MOVED_BUCKETS_PER_S - now())
+
+    async def make_room(self, ids: int) -> None:
+        """Move as many to disk at once, unless fewer leave the rest fitting in memory."""
+        while ids > 0 and (moved := await self._move()):
+            ids -= moved
+
+    def _set_count(self, bucket: int, count: int) -> None:
+        if (older := count - len(self._recent.get(bucket, b"")) // MARK_BYTES) or bucket in self._older:
+            self._older[bucket] = older
+
+    async def _move(self) -> int:
+        """Buckets take turns, and ids leave memory only once they are written. Gives how many have left."""
+        async with self._moving:
+            if self._recent_ids <= IN_MEMORY:
+                return 0
+            is_full = sum(self._older.values()) + self._recent_ids > REMEMBERED
+            moving, moved = {}, 0
+            for bucket, marks in itertools.islice(self._recent.items(), MOVE_BUCKETS):
                 moving[bucket] = marks
-                if (size := size + len(marks)) >= MOVE_IDS * MARK_BYTES:
+                if (moved := moved + len(marks) // MARK_BYTES) >= MOVE_IDS:
                     break
             written = await self._write(moving, is_full)
-            if not written and self._recent_ids < 2 * IN_MEMORY:
-                return
-            self.forgetting |= is_full or not written
+            if not written and not self.is_flooded:
+                return 0
+            self.has_forgotten |= is_full or not written
             for bucket, marks in moving.items():
-                later = self._recent.pop(bucket, b"")
-                if later.startswith(marks):  # unless another call has moved them
-                    later, self._recent_ids = later[len(marks) :], self._recent_ids - len(marks) // MARK_BYTES
-                if later:
+                self._older[bucket] = self._older.get(bucket, 0) + len(marks) // MARK_BYTES
+                if later := self._recent.pop(bucket)[len(marks) :]:
                     self._recent[bucket] = later
+            self._recent_ids, self._changed = self._recent_ids - moved, True
+            return moved
 
     async def _write(self, moving: dict[int, bytes], is_full: bool) -> bool:
         def work(connection: sqlite3.Connection) -> bool:
             for bucket, marks in moving.items():
                 older = _row(connection, bucket)
                 keep = max(len(older), len(marks)) if is_full else 0
-                meta.put(connection, key_of(bucket), _join(older, marks)[-keep:])
+                overlaps = marks[:MARK_BYTES] in older  # after a crash or a merge
+                meta.put(connection, key_of(bucket), (_join(older, marks) if overlaps else older + marks)[-keep:])
             return True
 
         return bool(await self._store.write(work))
@@ -120,16 +205,7 @@ def _row(connection: sqlite3.Connection, bucket: int) -> bytes:
     return meta.get(connection, key_of(bucket), bytes) or b""
 
 
-def _holds(marks: bytes, mark: bytes) -> bool:
-    return marks.rfind(mark) % MARK_BYTES == 0
-
-
-def _split(marks: bytes) -> Iterator[bytes]:
-    return (marks[start : start + MARK_BYTES] for start in range(0, len(marks), MARK_BYTES))
-
-
 def _join(older: bytes, newer: bytes) -> bytes:
     if not older:
         return newer
-    held = set(_split(older))
-    return older + b"".join([mark for mark in _split(newer) if mark not in held])
+    return older + pack(itertools.filterfalse(set(unpack(older, MARK_BYTES)).__contains__, unpack(newer, MARK_BYTES)))

@@ -49,7 +49,7 @@ class State:
         self.children: dict[bytes, Child] = {}  # by id
         self.inherited: list[Child] = []  # children that wait to be claimed: those of earlier sessions, or put off
         self.submitted: set[int] = set()  # the jobs of clients that are under way
-        self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and the id
+        self.finished: deque[tuple[int, bytes]] = deque(maxlen=MOST_FINISHED)  # the session's count, and packed ids
         self.outbox = outbox
         self.to_retry = Retries()
         self.is_restored = False
@@ -94,9 +94,9 @@ class State:
         if isinstance(output, Failed):
             self._count_failure(output)
 
-    def note_finished(self, id: bytes) -> None:
-        """Once it is counted. See `recent`."""
-        self.finished.append((self.made, id))
+    def note_finished(self, ids: Iterable[bytes]) -> None:
+        """Once they are counted. See `recent`."""
+        self.finished.append((self.made, b"".join(ids)))
 
     def _count_failure(self, failure: Failed) -> None:
         self.infeasible += failure.infeasible
@@ -197,7 +197,7 @@ class State:
                 self._count_failure(output)
                 continue
             record, child = output.record, self.children.pop(output.record.id, None)
-            self.note_finished(record.id)
+            self.note_finished([record.id])
             self.to_retry.pop(record.id)
             if not output.is_loser:
                 self.islands.add_result(child.waiting.island if child else OPEN, record, child.parents if child else ())

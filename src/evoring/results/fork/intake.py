@@ -161,8 +161,7 @@ class Intake:
 
     def note_known(self, ids: Iterable[bytes]) -> None:
         """So that no peer is granted them by this one."""
-        for id in ids:
-            self._node.claims.known.add(id)
+        self._node.claims.known.add(b"".join(ids))
 
     def reserve(self, evaluations: int) -> None:
         """Keeps that much of the budget from the search, for calls of `evaluate` with `reserved`."""
