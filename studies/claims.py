@@ -3,7 +3,7 @@
     python -m studies.claims --rate 150000 --batch 300 --seconds 150
 
 Simulated peers claim random ids beside an idle search, and report them safe after a lag. The figure is this process's
-CPU time, less that of a ring that claims nothing. It includes SQLite and the simulator's network, but no sockets or syncs.
+CPU time, less that of an idle ring. It includes SQLite and the simulator's network, but no sockets or syncs.
 """
 
 import asyncio
@@ -89,12 +89,12 @@ def run(peers: int, seconds: int, claims: Load | None) -> float:
                 stage.loop.call_later(BEGIN_S, claims.start)
         return machine
 
-    world.Machine, began = make_machine, time.process_time()  # type: ignore[attr-defined,assignment,misc]
+    world.Machine, began = make_machine, time.process_time()  # type: ignore[attr-defined,assignment]
     try:
         if errors := simulate(scenario).errors:
             raise RuntimeError(errors[0])
     finally:
-        world.Machine = Machine  # type: ignore[attr-defined,misc]
+        world.Machine = Machine  # type: ignore[attr-defined]
     return time.process_time() - began
 
 

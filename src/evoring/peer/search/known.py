@@ -6,6 +6,7 @@ take the same ids in nearly the same order, so the one with the lower count lack
 
 The disk's work is rationed. In a *flood*, ids come faster than buckets are moved, so each move carries more of them.
 Look-ups on disk are rationed too, but each that finds its id earns more. So all are made while they prevent repeats.
+If the ids in memory prevent none either, the owner alone remembers the new ones.
 """
 
 import asyncio
@@ -59,11 +60,17 @@ class KnownIds:
         self._changed = False
         self._moving = asyncio.Lock()
         self._look_ups: float = LOOK_UPS_SAVED_UP
+        self._worth = LOOK_UPS_SAVED_UP  # the same account for all ids that are claimed, without the ration
         self._looked_at = self._left_out_at = -math.inf
 
     @property
     def forgetting(self) -> bool:
         return self.has_forgotten or now() < self._left_out_at + LEFT_OUT_SHOWS_S
+
+    @property
+    def is_worth_replicas(self) -> bool:
+        """False only while claims outrun the ration, and under 0.05% of them are for a known id."""
+        return self._worth > 0 or now() > self._left_out_at + 1.0
 
     @property
     def is_flooded(self) -> bool:
@@ -92,7 +99,9 @@ class KnownIds:
     def recent_among(self, ids: Sequence[bytes]) -> list[bytes]:
         marks_of = self._recent.get
         is_held = [marks_of(bucket, b"").rfind(mark) % MARK_BYTES == 0 for bucket, mark in entries(pack(ids))]
-        return list(itertools.compress(ids, is_held))
+        found = list(itertools.compress(ids, is_held))
+        self._worth = min(max(0, self._worth - len(ids)) + LOOK_UPS_PER_FIND * len(found), LOOK_UPS_SAVED_UP)
+        return found
 
     def to_look_up(self, ids: Sequence[bytes]) -> list[bytes]:
         """Those that may be on disk, or none if the ration is used up."""
@@ -114,6 +123,7 @@ class KnownIds:
 
         found = list(itertools.compress(ids, await self._store.read(read) or ()))
         self._look_ups += LOOK_UPS_PER_FIND * len(found)
+        self._worth += LOOK_UPS_PER_FIND * len(found)
         return found
 
     def add(self, packed: bytes) -> None:
