@@ -20,7 +20,7 @@ from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeding import Breeding
 from evoring.peer.search.child import Child
 from evoring.peer.search.claimant import Claimant
-from evoring.peer.search.claims import Verdict
+from evoring.peer.search.claims import Refused, Verdict
 from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.migration import Migration
@@ -299,7 +299,7 @@ class Breeder:
         can_wait = not self._pace.runs_low(len(self._evaluating))
         self._claimant.claim(children[0].number, [child.id for child in children], can_wait)
 
-    def _on_verdicts(self, granted: list[bytes], refused: dict[bytes, Verdict]) -> None:
+    def _on_verdicts(self, granted: list[bytes], refused: Refused) -> None:
         """A child that is granted stays in the state until it has a result, since its owner then takes it as known.
 
         So it does not give way to another peer's grant: that peer may be giving way to this one's.
