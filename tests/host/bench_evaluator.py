@@ -2,7 +2,7 @@
 
 The worker has a private folder and every guard, and shares one core with the pool. The driver breeds 10 children for 7
 evaluations, each from 2 of 800 members. A quarter of the results are kept, and take the place of a member.
-An evaluation of 50 ms sweeps 8 MB, so the caches are cold after it. Each figure is the least of three rounds.
+An evaluation of 50 ms sweeps 8 MB, so the caches are cold after it. Each figure is the least of many rounds.
 """
 
 import contextlib
@@ -26,7 +26,7 @@ from evoring.peer.orders import Bred, Breed, Evaluate
 from tests.host.support import a_run
 
 # Seconds an evaluation, bytes of weights, evaluations in an order, orders in a round.
-CASES = {"quick": (0.0, 100, 70, 300), "single": (0.0, 100, 1, 3500), "cold": (0.05, 25_000, 1, 70)}
+CASES = {"quick": (0.0, 100, 70, 20), "single": (0.0, 100, 1, 350), "cold": (0.05, 25_000, 1, 28)}
 PROBLEM = """
 from time import thread_time
 from evoring import Result
@@ -87,7 +87,7 @@ async def measure(name, home):
     with contextlib.closing(Workspace(run := with_snapshot(a_run(problem=settings)))) as workspace:
         process = WorkerProcess(run.problem, workspace.environment)
         with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), home / "spool")) as pool:
-            for _ in range(4):
+            for _ in range(7 if cost_s else 100):
                 before_s = cpu_s(pool.first_pid) - own_s
                 own_s = await one_round(pool, members, together, orders, numbers)
                 figures.append((cpu_s(pool.first_pid) - own_s - before_s) / (together * orders))
