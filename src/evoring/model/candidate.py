@@ -18,6 +18,8 @@ Metrics: TypeAlias = dict[str, int | float | str | None]
 """None is a figure that is missing. An integer is one that a float would round."""
 
 ID_BYTES = 16
+_PLAIN = frozenset((int, str, bool, type(None)))
+_encode_sorted = msgspec.json.Encoder(order="sorted").encode
 
 
 class Infeasible(Exception):
@@ -78,7 +80,7 @@ class Problem(Protocol):
 def canonical(structure: Structure) -> bytes:
     """Encode a structure as JSON in which neither key order nor 1 against 1.0 shows."""
     try:
-        encoded = msgspec.json.encode(_normal(structure, limits.STRUCTURE_DEPTH), order="sorted")
+        encoded = _encode_sorted(_normal(structure, limits.STRUCTURE_DEPTH))
     except ValueError as error:  # a lone surrogate, or an integer of thousands of digits
         raise InvalidInput(f"the structure cannot be written as JSON: {error}") from None
     if len(encoded) > limits.STRUCTURE_BYTES:
@@ -102,6 +104,22 @@ def parse_id(text: str) -> bytes:
 
 
 def _normal(value: object, depth_left: int) -> object:
+    """Items that need no change, which are most, get no call of their own. Only a finite fraction leaves a remainder."""
+    if isinstance(value, (list, tuple, dict)):
+        if depth_left == 0:
+            raise InvalidInput(f"the structure is nested more than {limits.STRUCTURE_DEPTH} deep")
+        if not isinstance(value, dict):
+            return [
+                item if (type(item) is float and item % 1.0 > 0.0) or type(item) in _PLAIN else _normal(item, depth_left - 1)
+                for item in value
+            ]
+        normal = {}
+        for key, item in value.items():
+            if not isinstance(key, str):
+                raise InvalidInput("a structure is JSON, whose keys are strings")
+            is_plain = type(item) in _PLAIN or (type(item) is float and item % 1.0 > 0.0)
+            normal[key] = item if is_plain else _normal(item, depth_left - 1)
+        return normal
     if value is None or isinstance(value, int):
         return value
     if isinstance(value, str):
@@ -110,13 +128,5 @@ def _normal(value: object, depth_left: int) -> object:
         if not math.isfinite(value):
             raise InvalidInput(f"a structure is JSON, which has no {value}")
         return int(value) if value.is_integer() else float(value)
-    if depth_left == 0:
-        raise InvalidInput(f"the structure is nested more than {limits.STRUCTURE_DEPTH} deep")
-    if isinstance(value, list | tuple):
-        return [_normal(item, depth_left - 1) for item in value]
-    if isinstance(value, dict):
-        if not all(isinstance(key, str) for key in value):
-            raise InvalidInput("a structure is JSON, whose keys are strings")
-        return {key: _normal(item, depth_left - 1) for key, item in value.items()}
     hint = "; convert it with .tolist()" if hasattr(value, "tolist") else ""
     raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}{hint}")
