@@ -20,7 +20,7 @@ from evoring.evaluate.spool import Spool
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
 from evoring.peer.orders import WITHDRAWN, Breed, Evaluate, Failed
-from tests.host.support import HERE, is_alive, on_uvloop, until, wait_for
+from tests.host.support import HERE, on_uvloop, until, wait_for
 from tests.host.test_evaluator import PID, a_pool, job, parent
 
 
@@ -210,16 +210,19 @@ async def test_a_worker_whose_own_write_to_the_spool_hangs_is_replaced(tmp_path)
 
 @on_uvloop
 async def test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight(tmp_path):
-    rng, kills = random.Random(2), 0
-    with a_pool(tmp_path, workers=2) as pool:
+    rng, kills, log = random.Random(2), 0, tmp_path / "log"
+    log.touch()
+    with a_pool(tmp_path) as pool:
         pool.submit([order(at, [logged(tmp_path, n) for n in range(at, at + 50)]) for at in range(0, 20_000, 50)])
         all_done = asyncio.create_task(outcomes(pool, 20_000))
         while not all_done.done() and kills < 30:
-            await asyncio.sleep(rng.random() / 50)
-            for pid in list(filter(is_alive, pool.pids()))[:1]:
-                os.kill(pid, signal.SIGKILL)
-                kills += 1
-                await until(lambda pid=pid: pid not in pool.pids())
+            await until(pool.pids)
+            # Each worker gives a result first, or the pool would conclude that none can start.
+            await until(lambda size=log.stat().st_size + 20: all_done.done() or log.stat().st_size > size)
+            await asyncio.sleep(rng.random() / 200)
+            os.kill(pid := pool.first_pid, signal.SIGKILL)
+            kills += 1
+            await until(lambda pid=pid: pid not in pool.pids())
         assert await all_done == {n: n for n in range(20_000)}
     assert kills and times_run(tmp_path).total() <= 20_000 + kills
 
