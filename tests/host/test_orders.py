@@ -218,7 +218,8 @@ async def test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight(tmp_pat
         while not all_done.done() and kills < 30:
             await until(pool.pids)
             # Each worker gives a result first, or the pool would conclude that none can start.
-            await until(lambda size=log.stat().st_size + 20: all_done.done() or log.stat().st_size > size)
+            enough = log.stat().st_size + 20
+            await until(lambda size=enough: all_done.done() or log.stat().st_size > size)
             await asyncio.sleep(rng.random() / 200)
             os.kill(pid := pool.first_pid, signal.SIGKILL)
             kills += 1

@@ -23,9 +23,7 @@ def test_the_spool_is_bounded_and_keeps_an_unbroken_tail(tmp_path, monkeypatch):
     monkeypatch.setattr(spool, "FILE_BYTES", 2000)
     records = write(tmp_path, range(1000))
     salvaged = Spool(tmp_path).salvage()
-    entry_bytes = spool._HEADER.size + len(msgspec.msgpack.encode(records[-1]))
-    assert (len(salvaged) - 1) * entry_bytes >= 2000, "a whole file, and the one in use"
-    assert salvaged == records[-len(salvaged) :]
+    assert len(salvaged) > 10 and salvaged == records[-len(salvaged) :]
     assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 4400
 
 
@@ -55,16 +53,6 @@ def test_damage_never_gives_a_wrong_record(tmp_path):
         assert all(record in records for record in found)
         counts.add(len(found))
     assert counts == set(range(9))
-
-
-def test_a_damaged_loser_is_left_out(tmp_path):
-    losers = [Scored(n, None, 0.0, previous=n - 1, is_loser=True, id=bytes([n]) * 16) for n in range(3)]
-    writer = SpoolWriter(os.fsencode(Spool(tmp_path).new_stem()))
-    for each in losers:
-        writer.append(msgspec.msgpack.encode(each))
-    content = next(tmp_path.iterdir()).read_bytes()
-    assert [each for _, each in read_entries(content)] == losers
-    assert [each for _, each in read_entries(content.replace(b"\1" * 16, b"\7" * 16))] == losers[::2]
 
 
 def test_the_spool_of_a_release_is_read():

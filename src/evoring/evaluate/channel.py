@@ -48,6 +48,7 @@ class Channel:
 
     def __init__(self, stream: int, doorbell: int, shared: int) -> None:
         self.words = protocol.shared_words(shared)
+        self.progress = protocol.progress_in()
         self._outgoing = bytearray()
         self.stream = socket.socket(fileno=stream)
         self.doorbell = socket.socket(fileno=doorbell)
@@ -72,7 +73,7 @@ class Channel:
 
     def add(self, reply: protocol.Reply | msgspec.Raw) -> None:
         """It goes with the next flush."""
-        if (position := self.words[ROWS_WRITTEN]) != self._rows_told:
+        if (position := self.progress[ROWS_WRITTEN]) != self._rows_told:
             self._rows_told = position
             protocol.append_frame(self._outgoing, protocol.RowsUpTo(position))
         protocol.append_frame(self._outgoing, reply)
@@ -107,7 +108,8 @@ class Taker:
         board = self._segments.view(start.board)
         self._posted, self.figures = board.cast("q"), board.cast("d")
         self.parents = ParentCache(self._segments)
-        self.rows = RowWriter(self._segments.view(start.rows), channel.words)
+        self.rows = RowWriter(rows := self._segments.view(start.rows))
+        self._progress = channel.progress = protocol.progress_in(rows)
         self._words, self._fence = channel.words, threading.Lock()
         self._seen = [0, 0]  # the counts of urgent and breeding posts at which their pipes were found empty
         self._ticket = channel.words.cast("B")[protocol.TICKET_AT :]
@@ -144,8 +146,7 @@ class Taker:
 
         Each side writes its word before it reads the other's, so no job that the peer takes back is begun.
         """
-        words = self._words
-        words[BEGUN] = job
+        self._progress[BEGUN] = job
         self._fence.acquire()  # or the processor could read before it has written
         self._fence.release()
-        return words[CUT] != words[ORDER]
+        return self._progress[CUT] != self._words[ORDER]

@@ -50,7 +50,8 @@ class WorkerProcess:
         self.output = output
         self.hung_up = False
         self.loaded = protocol.Loaded({}, (), False)
-        self.rows: RowReader | None = None  # once it may take jobs
+        self.progress = protocol.progress_in()
+        self._rows: RowReader | None = None
         self._flushes = 0
         self._outgoing = bytearray()
         self._incoming = memoryview(mmap.mmap(-1, _READ_BYTES, mmap.MAP_PRIVATE))  # resident only as far as used
@@ -70,7 +71,7 @@ class WorkerProcess:
             os.write(shared, bytes(protocol.SHARED_BYTES))
             self.words = protocol.shared_words(shared)
             self.trial = protocol.trial_fields(self.words)
-            self.words[protocol.RUNNING_JOB] = self.words[protocol.HANDING_OVER] = protocol.NO_JOB
+            self.words[protocol.RUNNING_JOB] = protocol.NO_JOB
             for end in (self.stream, their_stream):
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _READ_BYTES)  # the kernel caps this silently
             for end in (self.stream, self.doorbell, self.lifeline):
@@ -130,20 +131,26 @@ class WorkerProcess:
         with contextlib.suppress(ConnectionError):
             socket.send_fds(self.doorbell, [b"!"], descriptors)
 
+    def share(self, block: memoryview | None) -> None:
+        """For the worker's progress and its rows. None: the arena is about to be closed."""
+        if block:
+            block[: len(protocol.NO_PROGRESS)] = protocol.NO_PROGRESS
+        self.progress, self._rows = protocol.progress_in(block), RowReader(block) if block else None
+
     @property
     def has_replies(self) -> bool:
-        position = self.rows.position if self.rows else 0
-        return self.words[protocol.ROWS_WRITTEN] != position or self.words[protocol.FLUSHES] != self._flushes
+        position = self._rows.position if self._rows else 0
+        return self.progress[protocol.ROWS_WRITTEN] != position or self.words[protocol.FLUSHES] != self._flushes
 
     def replies(self) -> list[protocol.Reply | list[protocol.Scored]]:
         """All that has arrived, in the order in which it was sent. Never blocks."""
         replies: list[protocol.Reply | list[protocol.Scored]] = []
-        written, self._flushes = self.words[protocol.ROWS_WRITTEN], self.words[protocol.FLUSHES]
+        written, self._flushes = self.progress[protocol.ROWS_WRITTEN], self.words[protocol.FLUSHES]
         try:
             for reply in itertools.chain(self._frames(), [protocol.RowsUpTo(written)]):
                 if not isinstance(reply, protocol.RowsUpTo):
                     replies.append(reply)
-                elif self.rows and (rows := self.rows.read(reply.position)):
+                elif self._rows and (rows := self._rows.read(reply.position)):
                     replies.append(rows)
         except (FrameTooLong, msgspec.DecodeError, UnicodeDecodeError):
             self.hung_up = True
@@ -163,10 +170,10 @@ class WorkerProcess:
 
     def cut_order(self) -> tuple[int, int]:
         """Gives an order's number, and a job behind which the worker will begin none of it; see `Taker.may_begin`."""
-        order = self.words[protocol.CUT] = self.words[protocol.ORDER]
+        order = self.progress[protocol.CUT] = self.words[protocol.ORDER]
         with threading.Lock():
             pass  # a fence
-        begun = self.words[protocol.BEGUN]
+        begun = self.progress[protocol.BEGUN]
         return order if order == self.words[protocol.ORDER] else 0, begun
 
     @property

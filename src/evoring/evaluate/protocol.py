@@ -27,11 +27,7 @@ RUNNING_JOB = 0  # set by the worker: whom to blame for a crash or a timeout
 FRAMES_SENT = 1  # set by the peer: tells the worker, between two jobs, whether there is anything to read
 FLUSHES = 2  # set by the worker: tells the peer whether there is anything to read
 TRIAL = 3  # here begin the `TrialFields`
-BEGUN = 7  # set by the worker: the latest job of its order, unless that is the first
-CUT = 8  # set by the peer: an order of which the worker may begin no further job
-HANDING_OVER = 9  # set by the worker: the job whose outcome is on its way to the spool, and then to the peer
-ROWS_WRITTEN, ROWS_READ = 10, 11  # see `rows`
-ORDER = 12  # here begins the ticket that the worker took last
+ORDER = 7  # here begins the ticket that the worker took last
 TICKET = struct.Struct("qqiiq")  # the order's number, the count of orders to evaluate up to it, and its block
 TICKET_AT = 8 * ORDER
 SHARED_BYTES = TICKET_AT + TICKET.size
@@ -45,6 +41,13 @@ MISSING = "?/"  # before the name of a file that a function has tried to read, a
 PASSING = "!/"  # before the name of one that came during its call, and so may be its own work
 SCRATCH_PREFIX = "evoring-trial-"  # of the temporary folders that others get
 SCRATCH = "EVORING_TRIALS_SCRATCH"  # in their environment: where those go, so that a killed worker leaves none
+
+# The words of a worker's progress, which are in the arena, ahead of its ring of rows.
+BEGUN = 0  # set by the worker: the latest job of its order, unless that is the first
+CUT = 1  # set by the peer: an order of which the worker may begin no further job
+HANDING_OVER = 2  # set by the worker: the job whose outcome is on its way to the spool, and then to the peer
+ROWS_WRITTEN, ROWS_READ = 3, 4  # see `rows`
+NO_PROGRESS = struct.pack("5q", 0, 0, NO_JOB, 0, 0)
 
 # The board, which all workers see. A priority's word changes when tickets are written to its pipe.
 URGENT, BREEDS, EVALUATIONS = range(3)
@@ -74,6 +77,11 @@ class TrialFields(ctypes.Structure):
 
 def trial_fields(words: memoryview) -> TrialFields:
     return TrialFields.from_buffer(words, 8 * TRIAL)
+
+
+def progress_in(block: memoryview | None = None) -> memoryview:
+    """Without a block, those of a worker that has not started."""
+    return (block or memoryview(bytearray(NO_PROGRESS)))[: len(NO_PROGRESS)].cast("q")
 
 
 def shared_words(descriptor: int) -> memoryview:
@@ -109,7 +117,7 @@ class Start(Message, frozen=True):
 
     stem: bytes  # of its spool: a path, which need not be valid Unicode
     board: Block
-    rows: Block
+    rows: Block  # with the words of its progress
     workers: int
     after: Leaving  # the last message of the slot's previous worker, whose spool this one goes on with
 
@@ -168,7 +176,7 @@ class Children(Message, frozen=True):
 
 
 class Scored(Message, frozen=True):
-    """Spools of 0.3.0 hold it too, with a record, and without the fields from `id` on."""
+    """It is stored in spools, so a new field goes last and has a default."""
 
     job: int
     record: Record | None  # a loser has one only while it is doubted, and that has no weights

@@ -6,17 +6,18 @@ that one word tells both. A row that finds no room goes through the worker's str
 
 import struct
 
-from evoring.evaluate.protocol import ROWS_READ, ROWS_WRITTEN, Scored, decode_rows
+from evoring.evaluate.protocol import NO_PROGRESS, ROWS_READ, ROWS_WRITTEN, Scored, decode_rows, progress_in
 
 RING_BYTES = 60_000  # fewer rows than the low bits can count
+BLOCK_BYTES = len(NO_PROGRESS) + RING_BYTES
 LARGEST_BYTES = RING_BYTES // 8
 _COUNT_BITS = 16
 _ARRAY = struct.Struct(">BH")  # begins an array in MessagePack
 
 
 class RowWriter:
-    def __init__(self, ring: memoryview, words: memoryview) -> None:
-        self._ring, self._words = ring, words
+    def __init__(self, block: memoryview) -> None:
+        self._ring, self._words = block[len(NO_PROGRESS) :], progress_in(block)
         self._position = self._offset = 0
 
     def put(self, row: bytes) -> bool:
@@ -36,8 +37,8 @@ class RowWriter:
 
 
 class RowReader:
-    def __init__(self, ring: memoryview, words: memoryview) -> None:
-        self._ring, self._words = ring, words
+    def __init__(self, block: memoryview) -> None:
+        self._ring, self._words = block[len(NO_PROGRESS) :], progress_in(block)
         self.position = self._offset = 0
 
     def read(self, up_to: int) -> list[Scored]:

@@ -19,7 +19,7 @@ from evoring.evaluate.doubts import Doubts
 from evoring.evaluate.outcomes import Outcomes
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.requests import Requests
-from evoring.evaluate.rows import RING_BYTES, RowReader
+from evoring.evaluate.rows import BLOCK_BYTES
 from evoring.evaluate.spool import KEEP_S, STALLED_S
 from evoring.evaluate.trial import SIGNAL_S
 from evoring.evaluate.verdicts import FIRST_PAUSE_S
@@ -49,7 +49,7 @@ class Slot:
         self.requests = Requests(self._ask, pool.repeats)
         self.outcomes = Outcomes(pool, self._has_made_folders, self._amend, self._run_control)
         self._verdicts, self._doubts = self.outcomes.verdicts, Doubts(pool.check, self.requests)
-        self._rows = pool.queue.arena.put(bytes(RING_BYTES))
+        self._rows = pool.queue.arena.put(bytes(BLOCK_BYTES))
         self._replacing: asyncio.Task[None] | None = None
         self._stem, self._after = pool.spool.new_stem(), protocol.Leaving()
         self._is_loaded = asyncio.Event()
@@ -107,7 +107,7 @@ class Slot:
                 self._cut_control_short()
 
     def _watch_order(self, elapsed_s: float) -> None:
-        order, handed = self._process.words[protocol.ORDER], self._process.words[protocol.HANDING_OVER]
+        order, handed = self._process.words[protocol.ORDER], self._process.progress[protocol.HANDING_OVER]
         self._order_s = self._order_s + elapsed_s if order == self._last_seen_order else 0.0
         self._handing_s = self._handing_s + elapsed_s if handed == self._last_handed_job != protocol.NO_JOB else 0.0
         self._last_seen_order, self._last_handed_job = order, handed
@@ -163,6 +163,7 @@ class Slot:
             self._replacing.cancel()
             self._stop_awaiting_end()
         self.requests.fail_all(Failed(protocol.CHECK_JOB, "the evaluator was closed", "", 0.0))
+        self._process.share(None)
         self._process.close()
         self._server.close()
 
@@ -290,7 +291,7 @@ class Slot:
                 self.outcomes.sentence(is_guilty=not self._check or await self._check.works(self.requests))
         self._has_passed, self._admitting = True, None
         self._process.lend(self._queue.readers)
-        self._process.rows = RowReader(self._queue.arena.segments.view(self._rows), self._process.words)
+        self._process.share(self._queue.arena.segments.view(self._rows))
         start = protocol.Start(os.fsencode(self._stem), self._queue.board, self._rows, self._pool.workers, self._after)
         self._send(start, *self._amendments)
         self._amendments.clear()
@@ -363,7 +364,7 @@ class Slot:
 
     async def _take_last_result(self) -> None:
         """The worker may have died after it had spooled a result, and before it had handed that over."""
-        if isinstance(job := self._queue.job(self._process.words[protocol.HANDING_OVER]), Evaluate):
+        if isinstance(job := self._queue.job(self._process.progress[protocol.HANDING_OVER]), Evaluate):
             last = await asyncio.to_thread(self._pool.spool.last_result, self._stem)
             if last and (last.job, last.id) == (job.job, job.ids[0]) and not last.inputs:
                 self._on_results([last])

@@ -23,7 +23,6 @@ import re
 import struct
 import threading
 import time
-import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -32,15 +31,13 @@ import msgspec
 
 from evoring.evaluate.protocol import Raised, Scored, decode_reply
 
-VERSION = 2
+VERSION = 1
 KEEP_S = 5.0
 FILE_BYTES = 32 * 1024 * 1024  # change over early at this size; the last entry may stick out
 STALLED_S = 2.0
 DIRECT_S = 0.5
-CHECKED_BYTES = 128  # of an entry: all that is used of a loser. A record has a checksum of its own
 MARKS = Path("/dev/shm")
-_HEADER = struct.Struct(">BIQII")  # version, lap, monotonic nanoseconds, length, checksum
-_HEADERS = {1: struct.Struct(">BIQI"), VERSION: _HEADER}
+_HEADER = struct.Struct(">BIQI")  # version, lap, monotonic nanoseconds, length
 _NAME = re.compile(r"(\d+)-\d+\.[01]", re.ASCII)  # process, worker, file
 
 observer: Callable[[], None] | None = None  # a drill sets this in a worker, to learn of each write
@@ -134,7 +131,7 @@ class SpoolWriter:
     def write(self, entry: bytes, now_ns: int) -> bool:
         """To the file of the last `append`. False if that is full, or the write fails."""
         size, offset = len(entry), self._offset
-        header = _HEADER.pack(VERSION, self._lap, now_ns, size, zlib.crc32(entry[:CHECKED_BYTES]))
+        header = _HEADER.pack(VERSION, self._lap, now_ns, size)
         size += _HEADER.size
         try:
             if offset >= FILE_BYTES or os.pwrite(self._descriptors[self._lap & 1], header + entry, offset) != size:
@@ -225,22 +222,18 @@ def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
     """The intact results of one file's latest lap, each with the time at which it was written."""
     offset = 0
     first_lap = None
-    header = _HEADERS.get(content[0] if content else 0)
-    while header and offset + header.size <= len(content):
-        version, lap, written_ns, length, *checksum = header.unpack_from(content, offset)
-        if version != content[0] or first_lap not in (None, lap):
+    while offset + _HEADER.size <= len(content):
+        version, lap, written_ns, length = _HEADER.unpack_from(content, offset)
+        if version != VERSION or first_lap not in (None, lap):
             return
         first_lap = lap
-        offset += header.size + length
-        encoded = content[offset - length : offset]
-        if checksum and checksum[0] != zlib.crc32(encoded[:CHECKED_BYTES]):
-            continue
+        offset += _HEADER.size + length
         try:
-            entry = decode_reply(encoded)
+            entry = decode_reply(content[offset - length : offset])
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             return
         if isinstance(entry, Raised) or (
-            isinstance(entry, Scored) and (entry.record.is_intact() if entry.record else checksum)
+            isinstance(entry, Scored) and (entry.record.is_intact() if entry.record else entry.is_loser)
         ):
             yield written_ns, entry
 

@@ -288,12 +288,12 @@ class Worker:
         if isinstance(outcome, protocol.Raised) and (outcome.is_interrupted or outcome.blames_machine):
             channel.tell(outcome)
             return
-        self._previous = channel.words[HANDING_OVER] = outcome.job
+        self._previous = channel.progress[HANDING_OVER] = outcome.job
         self._spool.append(entry := protocol.encode(outcome))
         if isinstance(outcome, protocol.Raised) or not self._taker.rows.put(entry):
             channel.add(msgspec.Raw(entry))
             channel.flush()
-        channel.words[HANDING_OVER] = NO_JOB
+        channel.progress[HANDING_OVER] = NO_JOB
         may_lead = isinstance(outcome, protocol.Scored) and outcome.fitness * self._sign > floor
         if may_lead and not 0 < self._taker.figures[protocol.NEXT_LOOK] - time.monotonic() < protocol.LEADER_S:
             channel.ring()

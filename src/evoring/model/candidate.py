@@ -104,13 +104,15 @@ def parse_id(text: str) -> bytes:
 
 
 def _normal(value: object, depth_left: int) -> object:
-    """Items that need no change, which are most, get no call of their own. Only a finite fraction leaves a remainder."""
+    """Items that need no change get no call of their own. Only a finite fraction leaves a remainder."""
     if isinstance(value, (list, tuple, dict)):
         if depth_left == 0:
             raise InvalidInput(f"the structure is nested more than {limits.STRUCTURE_DEPTH} deep")
         if not isinstance(value, dict):
             return [
-                item if (type(item) is float and item % 1.0 > 0.0) or type(item) in _PLAIN else _normal(item, depth_left - 1)
+                item
+                if (type(item) is float and item % 1.0 > 0.0) or type(item) in _PLAIN
+                else _normal(item, depth_left - 1)
                 for item in value
             ]
         normal = {}
