@@ -24,7 +24,8 @@ def test_the_spool_is_bounded_and_keeps_an_unbroken_tail(tmp_path, monkeypatch):
     records = write(tmp_path, range(1000))
     salvaged = Spool(tmp_path).salvage()
     assert len(salvaged) > 10 and salvaged == records[-len(salvaged) :]
-    assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 4400
+    entry_bytes = spool._HEADER.size + len(msgspec.msgpack.encode(records[-1]))
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 2 * (2000 + entry_bytes)
 
 
 def test_entries_are_kept_for_seconds(tmp_path, monkeypatch):
