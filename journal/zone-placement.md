@@ -63,6 +63,10 @@ Islands grow with their owner's evaluators, so a peer's share of them follows it
 
 Segments do not follow capacity. `archive.disk_mb` is one budget for every disk, and a segment 48 times as wide would overrun it. So entries and claims are shared equally. A peer answers claims on one core however wide its machine is, and a narrow peer gets no more of them than a wide one.
 
+## The committee
+
+Reads ask 20 of a committee of 24, and every quorum needs 5 of them. Drawn by id, a zone of 45% can have 20 seats by chance, about once in 10,000 rings, and its loss would stop the ring. In a ring of over 40 voters the config now names a committee in which each zone has its share. With six equal zones or more, reads then go on as before while one is down. With fewer they poll the ring until the next epoch passes over that zone. A committee of 30 would spare three zones that pause, but about one random half in 20 would then lack a quorum, so it was not built.
+
 ## Stand-ins
 
 Dealing again whenever a peer goes down would cost every peer those milliseconds at each rumour. So the usual holders depend on the config alone, and a stand-in is the next live peer that restores the second zone. It has no cap of its own. Instead, a zone takes stand-ins only while it has a fifteenth of the live peers, or the first peer of a zone to come back would be offered everything.

@@ -16,13 +16,6 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     demand(run.passed, run.failure)
 
 
-@known("an uneven share", strict=False)
-def test_a_random_scenario_passes():
-    run = simulate(generate(130001357))
-    assert not run.errors, run.errors[0]
-    demand(run.passed, run.failure)
-
-
 @known("a peer idles on the smaller side of a partition that began in a bad network", strict=False)
 def test_a_smaller_side_goes_on_soon_after_a_bad_network():
     run = simulate(generate(8830074))

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.proving.faults import FullDisk
+from evoring.proving.generate import generate
 from evoring.proving.history import Call
 from tests.peer.test_poor_links import SMALL, acknowledged, with_submits
 from tests.peer.watched import calm, evolving, watch
@@ -28,3 +29,7 @@ def test_another_machine_stands_in(full):
     assert seen["islands"] == BIG
     submits = [call for call in run.history.all(Call) if call.operation == "submit" and call.holders]
     assert len(submits) > 40 and [call.holders for call in submits if set(call.holders) <= BIG] == []
+
+
+def test_a_peer_beside_a_machine_with_31_of_35_holds_under_three_shares_of_the_keys():
+    watch(generate(130001357))

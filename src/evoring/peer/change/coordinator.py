@@ -40,6 +40,7 @@ ANSWER_S = 1.5
 ASKERS_AT_ONCE = 100  # a whole wave learns of an epoch together, and its requests would overflow the hub's socket
 STAGGER_S = 0.04
 SLOW_DISK_S = 1.0
+CROWDED_WAIT_S = 2.0
 LONG_DOWN_S = 2.0  # a peer that was wrongly declared down has refuted that by then
 
 
@@ -200,10 +201,22 @@ class Coordinator:
         return True
 
     async def _await_other_leavers(self) -> None:
-        """On slow disks a notice has time for only one removal, which waits a little for those who are nearly done."""
-        ends = now() + self._ctx.store.patience_s
-        while self._has_slow_disks and now() < ends and {Wish.GO, Wish.LEAVE} <= set(self._wishes().values()):
+        """A removal waits a little for those who are nearly done.
+
+        On slow disks a notice has time for only one. On a full core, each slows the hand-over of all the others.
+        """
+        began = now()
+        while self._are_others_leaving() and now() < began + self._wait_for_leavers_s:
             await asyncio.sleep(SPACING_S)
+
+    @property
+    def _wait_for_leavers_s(self) -> float:
+        return self._ctx.store.patience_s if self._has_slow_disks else CROWDED_WAIT_S * self._ctx.health.is_crowded
+
+    def _are_others_leaving(self) -> bool:
+        config, wishes = self._ctx.config, self._wishes()
+        handing_over = (wishes.get(peer) != Wish.GO for peer in self._ctx.members.up & config.everyone - config.staying)
+        return Wish.GO in wishes.values() and (Wish.LEAVE in wishes.values() or any(handing_over))
 
     async def _await_a_lull(self) -> None:
         began, next_step_s = now(), 0.0

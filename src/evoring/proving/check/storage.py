@@ -82,16 +82,22 @@ def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     has_failed = any(process.exit for process in facts.machines.processes)
     if has_failed or facts.epochs.moves or any(each.fault.kind not in HARMLESS for each in facts.conditions.all):
         return
-    share = len({id for disk in disks for id in disk.ids}) * facts.setup.copies / len(disks)
+    segments = {id: facts.segment(id, disk.time) for disk in disks for id in disk.ids}
+    # The first results all become entries, and come from the segments whose owners were first to grant claims.
+    entries = Counter(segments.values())
+    mean_entries, share = len(segments) / len(disks), len(segments) * facts.setup.copies / len(disks)
     setup = facts.setup
     largest = Counter(setup.zones[disk.peer] for disk in disks if setup.zones).most_common(1)
     mean_slots = sum(setup.slots_of(disk.peer) for disk in disks) / len(disks)
     for disk in disks:
         is_needed = any(setup.zones[disk.peer] != zone and size > 3 / 4 * len(disks) for zone, size in largest)
         most = MOST_SHARES_FOR_A_ZONE if is_needed else MOST_SHARES
-        # Ids are hashes, so a count strays from its mean by about its square root.
-        if len(disk.ids) > most * share + 3 * math.sqrt(most * share):
-            yield facts.breach(disk.time, disk.peer, f"holds {len(disk.ids)} entries; its share is {share:.0f}")
+        # A count strays from its mean by about its square root.
+        held = sum(mean_entries / entries[segments[id]] for id in disk.ids)
+        if held > most * share + 3 * math.sqrt(most * share):
+            yield facts.breach(
+                disk.time, disk.peer, f"holds {held:.0f} entries, if segments were even; its share is {share:.0f}"
+            )
         states = STATE_COPIES * max(1.0, setup.slots_of(disk.peer) / mean_slots)
         if (others := len(set(disk.states) - {facts.ids.at(disk.peer, disk.time)})) > most * states:
             yield facts.breach(disk.time, disk.peer, f"holds {others} peers' islands; its share is {states:.3g}")
