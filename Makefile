@@ -2,6 +2,7 @@ PYTHON ?= python3
 VENV ?= .venv
 DIR ?= runs/pitch
 BIN := $(VENV)/bin
+BUILD := pyproject.toml $(wildcard src/evoring/pitch/kernel/*.[ch]) src/evoring/pitch/kernel/build.py
 
 .PHONY: run test known-issues lint
 
@@ -24,10 +25,10 @@ lint: $(VENV)/.installed-dev
 $(BIN)/pip:
 	$(PYTHON) -m venv $(VENV)
 
-$(VENV)/.installed: pyproject.toml | $(BIN)/pip
+$(VENV)/.installed: $(BUILD) | $(BIN)/pip
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[pitch]'
 	touch $@
 
-$(VENV)/.installed-dev: pyproject.toml | $(BIN)/pip
+$(VENV)/.installed-dev: $(BUILD) | $(BIN)/pip
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[pitch,dev]'
 	touch $@ $(VENV)/.installed

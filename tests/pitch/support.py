@@ -13,6 +13,7 @@ DESIGNS = {
     "elman": (0, (Layer("elman", 4),)),
     "gru": (1, (Layer("gru", 4),)),
     "lstm": (3, (Layer("lstm", 4),)),
+    "double": (1, (Layer("lstm", 2), Layer("gru", 3))),
     "stacked": (2, (Layer("gru", 3), Layer("lstm", 2), Layer("elman", 4))),
 }
 

@@ -14,6 +14,7 @@ from evoring.pitch import PitchProblem
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.forecast import forecast_log
 from evoring.pitch.logs.log import read_log
+from evoring.pitch.net.average import change
 from evoring.pitch.net.onnx_graph import to_onnx
 from evoring.pitch.options import LogOptions
 from tests.pitch.test_misreadings import flight, inputs, log
@@ -45,7 +46,7 @@ def test_the_errors_of_a_heading_go_round_the_circle(save, period, lowest):
     assert forecast.errors.model < forecast.errors.persistence / 100
     rows = read.table(network.inputs)[:, None]
     (theirs,) = ReferenceEvaluator(to_onnx(network, {})).run(["change"], {"rows": rows.transpose(1, 0, 2)})
-    assert theirs.T / network.task.change_spread == pytest.approx(network.change(rows), abs=1e-3)
+    assert theirs.T / network.task.change_spread == pytest.approx(change(network, rows), abs=1e-3)
 
 
 def test_a_run_keeps_the_rules_that_it_began_with(save):

@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.pitch.net import onnx_graph, portable
-from evoring.pitch.net.average import Average
-from evoring.pitch.net.design import Layer, Scale
+from evoring.pitch.net.average import Average, change
+from evoring.pitch.net.design import MAX_LAYERS, Layer, Scale
 from evoring.pitch.net.inherit import inherit, initialise
 from evoring.pitch.net.network import Network
+from tests.pitch import reference
 from tests.pitch.support import DESIGNS, network
 
 
@@ -19,14 +20,14 @@ def rows(steps=9, dtype=np.float32):
 
 
 @pytest.mark.parametrize("name", DESIGNS)
-def test_every_gradient_matches_finite_differences(name):
+def test_every_gradient_of_the_reference_matches_finite_differences(name):
     net, rng = network(name, np.float64), np.random.default_rng(2)
-    batch = net.features(rows(dtype=np.float64)), rng.normal(0, 5, (9, 2)), rng.random((9, 2)) < 0.7
-    _, gradient = net.gradient(*batch)
+    batch = reference.features(net, rows(dtype=np.float64)), rng.normal(0, 5, (9, 2)), rng.random((9, 2)) < 0.7
+    _, gradient = reference.gradient(net, *batch)
     for index, weight in enumerate(net.flat.copy()):
         losses = []
         for net.flat[index] in (weight + 1e-6, weight - 1e-6):
-            losses.append(net.gradient(*batch)[0])
+            losses.append(reference.gradient(net, *batch)[0])
         net.flat[index] = weight
         assert gradient[index] == pytest.approx((losses[0] - losses[1]) / 2e-6, rel=1e-5, abs=1e-8), index
 
@@ -35,7 +36,7 @@ def test_every_gradient_matches_finite_differences(name):
 def test_no_prediction_depends_on_a_later_row(name):
     changed = rows()
     changed[6:] += 1
-    before, after = network(name).change(rows()), network(name).change(changed)
+    before, after = change(network(name), rows()), change(network(name), changed)
     assert np.array_equal(before[:6], after[:6])
     assert not np.allclose(before[6], after[6])
 
@@ -43,13 +44,13 @@ def test_no_prediction_depends_on_a_later_row(name):
 @pytest.mark.parametrize("name", DESIGNS)
 def test_a_child_that_only_grows_predicts_as_its_parent(name):
     parent = network(name)
-    layers = (*(replace(layer, size=layer.size + 2) for layer in parent.design.layers), Layer("gru", 2))
+    layers = (*(replace(layer, size=layer.size + 2) for layer in parent.design.layers), Layer("gru", 2))[:MAX_LAYERS]
     design = replace(parent.design, inputs=("AOA", "IAS", "Pitch", "Roll"), lags=parent.design.lags + 1, layers=layers)
     child = Network(design, [Scale(0, 1, 1), *parent.scales[::-1]], parent.task)
     initialise(child, np.random.default_rng(0))
     inherit(child, parent)
     wider = np.concatenate([rows()[..., :1] * 3, rows()[..., ::-1]], axis=2)
-    np.testing.assert_allclose(child.change(wider), parent.change(rows()), atol=1e-5)
+    np.testing.assert_allclose(change(child, wider), change(parent, rows()), atol=1e-5)
 
 
 @pytest.mark.parametrize("damage", [lambda data: data[:-5], lambda data: b"", lambda data: b"\x93\1\2\3"])
@@ -67,7 +68,7 @@ def test_onnx_predicts_the_same_from_raw_rows(tmp_path, name, steps):
     portable.write_onnx(net, tmp_path / "net.onnx")
     session = onnxruntime.InferenceSession(tmp_path / "net.onnx")
     (predicted,) = session.run(["prediction"], {"rows": rows(steps).transpose(1, 0, 2)})
-    np.testing.assert_allclose(predicted.T, rows(steps)[..., 1] + 0.7 * net.change(rows(steps)), atol=2e-5)
+    np.testing.assert_allclose(predicted.T, rows(steps)[..., 1] + 0.7 * change(net, rows(steps)), atol=2e-5)
     assert session.get_modelmeta().custom_metadata_map["inputs"] == '["Roll", "Pitch", "IAS"]'
 
 
@@ -90,7 +91,7 @@ def test_the_numpy_file_is_enough_to_predict(tmp_path):
         update, reset = 1 / (1 + np.exp(-(drive + echo)[:2]))
         state = update * state + (1 - update) * np.tanh(drive[2] + reset * echo[2])
         changes.append(saved["readout"] @ [*features, *state, 1])
-    np.testing.assert_allclose(changes, net.change(rows())[:, 0], atol=1e-5)
+    np.testing.assert_allclose(changes, change(net, rows())[:, 0], atol=1e-5)
 
 
 def test_an_average_is_the_mean_of_its_members_in_every_form(tmp_path):
@@ -100,8 +101,8 @@ def test_an_average_is_the_mean_of_its_members_in_every_form(tmp_path):
     average = Average.decode(Average([one, other]).encode())
     assert average.inputs == ("Roll", "Pitch", "IAS", "AOA")
     raw = np.concatenate([rows(), -3 * rows()[..., :1]], axis=2)
-    expected = (0.7 * one.change(raw[..., :3]) + 2.0 * other.change(raw[..., [2, 3, 1]])) / 2
-    np.testing.assert_allclose(average.change(raw) * average.task.change_spread, expected, atol=2e-5)
+    expected = (0.7 * change(one, raw[..., :3]) + 2.0 * change(other, raw[..., [2, 3, 1]])) / 2
+    np.testing.assert_allclose(change(average, raw) * average.task.change_spread, expected, atol=2e-5)
 
     portable.write_onnx(average, tmp_path / "net.onnx")
     session = onnxruntime.InferenceSession(tmp_path / "net.onnx")

@@ -42,10 +42,11 @@ def test_a_result_repeats_in_another_instance_however_slow_the_machine(problem):
 
 
 def test_a_child_gains_from_the_parent_that_it_names_and_from_no_other(problem):
-    parent = evaluated(problem, SMALL)
-    child = SMALL | {"parent": parent.id, "seed": 1}
+    brief = SMALL | {"effort_s": 0.005}  # with ten times as much, so small a network needs no parent
+    parent = evaluated(problem, brief)
+    child = brief | {"parent": parent.id, "seed": 1}
     orphan = problem.evaluate(child, [])
-    assert problem.evaluate(child, [parent]).fitness > orphan.fitness
+    assert problem.evaluate(child, [parent]).fitness > orphan.fitness + 0.005
     assert problem.evaluate(child, [Candidate("0" * 32, SMALL, 1.0, parent.weights)]) == orphan
 
 

@@ -1,6 +1,8 @@
 """An installed evoring, away from its checkout, runs the main job, serves its dashboard and simulates."""
 
+import os
 import re
+import shutil
 import subprocess
 import sys
 import sysconfig
@@ -23,6 +25,10 @@ def pip(*arguments):
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeypatch, source):
     """The source "git" has pip build its wheel from a fresh clone, which lacks whatever was never committed."""
+    (programs := tmp_path / "programs").mkdir()  # of a machine with no compiler
+    (programs / "git").symlink_to(shutil.which("git"))
+    usual_path = os.environ["PATH"]
+    monkeypatch.setenv("PATH", str(programs))
     if source == "wheel":
         pip("wheel", "--no-deps", "--wheel-dir", tmp_path, CHECKOUT)
         (package,) = tmp_path.glob("*.whl")
@@ -33,6 +39,7 @@ def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeyp
     venv = tmp_path / "venv"
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", venv], check=True)
     pip("--python", venv / "bin/python", "install", "--no-deps", package)
+    monkeypatch.setenv("PATH", usual_path)
     # The dependencies are borrowed. Python reads no .pth file there, so the checkout's own install stays unseen.
     (installed,) = venv.glob("lib/*/site-packages")
     (installed / "dependencies.pth").write_text(sysconfig.get_path("purelib"))

@@ -1,15 +1,19 @@
 """The changelog's upgrade steps, on folders that real processes of a release have made."""
 
+import json
 import os
 import re
 
+import numpy as np
 import pytest
 
+from evoring import Candidate
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
+from evoring.pitch import PitchProblem
 from evoring.results.seal.folders import Folders
-from tests.pitch.support import cells, text
+from tests.pitch.support import cells, text, write_logs
 from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
 
 LAUNCH = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1, "--ids", 0)
@@ -39,6 +43,29 @@ def test_a_pitch_run_goes_on_from_its_search_file(tmp_path, old):
     (search := tmp_path / "search.toml").write_text(f"[problem.options]\nflights = 4\n{SMALL}")
     evoring("run", search, "--peers", 1, "--dir", tmp_path / "ring", env=old)
     assert goes_further(search, tmp_path / "ring").islands.founders == 12
+
+
+def test_a_pitch_run_of_the_numpy_trainer_goes_on_and_its_networks_score_and_predict_as_before(tmp_path, release):
+    old, ring, export = release("c58b34c"), tmp_path / "ring", tmp_path / "export"
+    logs, search = write_logs(tmp_path / "logs"), tmp_path / "search.toml"
+    search.write_text(f'[problem.options]\ndata = "logs"\n{SMALL}'.replace("size = 5", "size = 50"))
+    evoring("run", search, "--peers", 1, "--dir", ring, env=old)
+    evoring("export", "--dir", ring, "--out", export, "--top", 12, env=old)
+    for name, env in (("theirs.csv", old), ("ours.csv", None)):
+        evoring("predict", export, logs / "f0.csv", "--out", tmp_path / name, env=env)
+    ours, theirs = (np.genfromtxt(tmp_path / name, delimiter=",", names=True) for name in ("ours.csv", "theirs.csv"))
+    assert np.isfinite(ours["predicted"]).sum() > 200
+    np.testing.assert_allclose(ours["predicted"], theirs["predicted"], atol=1e-5)
+
+    problem = PitchProblem(**goes_further(search, ring).problem.options | {"data": str(logs)})
+    stored = json.loads((export / "export.json").read_text())["candidates"]
+    assert len(stored) == 12
+    for rank, each in enumerate(stored, 1):
+        assert ask("get", "--dir", ring, each["id"])["fitness"] == each["fitness"]
+        weights = (export / str(rank) / "weights.bin").read_bytes()
+        again = problem.rescore(Candidate(each["id"], each["structure"], 0.0, weights))
+        assert again.fitness == pytest.approx(each["fitness"], abs=1e-6)
+        assert again.metrics == pytest.approx(each["metrics"], abs=1e-6)
 
 
 def test_a_seeded_run_goes_on_and_takes_the_settings_that_the_changelog_advises(tmp_path, old):

@@ -1,6 +1,6 @@
 """What `cost_s` buys: a fixed amount of work, so that a result does not depend on the machine's speed.
 
-Time is estimated from a network's design, never measured. The constants were checked on one core of one machine;
+Time is estimated from a network's design, never measured. The constants were checked on one core with AVX-512;
 elsewhere an evaluation takes longer or shorter, and finds the same.
 """
 
@@ -10,11 +10,12 @@ from evoring.pitch.net.design import Design
 
 MOST_S = 2.0
 _STEPS_FOR_READOUT = 300
-_STEP_S = 0.35e-3
-_LAYER_STEP_S = {"elman": 0.3e-3, "gru": 0.95e-3, "lstm": 1.15e-3}
-_WEIGHT_STEP_S = 0.11e-6
-_FEATURE_STEP_S = 3e-6
-_WINDOW_STEPS = 0.03  # fitting or scoring one window, in training steps
+_STEP_S = 5e-6
+_WEIGHT_STEP_S = 30e-9
+_FEATURE_STEP_S = 0.3e-6
+_UNIT_STEP_S = 0.8e-6
+_WINDOW_S, _WINDOW_STEPS = 0.6e-6, 0.026  # running one window takes both
+_PRODUCT_S = 0.55e-9  # for each pair of the readout's signals, in a window that it is fitted to
 
 
 class Plan(NamedTuple):
@@ -44,9 +45,11 @@ class Effort(NamedTuple):
         """How much training fits beside the validation."""
         effort_s = min(effort_s or self.usual_s, self.most_s)
         step_s = _STEP_S + _WEIGHT_STEP_S * design.weight_count + _FEATURE_STEP_S * design.widths[0]
-        step_s += sum(_LAYER_STEP_S[layer.cell] for layer in design.layers)
-        steps = effort_s / step_s - _WINDOW_STEPS * validation_windows
-        if steps >= _STEPS_FOR_READOUT and design.layers:
-            return Plan(round(steps), 0)
+        step_s += _UNIT_STEP_S * sum(design.widths[1:])
+        window_s = _WINDOW_S + _WINDOW_STEPS * step_s
+        left_s = effort_s - window_s * validation_windows
+        if left_s >= _STEPS_FOR_READOUT * step_s and design.layers:
+            return Plan(round(left_s / step_s), 0)
         readout_windows = min(512, max(96, round(1920 * effort_s)))
-        return Plan(max(2, round(steps - _WINDOW_STEPS * readout_windows)), readout_windows)
+        left_s -= readout_windows * (window_s + _PRODUCT_S * sum(design.widths) ** 2)
+        return Plan(max(2, round(left_s / step_s)), readout_windows)

@@ -73,7 +73,8 @@ def forecast(model: Model, rows: Floats, stretches: Sequence[Stretch]) -> Foreca
                 if len(part):
                     at = time + part[:, 0]
                     new = (time >= part[:, 1]) & (at < end)
-                    predicted[at[new]] = present[at[new]] + model.change(padded[at])[new] * task.change_spread
+                    change = model.change_at(padded, model.inputs, part[:, 0], WINDOW)
+                    predicted[at[new]] = present[at[new]] + change[new] * task.change_spread
     return Forecast(task, present, predicted, actual)
 
 

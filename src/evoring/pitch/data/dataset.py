@@ -4,7 +4,7 @@ All rows lie in one array. A *stretch* is a run of rows of one flight with no ga
 stretch. A network starts each window with no memory, so its first rows only warm it up and are not scored.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Literal, TypeAlias
 
@@ -18,7 +18,6 @@ from evoring.pitch.net.network import Network
 
 WINDOW = 64
 WARM_UP = 12
-_WINDOWS_AT_ONCE = 32  # small enough for the processor's cache
 _ROWS_AT_ONCE = 1024
 
 Split: TypeAlias = Literal["training", "validation", "test"]
@@ -48,8 +47,10 @@ class Dataset:
         self.channels = tuple(layout.channels)
         self._column = {name: column for column, name in enumerate(self.channels)}
         spans = np.array(layout.stretches["training"])
-        self._firsts = spans[:, 0]
-        self._offsets = np.cumsum([0, *(spans[:, 1] - spans[:, 0] - WINDOW - self.task.horizon + 1)])
+        self.firsts = spans[
+            :, 0
+        ]  # of each training stretch; and how many training windows begin before it, then in all
+        self.offsets = np.cumsum([0, *(spans[:, 1] - spans[:, 0] - WINDOW - self.task.horizon + 1)])
 
     def network(self, design: Design) -> Network:
         """A network for these flights, with all weights zero."""
@@ -64,9 +65,9 @@ class Dataset:
 
     def random_windows(self, count: int, rng: np.random.Generator) -> Ints:
         """Training windows, each possible one as likely as any other."""
-        picks = rng.integers(self._offsets[-1], size=count)
-        stretch = np.searchsorted(self._offsets, picks, side="right") - 1
-        return np.stack([self._firsts[stretch] + picks - self._offsets[stretch], np.full(count, WARM_UP)], axis=1)
+        picks = rng.integers(self.offsets[-1], size=count)
+        stretch = np.searchsorted(self.offsets, picks, side="right") - 1
+        return np.stack([self.firsts[stretch] + picks - self.offsets[stretch], np.full(count, WARM_UP)], axis=1)
 
     def spread_between_flights(self, inputs: Sequence[str]) -> Floats:
         """How much each input's mean differs between training stretches."""
@@ -81,18 +82,12 @@ class Dataset:
             means.add(np.where(one.count, one.mean, np.nan)[None])
         return means.spread.astype(np.float32)
 
-    def batch(self, windows: Ints, inputs: Sequence[str], length: int = WINDOW) -> tuple[Floats, Floats, Mask]:
-        """The raw inputs [time, window, input], the target's scaled change, and which rows are scored."""
-        time = np.arange(length)[:, None]
-        at = time + windows[:, 0]
-        target = self.rows[:, self._column[self.task.target]]
+    def changes(self, windows: Ints) -> tuple[Floats, Mask]:
+        """The target's scaled change as [time, window], and which rows are scored."""
+        time = np.arange(WINDOW)[:, None]
+        at, target = time + windows[:, 0], self.rows[:, self._column[self.task.target]]
         change = wrapped(target[at + self.task.horizon] - target[at], self.task.period) / self.task.change_spread
-        rows = self.rows.take(at, axis=0).take([self._column[name] for name in inputs], axis=2)
-        return rows, change, time >= windows[:, 1]
-
-    def batches(self, windows: Ints, inputs: Sequence[str]) -> Iterator[tuple[Floats, Floats, Mask]]:
-        for start in range(0, len(windows), _WINDOWS_AT_ONCE):
-            yield self.batch(windows[start : start + _WINDOWS_AT_ONCE], inputs)
+        return change, time >= windows[:, 1]
 
 
 def tile(stretches: Sequence[Stretch], horizon: int) -> Ints:
@@ -134,7 +129,7 @@ class _Moments:
         missing, counts = np.isnan(values), np.full(values.shape[1], len(values))
         if missing.any():
             values, counts = np.where(missing, 0, values), counts - missing.sum(axis=0)
-        self._sums = self._sums + np.stack([counts, values.sum(axis=0), np.einsum("ij,ij->j", values, values)])
+        self._sums = self._sums + np.stack([counts, values.sum(axis=0), np.square(values).sum(axis=0)])
 
     @property
     def count(self) -> Floats:

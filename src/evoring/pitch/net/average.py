@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from evoring.model.errors import InvalidInput
-from evoring.pitch.arrays import Floats
+from evoring.pitch.arrays import Floats, Ints
 from evoring.pitch.net.network import Network
 
 
@@ -21,9 +21,9 @@ class Average:
     def columns(self, member: Network) -> list[int]:
         return [self.inputs.index(name) for name in member.inputs]
 
-    def change(self, rows: Floats) -> Floats:
-        """As `Network.change`. A member that came from another run has its own `change_spread`."""
-        changes = [each.change(rows[..., self.columns(each)]) * each.task.change_spread for each in self.members]
+    def change_at(self, rows: Floats, channels: Sequence[str], starts: Ints, length: int) -> Floats:
+        """As `Network.change_at`. A member that came from another run has its own `change_spread`."""
+        changes = [each.change_at(rows, channels, starts, length) * each.task.change_spread for each in self.members]
         return np.asarray(np.mean(changes, axis=0) / self.task.change_spread)
 
     def encode(self) -> bytes:
@@ -39,3 +39,10 @@ class Average:
 
 
 Model: TypeAlias = Network | Average
+
+
+def change(model: Model, windows: Floats) -> Floats:
+    """As `change_at`, of raw [time, window, input]."""
+    length, count, inputs = windows.shape
+    rows = windows.transpose(1, 0, 2).reshape(-1, inputs)
+    return model.change_at(rows, model.inputs, np.arange(count) * length, length)

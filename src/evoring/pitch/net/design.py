@@ -1,14 +1,12 @@
 """The shape of a network, and how its inputs are scaled."""
 
 import math
-from collections.abc import Mapping
 from typing import Annotated
 
 import msgspec
 import numpy as np
 from msgspec import Meta
 
-from evoring.pitch.angles import wrapped
 from evoring.pitch.arrays import Floats
 from evoring.pitch.net.cells import CELLS, CellName
 
@@ -88,23 +86,3 @@ class Task(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def same_rate(step_s: float | None, other_s: float | None, within: float = SAME_RATE) -> bool:
     return not (step_s and other_s) or 1 / within < step_s / other_s < within
-
-
-def features(rows: Floats, scales: Floats, lags: int, clip: float, periods: Mapping[int, float] = {}) -> Floats:
-    """From raw [time, batch, input] to [time, batch, (1 + lags) * input]. Missing values count as unremarkable."""
-    mean, spread, step_spread = scales.T
-    steps, batch, inputs = rows.shape
-    result = np.zeros((steps, batch, 1 + lags, inputs), rows.dtype)
-    result[:, :, 0] = _tamed((rows - mean) / spread, clip)
-    differences: Floats = rows[1:] - rows[:-1]
-    for column, period in periods.items():
-        differences[:, :, column] = wrapped(differences[:, :, column], period)
-    differences = _tamed(differences / step_spread, clip)
-    for lag in range(1, min(1 + lags, steps)):
-        result[lag:, :, lag] = differences[: steps - lag]
-    return result.reshape(steps, batch, -1)
-
-
-def _tamed(values: Floats, clip: float) -> Floats:
-    values[np.isnan(values)] = 0
-    return np.clip(values, -clip, clip, out=values)

@@ -17,10 +17,11 @@ PROBE_BIASES = (-2.0, 2.0)  # one probe answers high values of its input, the ot
 
 
 def initialise(network: Network, rng: np.random.Generator) -> None:
+    """The weights are uniform. Normal ones would pass through libm, whose last bit differs between machines."""
     for index, layer in enumerate(network.design.layers):
         for name, gain in (("input", 0.7), ("recurrent", 0.5)):
             weights = network.weights[f"{name}_{index}"]
-            weights[:] = rng.standard_normal(weights.shape, np.float32) * gain / np.sqrt(weights.shape[-1])
+            weights[:] = (rng.random(weights.shape) - 0.5) * (gain * np.sqrt(12 / weights.shape[-1]))
         if index == 0:
             network.weights["input_0"] *= network.design.gains
         if layer.cell == "lstm":

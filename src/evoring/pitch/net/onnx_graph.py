@@ -79,7 +79,7 @@ def _change(graph: _Graph, rows: str, network: Network) -> str:
 
 
 def _features(graph: _Graph, rows: str, network: Network) -> str:
-    """As `design.features`."""
+    """As `cut` in kernel/batch.h."""
 
     def tamed(values: str) -> str:
         return graph.add("Clip", graph.add("Where", graph.add("IsNaN", values), 0.0, values), -clip, clip)

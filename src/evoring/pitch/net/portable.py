@@ -10,7 +10,7 @@ from evoring.model.errors import EvoringError
 from evoring.model.extras import require_pitch_extra
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
-from evoring.pitch.net.average import Average, Model
+from evoring.pitch.net.average import Average, Model, change
 
 FORMAT = 1
 _TOLERANCE = 1e-3  # of the spread of the target's change
@@ -30,7 +30,7 @@ def write_onnx(model: Model, path: Path) -> None:
     graph = to_onnx(model, {name: json.dumps(value) for name, value in _facts(model).items()})
     rows = _probe(model)
     (theirs,) = np.asarray(ReferenceEvaluator(graph).run(["change"], {"rows": rows.transpose(1, 0, 2)}))
-    difference = np.abs(theirs.T / model.task.change_spread - model.change(rows)).max()
+    difference = np.abs(theirs.T / model.task.change_spread - change(model, rows)).max()
     if not difference < _TOLERANCE:
         raise EvoringError(f"the ONNX graph differs from numpy by {difference:.2g} of the target's usual change")
     path.write_bytes(graph)

@@ -1,0 +1,1 @@
+"""Studies of the pitch problem's trainer and of its selection."""
