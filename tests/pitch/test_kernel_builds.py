@@ -1,5 +1,7 @@
 """Other builds of the kernel, and what happens without one."""
 
+import ctypes
+import itertools
 import json
 import os
 import shutil
@@ -29,6 +31,19 @@ def test_the_property_tests_pass_under_the_sanitizers(tmp_path, name):
     environment = {"SANITIZED_KERNEL": str(library), "LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}
     command = [sys.executable, "-m", "pytest", "-qxs", "-p", "no:cacheprovider", "tests/pitch/test_kernel.py"]
     subprocess.run(command, cwd=CHECKOUT, env=os.environ | environment, check=True)
+
+
+def test_the_portable_multiply_add_rounds_once_where_twice_would_differ(tmp_path):
+    """Each product is just short of half of the addend's last bit, by less than a double can show beside the addend."""
+    source = '#include "vector.h"\nfloat add(float a, float b, float c) { return fused(all(a), all(b), all(c))[0]; }'
+    (tmp_path / "add.c").write_text(source)
+    build.compile_to(tmp_path / "add.so", [f"-I{build.FOLDER}", str(tmp_path / "add.c")])
+    add = calls.load(tmp_path / "add.so").add
+    add.restype, add.argtypes = ctypes.c_float, [ctypes.c_float] * 3
+    for addend, bit in ((1 + 2**-23, 2**-23), (2**-127 + 2**-149, 2**-149)):
+        for c, sign in itertools.product((addend, -addend), (1, -1)):
+            a, b = sign * (1 + 2**-23) * 2**-60, (1 - 2**-23) * 2**59 * bit
+            assert add(a, b, c) == c != ctypes.c_float(a * b + c).value
 
 
 def test_it_compiles_for_arm(tmp_path):

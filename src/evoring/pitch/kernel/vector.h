@@ -50,16 +50,25 @@ INLINE Vector clamp(Vector x, float limit) {
 }
 
 #if defined(__x86_64__) && !defined(__FMA__)
-/* a * b + c, rounded once. The product is exact in double precision. The sum is rounded to odd there, which keeps
- * enough of what was lost for the rounding to single precision to come out right. */
-static Vector fused(Vector a, Vector b, Vector c) {
-    typedef double Wide __attribute__((vector_size(8 * LANES)));
-    typedef int64_t WideBits __attribute__((vector_size(8 * LANES)));
-    Wide product = __builtin_convertvector(a, Wide) * __builtin_convertvector(b, Wide);
-    Wide addend = __builtin_convertvector(c, Wide), sum = product + addend, part = sum - product;
-    Wide lost = (product - (sum - part)) + (addend - part);
+typedef double Wide __attribute__((vector_size(8 * LANES)));
+typedef int64_t WideBits __attribute__((vector_size(8 * LANES)));
+#define WIDE(x) __builtin_convertvector(x, Wide)
+
+/* Rounding the sum to odd keeps enough of what was lost for a second rounding to come out right. */
+static __attribute__((noinline)) Vector rounded_with_care(Vector a, Vector b, Vector c) {
+    Wide product = WIDE(a) * WIDE(b), sum = product + WIDE(c), part = sum - product;
+    Wide lost = (product - (sum - part)) + (WIDE(c) - part);
     WideBits inexact = (lost < 0) | (lost > 0), too_large = inexact & ((lost < 0) ^ (sum < 0));
     return __builtin_convertvector((Wide)(((WideBits)sum + too_large) | (inexact & 1)), Vector);
+}
+
+/* a * b + c, rounded once. The product is exact in double precision. Rounding the sum twice can go wrong only if the
+ * first result lies halfway between two floats, and then its last 28 bits are zero. */
+static inline Vector fused(Vector a, Vector b, Vector c) {
+    Wide sum = WIDE(a) * WIDE(b) + WIDE(c);
+    Vector rounded = __builtin_convertvector(sum, Vector);
+    Signed is_doubtful = (__builtin_convertvector((WideBits)sum, Bits) << 4 == 0) & (a != 0) & (b != 0);
+    return __builtin_ia32_movmskps((Vector)is_doubtful) ? rounded_with_care(a, b, c) : rounded;
 }
 #elif defined(__clang__)
 INLINE Vector fused(Vector a, Vector b, Vector c) { return __builtin_elementwise_fma(a, b, c); }
