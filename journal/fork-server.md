@@ -63,6 +63,30 @@ traceback (2.4), the spool's thread and the queue (1.3), and seven smaller steps
 
 A fork copies page tables. With 2 GB in one `bytes` object a replacement took 242 ms, and a bare fork 178. numpy asks for huge pages, and 2 GB of its arrays took 21 ms.
 
+## One interpreter for all slots
+
+With private folders each slot had a server of its own, and each server was a new interpreter. That was worse than 0.3.0, whose evaluator held 17 MB. Now one interpreter, the *nursery*, imports evoring and forks the servers.
+`python -m studies.workers 192 0 0 1`, on 4 cores of a busy VM, one run each:
+
+| 192 evaluators | Until all have loaded | Their CPU by then | Memory of each, after 20,000 results |
+|---|---|---|---|
+| Private folders, an interpreter each | 8.2 s | 27.2 s | 21.5 MB |
+| **Private folders, one nursery** | 1.9 s | 3.2 s | 10.7 MB |
+| One shared load, as for `minimize` and the pitch problem | 0.6 s | 0.5 s | 3.6 MB |
+
+The target of 5 MB is met only by the last. A private slot is three processes, and each pays for the pages in which Python has touched a reference count: 1.6 MB for the server that has not loaded, 3.2 for the one that has, and 3.7 for the worker.
+Letting the nursery do the first one's work would save a seventh, but it would have to tell apart the orphans of all slots. Passing every slot's descriptors to one process at the start needs no protocol, but after `evoring update` each slot would be an interpreter again.
+
+### Sharing data between private slots
+
+This is not built, so a search file's problem still holds its data once for each evaluator. A constructor that maps its data, as `numpy.load(..., mmap_mode="r")` does, shares it through the page cache.
+The obstacle is [a path kept from the load](snapshot.md#one-load-for-each-slot), which leads to the loader's folder. We would try these, in this order:
+
+1. **One path, and a mount namespace for each worker.** The problem is loaded once, at `ROOT/work`. Each fork calls `unshare(CLONE_NEWUSER | CLONE_NEWNS)`, maps its own ids, binds its slot's copy over that path, and enters it again. Every kept path is then right, in native code too, and nothing has to be detected.
+   Files that the load left open must be opened again, as `inheritance.py` does. A trial `unshare` at the start says whether the machine allows it; Docker's default profile and Ubuntu 24.04 do not, and keep one load for each slot. Inside, setuid programs do not work, and other users' files seem to be nobody's.
+2. **One folder until something writes there.** All workers are forks in the loader's folder, and one inotify watch covers it. At the first event every evaluation under way is dropped with its checkpoints, the peer notes on its disk that this snapshot writes, and each slot loads for itself.
+   It needs no privilege, and most problems never write. But it misses writes through a mapping, and a problem that writes only in a rare branch would multiply its memory in the middle of a run.
+
 ## What a replacement forgets
 
 A search of 600 free evaluations, of which 80% failed, took 83 s against 10 s with 0.3.0. One cause was [a wait after each failure](failing-fast.md#what-went-wrong-on-the-way). The other was found by reading: each new worker believed that it had bred nothing, and so chose its children with the

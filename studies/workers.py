@@ -12,10 +12,13 @@ import uvloop
 
 from evoring.evaluate.child import start_workers
 from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.snapshot import with_snapshot
 from evoring.evaluate.surroundings import Surroundings
-from evoring.model.search import ProblemSettings
+from evoring.evaluate.workspace import Workspace
+from evoring.launch.creation import create_run
+from evoring.model.search import ProblemSettings, Search
 from evoring.peer.ports import Evaluate
-from evoring.proving.drill.procfs import Family
+from evoring.proving.drill.procfs import Family, cpu_s
 
 PROBLEM = """
 import os, evoring
@@ -45,19 +48,24 @@ async def each_ms(pool: WorkerPool, structure: bytes, count: int) -> float:
     return 1000 * (time.monotonic() - began) / count
 
 
-async def measure(workers: int = 1, megabytes: int = 0, alone: int = 0) -> None:
+async def measure(workers: int = 1, megabytes: int = 0, alone: int = 0, private: int = 0) -> None:
     with ExitStack() as held:
         home = Path(held.enter_context(tempfile.TemporaryDirectory()))
         (home / "held.py").write_text(PROBLEM)
         settings = ProblemSettings("held:Held", directory=str(home), options={"megabytes": megabytes, "alone": alone})
-        began, processes = time.monotonic(), start_workers(settings, [{}] * workers, held)
+        environment = {}
+        if private:
+            run = with_snapshot(create_run(Search(problem=settings), 1, {}))
+            environment = held.enter_context(closing(Workspace(run))).environment
+        began, processes = time.monotonic(), start_workers(settings, [environment] * workers, held)
         identities = [each.wait_until_loaded() for each in processes]
         print(f"{workers} workers with {megabytes} MB start in {time.monotonic() - began:.2f} s")
+        print(f"they have used {cpu_s(Family().of(os.getpid())[1:])} s of CPU, and hold {memory_mb():.0f} MB")
         pool = held.enter_context(closing(WorkerPool(processes, identities[0], home / "spool")))
         print(f"a result takes {await each_ms(pool, b'1', 20_000):.4f} ms, and they then hold {memory_mb():.0f} MB")
         print(f"a failure and its replacement take {await each_ms(pool, b'0', 20 if alone else 500):.2f} ms")
 
 
-if __name__ == "__main__":  # [WORKERS [MEGABYTES [1, if each is to load for itself]]]
+if __name__ == "__main__":  # [WORKERS [MEGABYTES [1, if each is to load for itself [1, for private folders]]]]
     uvloop.run(measure(*map(int, sys.argv[1:])))
     print(f"putting back takes {10 * timeit.timeit(Surroundings().restore, number=100_000):.2f} µs")

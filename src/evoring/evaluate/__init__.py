@@ -2,7 +2,7 @@
 
 In the ring process: `pool` is the Evaluator port, `jobs` the queue that its workers share, `slot` keeps one worker
 alive, and `verdicts` tells a structure's failure from an outage. `child` is the process, which `spawn` gets from the
-fork `server`, and `probe` loads a problem once. `check` tests workers
+fork `server`, itself a fork of the `nursery`. `probe` loads a problem once. `check` tests workers
 against the run's fitness function, with `samples` and `memory`, and `repeats` puts its evaluations in the history.
 `culprits` holds back submits that crash peers. `clashes` picks the results to repeat if evaluations share a file.
 

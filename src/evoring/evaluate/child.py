@@ -16,7 +16,7 @@ import msgspec
 from evoring.evaluate import protocol, workspace
 from evoring.evaluate.devices import VARIABLES
 from evoring.evaluate.server import STATUS
-from evoring.evaluate.spawn import ForkServer, socket_pair
+from evoring.evaluate.spawn import ForkServer, Nursery, socket_pair
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings
@@ -215,14 +215,16 @@ def start_workers(
 ) -> list[WorkerProcess]:
     """Workers share a server if they have the same GPUs, since a library may note those when it is imported.
 
-    Those with private folders never do, because a loaded problem holds paths into the folder in which it was loaded.
+    Those with private folders share only a nursery, because a loaded problem holds paths into its own folder.
     """
     servers: defaultdict[tuple[str | None, ...], ForkServer] = defaultdict(ForkServer)
+    nurseries: defaultdict[tuple[str | None, ...], Nursery] = defaultdict(Nursery)
     workers: list[WorkerProcess] = []
     held.callback(close_all, workers)
     for environment in environments:
         is_private = settings.has_project and workspace.VARIABLE in environment
-        server = ForkServer() if is_private else servers[tuple(map(environment.get, VARIABLES))]
+        gpus = tuple(map(environment.get, VARIABLES))
+        server = ForkServer(nurseries[gpus]) if is_private else servers[gpus]
         workers.append(WorkerProcess(settings, environment, output, server))
     return workers
 

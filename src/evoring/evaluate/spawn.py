@@ -1,4 +1,4 @@
-"""The client of the fork server; see `server`."""
+"""The clients of the fork server and of its nursery; see `server` and `nursery`."""
 
 import array
 import marshal
@@ -7,32 +7,71 @@ import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 
 FORK_SERVER = "EVORING_FORK_SERVER"  # the path of the socket of a server that is a fork of the caller of `minimize`
 _QUEUE_BYTES = 1024 * 1024  # for the requests that wait while the problem loads; the kernel caps this silently
 
 
-class ForkServer:
-    """Starts a server, as a new interpreter, whenever a worker is wanted and there is none."""
+class Nursery:
+    """Starts a new interpreter whenever a server is wanted and there is none. It ends with its last server."""
 
     def __init__(self) -> None:
+        self._requests: socket.socket | None = None
+        self._servers = 0
+
+    @contextmanager
+    def server(self, descriptors: Sequence[int], environment: Mapping[str, str], output: int) -> Iterator[None]:
+        """Does not wait for the server. `environment` and `output` count only for a new interpreter."""
+        self._servers += 1
+        try:
+            if not _send(self._requests, b"s", descriptors):
+                self._start(environment, output)
+                _send(self._requests, b"s", descriptors)
+            yield
+        finally:
+            self._servers -= 1
+            if not self._servers:
+                self._close()
+
+    def _start(self, environment: Mapping[str, str], output: int) -> None:
+        self._close()
+        self._requests, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        with theirs:
+            process = subprocess.Popen(
+                [sys.executable, "-P", "-u", "-m", "evoring.evaluate.worker_main", str(theirs.fileno())],
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                pass_fds=[theirs.fileno()],
+                process_group=0,
+                env={**os.environ, **environment},
+            )
+        threading.Thread(target=process.wait, name="nursery", daemon=True).start()
+
+    def _close(self) -> None:
+        if self._requests:
+            self._requests.close()
+            self._requests = None
+
+
+class ForkServer:
+    """Starts a server whenever a worker is wanted and there is none."""
+
+    def __init__(self, nursery: Nursery | None = None) -> None:
         self.starts = 0
+        self._nursery = nursery or Nursery()
         self._requests: socket.socket | None = None
         self._held = ExitStack()
 
     def start_worker(self, environment: Mapping[str, str], lifeline: int, output: int, others: Sequence[int]) -> None:
         """Does not wait for the worker. `environment` adds to ours, and all that it prints goes to `output`."""
-        message = [marshal.dumps(dict(environment))]
-        rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [lifeline, output, *others]))]
-        if self._requests:
-            with suppress(ConnectionError):  # the server has died
-                self._requests.sendmsg(message, rights)
-                return
-        self.close()
-        self._requests = self._connect(environment, output)
-        self._requests.sendmsg(message, rights)
+        request = marshal.dumps(dict(environment)), [lifeline, output, *others]
+        if not _send(self._requests, *request):
+            self.close()
+            self._requests = self._connect(environment, output)
+            _send(self._requests, *request)
 
     def close(self) -> None:
         """The server ends after its last worker. A later worker comes from a new one, which loads the problem anew."""
@@ -49,18 +88,19 @@ class ForkServer:
             requests, their_requests = socket_pair(self._held, theirs, socket.SOCK_DGRAM)
             _, owner = socket_pair(self._held, theirs)
             requests.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _QUEUE_BYTES)
-            descriptors = their_requests.fileno(), owner.fileno()
-            server = subprocess.Popen(
-                [sys.executable, "-P", "-u", "-m", "evoring.evaluate.worker_main", *map(str, descriptors)],
-                stdin=subprocess.DEVNULL,
-                stdout=output,
-                stderr=output,
-                pass_fds=descriptors,
-                process_group=0,
-                env={**os.environ, **environment},
+            self._held.enter_context(
+                self._nursery.server([their_requests.fileno(), owner.fileno()], environment, output)
             )
-        threading.Thread(target=server.wait, name="fork server", daemon=True).start()
         return requests
+
+
+def _send(link: socket.socket | None, message: bytes, descriptors: Sequence[int]) -> bool:
+    """Gives False if there is nobody at the other end."""
+    if link:
+        with suppress(ConnectionError):
+            link.sendmsg([message], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", descriptors))])
+            return True
+    return False
 
 
 def socket_pair(

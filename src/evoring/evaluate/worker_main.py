@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
-from evoring.evaluate import problem, protocol
+from evoring.evaluate import nursery, problem, protocol
 from evoring.evaluate.channel import Channel, read_settings
 from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.server import Request, Server
@@ -23,11 +23,10 @@ NICENESS = 10
 
 
 def main() -> None:
-    requests, owner = map(int, sys.argv[1:])
-    del sys.argv[1:]  # user modules may parse arguments on import
-    for descriptor in (requests, owner):
-        os.set_inheritable(descriptor, False)
-    serve(Server(socket.socket(fileno=requests), owner))
+    requests = socket.socket(fileno=int(sys.argv.pop()))  # user modules may parse arguments on import
+    with never_returning():
+        if server := nursery.serve(requests):
+            serve(server)
 
 
 def serve(server: Server, after_fork: Callable[[], None] = lambda: None) -> None:
@@ -102,7 +101,8 @@ def _leave_signals_to_the_peer() -> None:
     Unlike SIG_IGN, a handler does not pass to programs that user code starts, and forks get the default back.
     Until they have it the signals are blocked, or a fork that is terminated at once would live on.
     """
-    defaults = {number: signal.signal(number, note_signal) for number in (signal.SIGTERM, signal.SIGINT)}
+    defaults = {number: signal.signal(number, note_signal) for number in nursery.STOPS}
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, nursery.STOPS)
     thread = threading.local()
 
     def block() -> None:
