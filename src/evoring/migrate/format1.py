@@ -43,7 +43,6 @@ def add_retention(connection: sqlite3.Connection, source: Source) -> None:
     """Format 1 archived all that it kept."""
     if lacks_retention(connection):
         connection.execute(f"ALTER TABLE archive ADD COLUMN retention INTEGER DEFAULT {_ARCHIVED}")
-        connection.execute("DROP INDEX IF EXISTS labels")
 
 
 def split_ledger(connection: sqlite3.Connection, source: Source) -> None:

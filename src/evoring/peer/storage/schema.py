@@ -62,7 +62,8 @@ def create(connection: sqlite3.Connection) -> None:
         return
     for table, columns in _TABLES.items():
         connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")
-    # Lets a start read the archive's labels without touching its weights.
-    connection.execute("CREATE INDEX IF NOT EXISTS labels ON archive (id, fitness, size, label_checksum, retention)")
+    # Lets a start read the archive's labels, and an inventory its refs, without touching its weights.
+    indexed = "id, fitness, size, label_checksum, retention, checksum, digest"
+    connection.execute(f"CREATE INDEX IF NOT EXISTS labels ON archive ({indexed})")
     set_version(connection, VERSION)
     meta.put(connection, FORMAT, VERSION)
