@@ -112,7 +112,9 @@ def main(folder: Path, evaluations: int, entries: int, size: int) -> None:
         try:
             status = [sys.executable, "-m", "evoring", "status", "--dir", str(ring)]
             wait_for(lambda: run.poll() is not None or not subprocess.run(status, capture_output=True).returncode)
-            with Client(ring / "run.toml", re.findall(r"127\.0\.0\.1:\d+", next(ring.rglob("targets/*.json")).read_text())) as client:
+            with Client(
+                ring / "run.toml", re.findall(r"127\.0\.0\.1:\d+", next(ring.rglob("targets/*.json")).read_text())
+            ) as client:
                 wait_for(lambda: client.status().evaluations >= evaluations)
                 for at_once in (1, 16):
                     submit(client, at_once)

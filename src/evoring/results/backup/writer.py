@@ -6,9 +6,9 @@ import shutil
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Collection, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -38,6 +38,7 @@ from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE, 
 from evoring.results.seal.seal import Seal
 
 PACK_BYTES = 16_000_000
+PACKS_AT_ONCE = 4  # that are hashed, written and synced while the next records are read
 WRITE_BYTES = 500_000
 LEAST_USED_SHARE = 0.5  # a pack of which less is still listed is written again
 NO_KEY = "none"  # a run file must have a token
@@ -60,7 +61,8 @@ def writing(path: Path, run: Run) -> Iterator["Writer"]:
                 (path / MARK).write_text('{"holds": "a backup of an evoring run; see `evoring restore --help`"}\n')
             _sweep(path)  # what a killed backup has left may fill the disk
             try:
-                yield Writer(path, run)
+                with ThreadPoolExecutor(PACKS_AT_ONCE) as threads:
+                    yield Writer(path, run, threads)
             finally:
                 _sweep(path)
     except OSError as error:
@@ -71,7 +73,7 @@ def writing(path: Path, run: Run) -> Iterator["Writer"]:
 class Writer:
     """Threads may add records and files at the same time."""
 
-    def __init__(self, path: Path, run: Run) -> None:
+    def __init__(self, path: Path, run: Run, threads: ThreadPoolExecutor) -> None:
         self.added_bytes = 0
         self.history: dict[str, tuple[int, str]] = {}  # the size and the hash of each file
         self.earlier: list[Seal] = []  # of this run
@@ -82,6 +84,7 @@ class Writer:
         self._project: dict[str, str] = {}
         self._unwritten: dict[bytes, bytes] = {}
         self._unwritten_bytes = 0
+        self._threads, self._writes = threads, deque[Future[None]]()
         self._lock = threading.Lock()
         for name in (WHOLE, INCOMPLETE):
             if contents := read_contents(path / name) or read_contents(path / (name + COPY)):
@@ -128,7 +131,9 @@ class Writer:
             board=replace(seal.board, leaders=sorted({*seal.board.leaders, *unheld})),
             history={name: size for name, (size, _) in self.history.items()},
         )
+        self._await_writes()
         self._repack(held)
+        self._await_writes()
         self._write_pack(self._unwritten)
         packs = {pack: number for number, pack in enumerate(sorted({self._places[ref][0] for ref in held}))}
         places = {ref: Place(packs[self._places[ref][0]], *self._places[ref][1:]) for ref in held}
@@ -168,7 +173,17 @@ class Writer:
             if self._unwritten_bytes < PACK_BYTES:
                 return
             full, self._unwritten, self._unwritten_bytes = self._unwritten, {}, 0
-        self._write_pack(full)
+            self._writes.append(self._threads.submit(self._write_pack, full))
+        self._await_writes(but=PACKS_AT_ONCE)
+
+    def _await_writes(self, but: int = 0) -> None:
+        """Raises what they have raised."""
+        while True:
+            with self._lock:
+                if len(self._writes) <= but:
+                    return
+                oldest = self._writes.popleft()
+            oldest.result()
 
     def _write_pack(self, records: dict[bytes, bytes]) -> None:
         pack, offset = self._put(PACKS, records.values()) if records else "", 0
