@@ -144,7 +144,8 @@ class Losses:
         adoptions = [event for event in facts.events("adopted") if event.fields["peer"] == id]
         gone = (each.time for each in facts.epochs.decided.values() if id is not None and each.config.is_former(id))
         settled = min([*(report.time for report in reports), *gone], default=inf)
-        if not due or not self._is_judged or settled + QUIET_S > self._audit or self._may_lack_a_holder(process):
+        until = settled + QUIET_S
+        if not due or not self._is_judged or until > self._audit or self._may_lack_a_holder(process, until):
             return
         self.judged += 1
         if (kept := max((held(each, process) or 0 for each in (*reports, *adoptions)), default=0)) < due:
@@ -152,13 +153,13 @@ class Losses:
             message = f"was lost at {facts.when(process.end)}, and nobody has its islands as they were at {since}"
             yield facts.breach(settled, process.peer, message)
 
-    def _may_lack_a_holder(self, process: Process) -> bool:
+    def _may_lack_a_holder(self, process: Process, until: float) -> bool:
         """In a large ring some disk elsewhere is always being lost. That matters only if it may have held these."""
         facts, lost = self._facts, self._elsewhere(process)
         for time in (process.end - back_s for back_s in (0.001, FRESH_S, REPAIR_S)) if lost else ():
             rule = facts.islands_rule(process, time, STATE_COPIES)
             holders = facts.holders(rule, time, partial(facts.machines.running, begin=time, end=time))
-            has_left = (each.first("left") < inf for peer in holders for each in facts.machines.of_peer[peer])
+            has_left = (each.first("left") < until for peer in holders for each in facts.machines.of_peer[peer])
             if lost.intersection(holders) or any(has_left):
                 return True
         return False
