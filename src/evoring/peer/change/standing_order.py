@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 
 from evoring.model.errors import Unsure
 from evoring.peer.change.coordinator import Coordinator
@@ -27,7 +28,7 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.waiting import now, within
 
 COUNT_EVERY_S = 1.0
-PROBE_S = 1.0  # the least that a probe takes to fail
+AHEAD_S = 4.0  # probes begin so long before the time is up, since they take seconds to fail
 FRESH_S = 4.0  # older answers do not show who is there
 ACTORS = 3  # since machines often die together
 
@@ -41,6 +42,8 @@ class StandingOrder:
         self._gossip = gossip
         self._detector = detector
         self._coordinator = coordinator
+        self._probing: set[int] = set()
+        self._unreached_at: dict[int, float] = ctx.members.by_peer()  # when a probe last failed
 
     async def run(self) -> None:
         ctx, members = self._ctx, self._ctx.members
@@ -51,25 +54,42 @@ class StandingOrder:
             if members.margin >= 0:
                 self._count(rows, min(now() - began, 2 * COUNT_EVERY_S))
             is_due = ctx.run.members.retire_after_s and ctx.config.everyone - members.up
-            if is_due and (acting is None or acting.done()) and ctx.me in itertools.islice(members.staying(0), ACTORS):
-                acting = ctx.spawn(self._act(ctx.run.members.retire_after_s))
+            if is_due and ctx.me in itertools.islice(members.staying(0), ACTORS):
+                overdue = self._review(ctx.run.members.retire_after_s)
+                if overdue and (acting is None or acting.done()):
+                    acting = ctx.spawn(self._act(overdue))
 
     def _count(self, rows: list[MemberState], seconds: float) -> None:
         """A peer that is only silent for this one gains no time."""
         self._ctx.members.add_downtime((row for row in rows if not row.up), seconds)
 
-    async def _act(self, after_s: float) -> None:
+    def _review(self, after_s: float) -> PeerSet:
+        """Probes those whose time is nearly up. Gives those whose time is up, and whom nobody has just reached."""
         ctx, register, members = self._ctx, self._register, self._ctx.members
         if not self._allowed(members.up, register.unretired - members.up):
-            return
+            return peerset.NOBODY
         rows = [members.rows.get(peer) or MemberState(peer, 0, 0, "", "") for peer in register.unretired - members.up]
-        for row in [row for row in rows if row.up]:
-            ctx.spawn(self._declare_down(row))
-        due = [row.peer for row in rows if not row.up and row.down_s + PROBE_S >= after_s]
-        due = list(self._allowed(members.up, peerset.of(due)))
-        reached = await asyncio.gather(*map(self._detector.anyone_reaches, due))
-        overdue = peerset.of(due) - peerset.of(itertools.compress(due, reached))
-        if not (overdue and (replies := await within(FRESH_S, register.quorum_round(thorough=True)))):
+        near = peerset.of(row.peer for row in rows if not row.up and row.down_s + AHEAD_S >= after_s)
+        near = self._allowed(members.up, near)
+        for row in [row for row in rows if (row.up or row.peer in near) and row.peer not in self._probing]:
+            self._probing.add(row.peer)
+            ctx.spawn(self._probe(row))
+        due = (row.peer for row in rows if not row.up and row.down_s >= after_s)
+        silent = (peer for peer in due if now() - self._unreached_at.get(peer, -math.inf) <= FRESH_S)
+        return self._allowed(members.up, peerset.of(silent))
+
+    async def _probe(self, row: MemberState) -> None:
+        """A row that is missing, or was never declared down, would count no time."""
+        is_reached = await self._detector.anyone_reaches(row.peer)
+        self._probing.remove(row.peer)
+        self._unreached_at[row.peer] = -math.inf if is_reached else now()
+        if row.up and not is_reached:
+            self._ctx.members.merge([row.declared_down()])
+            self._gossip.announce(row.declared_down())
+
+    async def _act(self, overdue: PeerSet) -> None:
+        ctx, register, members = self._ctx, self._register, self._ctx.members
+        if not (replies := await within(FRESH_S, register.quorum_round(thorough=True))):
             return
         overdue = overdue & register.unretired - replies.answered - members.up
         if not (overdue := self._allowed(replies.answered, overdue)):
@@ -96,9 +116,3 @@ class StandingOrder:
     def _log(self, retired: PeerSet) -> None:
         for peer in retired:
             self._ctx.log("retired", peer=peer, by="standing order")
-
-    async def _declare_down(self, row: MemberState) -> None:
-        """A row that is missing, or was never declared down, would count no time."""
-        if not await self._detector.anyone_reaches(row.peer):
-            self._ctx.members.merge([row.declared_down()])
-            self._gossip.announce(row.declared_down())
