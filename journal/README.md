@@ -50,6 +50,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The stall rule](stall-rule.md) | A count for each place on the ring; every awaited peer confirms |
 | | [Twins](twins.md), [a bug stops the peer](crash-on-a-bug.md) | The incumbent wins; exit without saving |
 | Trade-offs | [Claims](claims.md) | The owner alone, with no hand-over, and its ids on disk |
+| | [Packed claims](packed-claims.md) | By the batch; the disk and the replicas are used while they prevent repeats |
 | | [The third copy](third-copy.md) | Wait for a holder, unless the other two are neighbours |
 | | [The delta interval](delta-interval.md) | 2 s |
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |

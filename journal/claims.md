@@ -94,4 +94,4 @@ peer's fitness, keep the budget, and remember a whole run" and its parent.
 One real peer ran the space of 200,000 out with 23 repeats. In one drill each of `kestrel-aged` with 5 peers and no faults (slept), holding
 6 million ids took a peer from 89 to 95 MB of memory and from 287 to 334 MB of disk. Small rings are the worst case for memory, since each peer has most of the buckets.
 
-Since then, [silence grants most claims](quiet-peer.md).
+Since then, [silence grants most claims](quiet-peer.md), and [they go by the batch](packed-claims.md).

@@ -1,18 +1,17 @@
 """What a claim costs the whole ring: the breeder, the owner and two more replicas (journal/claims.md).
 
-    python -m studies.claims --rate 150000 --batch 300 --seconds 150
+    python -m studies.claims --rate 150000 --batch 300 --seconds 90
 
 Simulated peers claim random ids beside an idle search, and report them safe after a lag. The figure is this process's
-CPU time, less that of an idle ring. It includes SQLite and the simulator's network, but no sockets or syncs.
+CPU time in the last third of the load. It includes SQLite and the simulator's network, but no sockets or syncs.
 """
 
 import asyncio
-import gc
-import resource
 import time
 from collections import Counter, deque
 from random import Random
 from typing import Any
+from unittest import mock
 
 import cyclopts
 import msgspec
@@ -46,6 +45,18 @@ class Load:
         for node in self.nodes:
             node.claims._settled_claims = lambda peer: self._safe.get(peer, (0, 0))
             node.ctx.spawn(self._breed(node))
+        self.nodes[0].ctx.spawn(self._measure(self.nodes[0].claims.known))
+
+    async def _measure(self, known: Any) -> None:
+        await asyncio.sleep(self._seconds * 2 / 3)
+        began, before = time.process_time(), self.counts["ids"]
+        await asyncio.sleep(self._seconds / 3)
+        counts, cpu_s = self.counts, time.process_time() - began
+        print(
+            f"{cpu_s / (counts['ids'] - before) * 1e6:.2f} us an id. Of {counts['ids']:,}, {counts['refused']:,} were"
+            f" refused and {counts['repeats']:,} granted twice. One peer has {known._recent_ids:,} in memory."
+            f" Forgetting: {known.forgetting}."
+        )
 
     async def _breed(self, node: Any) -> None:
         claimant = Claimant(node.ctx, self._on_verdicts, lambda: False, lambda: 0)
@@ -70,8 +81,9 @@ class Load:
         self.counts["repeats"] += len(self._asked_again.intersection(granted)) if self._again else 0
 
 
-def run(peers: int, seconds: int, claims: Load | None) -> float:
-    """Gives the CPU time."""
+def main(rate: float = 150_000, batch: int = 300, seconds: int = 90, again: float = 0.0, peers: int = 3) -> None:
+    """`rate` is the ring's ids a second, and `again` the share of them that it has had granted before."""
+    claims = Load(peers, rate, batch, again, seconds)
     scenario, replace = load("calm"), msgspec.structs.replace
     scenario = replace(
         scenario,
@@ -79,36 +91,18 @@ def run(peers: int, seconds: int, claims: Load | None) -> float:
         clients=replace(scenario.clients, per_second=0),
         workload=replace(scenario.workload, cost_s=5.0),
         duration_s=BEGIN_S + seconds,
+        settle_s=0,
     )
 
     def make_machine(stage: Any, id: int) -> Machine:
-        machine = Machine(stage, id)
-        if claims:
-            claims.machines.append(machine)
-            if not id:
-                stage.loop.call_later(BEGIN_S, claims.start)
-        return machine
+        claims.machines.append(Machine(stage, id))
+        if not id:
+            stage.loop.call_later(BEGIN_S, claims.start)
+        return claims.machines[-1]
 
-    world.Machine, began = make_machine, time.process_time()  # type: ignore[attr-defined,assignment]
-    try:
+    with mock.patch.object(world, "Machine", make_machine):
         if errors := simulate(scenario).errors:
             raise RuntimeError(errors[0])
-    finally:
-        world.Machine = Machine  # type: ignore[attr-defined]
-    return time.process_time() - began
-
-
-def main(rate: float = 150_000, batch: int = 300, seconds: int = 20, again: float = 0.0, peers: int = 3) -> None:
-    """`rate` is the ring's ids a second, and `again` the share of them that it has had granted before."""
-    idle_s = run(peers, seconds, None)
-    gc.collect()
-    cpu_s = run(peers, seconds, claims := Load(peers, rate, batch, again, seconds)) - idle_s
-    counts, known = claims.counts, claims.nodes[0].claims.known
-    print(
-        f"{cpu_s / counts['ids'] * 1e6:.2f} us an id, of {counts['ids']:,}; {counts['refused']:,} refused and"
-        f" {counts['repeats']:,} granted twice; {known._recent_ids:,} in one peer's memory; has forgotten:"
-        f" {known.has_forgotten}; {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1000} MB with all disks"
-    )
 
 
 if __name__ == "__main__":

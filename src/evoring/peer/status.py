@@ -262,7 +262,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
     yield from signs.outliers
     if forgetting := list(node.progress.flagged(Flag.FORGETS_IDS)):
-        message = "The oldest ids are being forgotten, so their structures may be evaluated again."
+        message = "Older ids are forgotten or not looked up, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
     if up < node.register.copies and members.margin >= 0:
         message = f"Results wait in outboxes until {node.register.copies} peers can be reached."

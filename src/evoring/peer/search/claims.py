@@ -281,7 +281,7 @@ class Claims:
         end, mine = first + len(theirs), self.known.counts_from(first, len(theirs))
         held = self._grants.batches(self._ctx.config) if request.grants_until else ()
         grants = [(grant, ids) for grant, ids in held if first <= next(entries(ids))[0] < request.grants_until]
-        for at in itertools.compress(itertools.count(), map(int.__gt__, mine, theirs)):
+        for at in itertools.compress(itertools.count(), map(int.__gt__, mine, theirs) if mine != theirs else ()):
             with contextlib.suppress(Unsure):
                 tails[first + at] = mine[at], await self.known.tail(first + at, mine[at] - theirs[at])
                 size_bytes += len(tails[first + at][1]) + PAGE_BYTES // 500  # at most so many reads

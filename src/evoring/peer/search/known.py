@@ -93,8 +93,11 @@ class KnownIds:
                 self._changed = True
 
     def counts_from(self, first_bucket: int, buckets: int) -> list[int]:
-        older, recent, span = self._older.get, self._recent.get, range(first_bucket, first_bucket + buckets)
-        return [older(bucket, 0) + len(recent(bucket, b"")) // MARK_BYTES for bucket in span]
+        span = range(first_bucket, first_bucket + buckets)
+        counts = list(map(self._older.get, span, itertools.repeat(0))) if self._older else [0] * buckets
+        for bucket in filter(self._recent.__contains__, span) if self._recent else ():
+            counts[bucket - first_bucket] += len(self._recent[bucket]) // MARK_BYTES
+        return counts
 
     def recent_among(self, ids: Sequence[bytes]) -> list[bytes]:
         marks_of = self._recent.get

@@ -14,6 +14,8 @@ pack = b"".join
 
 
 def unpack(packed: bytes, width: int = ID_BYTES) -> Sequence[bytes]:
+    if len(packed) == width:
+        return (packed,)
     if len(packed) <= (step := AT_ONCE * width):
         return _layout(len(packed) // width, width).unpack(packed)
     return [each for start in range(0, len(packed), step) for each in unpack(packed[start : start + step], width)]
@@ -21,6 +23,8 @@ def unpack(packed: bytes, width: int = ID_BYTES) -> Sequence[bytes]:
 
 def by_segment(config: Config, ids: Iterable[bytes]) -> Iterable[list[bytes]]:
     rest, start = sorted(ids), 0
+    if len(rest) == 1:
+        return (rest,)
     segments: dict[Span, list[bytes]] = {}
     while start < len(rest):
         span = config.span_of(rest[start])
