@@ -207,3 +207,16 @@ async def test_the_pieces_of_a_sender_that_has_gone_are_forgotten():
         await until(lambda: not other.listener.accepted)
         await until(lambda: other.receiver.sweep() or not other.receiver.partial_bytes)
         assert not other.got
+
+
+@on_uvloop
+async def test_a_lone_payload_is_acknowledged_without_a_timer_or_a_datagram_from_its_sender(monkeypatch):
+    async with node() as one, node() as other:
+        one.send(other.address, LARGE)
+        await until(lambda: not one.sender.queued_bytes)  # which has made the connection
+        one.sender.sweep()
+        monkeypatch.setattr(sender._Channel, "_on_timer", lambda *_: None)
+        sent = lose(one, 0, random.Random(0))
+        one.send(other.address, payload := os.urandom(25_000))
+        await until(lambda: not one.sender.queued_bytes)
+        assert other.got[-1] == payload and sent == []

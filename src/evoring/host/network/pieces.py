@@ -7,7 +7,7 @@ repeated on a timer. So a slow link or a paused receiver is never sent a piece t
 Pieces have two carriers, and the receiver does not care which one brought a piece. TCP is the usual one, because the
 kernel then does the work for each packet and controls congestion. But TCP takes every loss for congestion, and all but
 stops where a fifth of the packets are lost. The channel then sends datagrams, in rounds: each acknowledgement names the
-pieces that the receiver wants next. Polls and acknowledgements are always datagrams.
+pieces that the receiver wants next. Acknowledgements are always datagrams, and so is every poll on a timer.
 
 Every piece and poll describes itself, so a receiver that has restarted needs no handshake. Payloads arrive whole, but
 in any order, and one that was not acknowledged may reach a receiver's next process too.

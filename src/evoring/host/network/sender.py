@@ -154,6 +154,7 @@ class _Channel:
         self._short_lead_bytes = 0  # written since the last frame of a long payload
         self._round = 0
         self._round_trip_s = 0.0
+        self._polled_by_tcp_at = -math.inf
         self._received_bytes = 0
         self._silent_s = self._still_s = 0.0  # since the last acknowledgement, and the last that showed progress
         self._timer: asyncio.TimerHandle | None = None
@@ -168,9 +169,12 @@ class _Channel:
         self._count(queue, len(content))
         if self.rounds is None:
             queue.unwritten.append(number)
-            if self._timer is None or self.queued_bytes - len(content) <= SHORT_PAYLOAD_BYTES < self.queued_bytes:
+            was_idle = self._timer is None
+            if was_idle or self.queued_bytes - len(content) <= SHORT_PAYLOAD_BYTES < self.queued_bytes:
                 self._wait()
             self.write()
+            if was_idle:
+                self._poll_behind_the_pieces()
         elif self._timer is None:
             pieces = range(min(pieces_in(len(content)), self.rounds.burst))
             self._send_round(self.rounds, frozenset((number, piece) for piece in pieces))
@@ -253,16 +257,24 @@ class _Channel:
         self._poll()
 
     def _poll(self) -> None:
-        sender, rounds, queues = self._sender, self.rounds, (self.short, self.long)
-        acknowledged = min(next(iter(queue.payloads)) for queue in queues if queue.payloads)
-        head = self.name, sender.own_address, self._round, self._loop.time(), acknowledged
-        if rounds is None:
-            poll = Poll(*head, [], 0, False)
-        else:
-            first, second = queues if self._round % 3 else queues[::-1]  # or short payloads could starve long ones
-            poll = Poll(*head, first.offers() + second.offers(), rounds.burst, rounds.is_lossy)
-        sender.send_datagram(self._address, encode(poll), sender.copies_for(self._address))
+        self._sender.send_datagram(self._address, encode(self._next_poll()), self._sender.copies_for(self._address))
         self._wait()
+
+    def _poll_behind_the_pieces(self) -> None:
+        """A lone payload is then acknowledged while both ends are awake, and the timer wakes neither."""
+        link = self._sender.dialer.links.get(self._address)
+        if link is not None and link.is_writable and self._loop.time() > self._polled_by_tcp_at + TICK_S:
+            self._polled_by_tcp_at = self._loop.time()
+            link.write(encode(self._next_poll()))
+
+    def _next_poll(self) -> Poll:
+        rounds, queues = self.rounds, (self.short, self.long)
+        acknowledged = min(next(iter(queue.payloads)) for queue in queues if queue.payloads)
+        head = self.name, self._sender.own_address, self._round, self._loop.time(), acknowledged
+        if rounds is None:
+            return Poll(*head, [], 0, False)
+        first, second = queues if self._round % 3 else queues[::-1]  # or short payloads could starve long ones
+        return Poll(*head, first.offers() + second.offers(), rounds.burst, rounds.is_lossy)
 
     def _wait(self, at_least_s: float = 0.0) -> None:
         """Each poll that is not answered doubles the wait, up to a tick."""
