@@ -13,8 +13,9 @@ import pytest
 from evoring.host import database as database_module
 from evoring.host.database import Database
 from evoring.host.disk import ThreadedDisk
+from evoring.host.witness import Note, Witness
 from evoring.peer.ports import DiskDamaged, DiskError
-from tests.host.support import on_uvloop
+from tests.host.support import on_uvloop, until
 
 
 def create(connection):
@@ -295,3 +296,13 @@ async def test_a_slow_disk_puts_checkpoints_off(tmp_path, monkeypatch, quick_s, 
             await disk.write(put(number, 4_000_000))
             sizes.append((tmp_path / "peer.db-wal").stat().st_size)
     assert least_mb < max(sizes) / 1e6 < most_mb
+
+
+@on_uvloop
+async def test_a_note_is_written_by_itself_and_does_not_hurry_a_patient_write(tmp_path):
+    async with a_disk(tmp_path) as disk:
+        patient = disk.write(create, commit_delay_s=60)
+        disk.note(b"noted", False)
+        await until(lambda: Witness(tmp_path).read() == Note(False, b"noted"))
+        assert await disk.read(lambda connection: connection.execute("SELECT 1 FROM sqlite_master").fetchall()) == []
+        assert not patient.done() and not disk._writer.waiting

@@ -25,7 +25,7 @@ MOST_WAITING = 10_000
 
 
 class _Request(NamedTuple):
-    kind: Literal["read", "write", "rebuild", "note", "after"]
+    kind: Literal["read", "write", "rebuild", "after"]
     work: Any
     future: asyncio.Future[Any]
 
@@ -46,6 +46,11 @@ class _Worker:
     def give(self, requests: list[_Request]) -> None:
         self._count(len(requests))
         self._batches.put(requests)
+
+    def nudge(self) -> None:
+        """Has the thread run a batch, be it an empty one."""
+        if self._batches.empty():
+            self._batches.put([])
 
     def answer(self, requests: list[_Request], outcomes: list[Outcome]) -> None:
         """The thread calls this."""
@@ -102,6 +107,8 @@ class ThreadedDisk:
         self._loop = asyncio.get_running_loop()
         self._database = Database(path, prepare, row_bytes, hooks)
         self._witness = Witness(path.parent)
+        self._note: Note | None = None  # the latest
+        self._noted: Note | None = None  # the last that the thread has taken
         self._held: list[_Request] = []
         self._release: asyncio.Handle | None = None
         self._release_at = float("inf")
@@ -126,7 +133,10 @@ class ThreadedDisk:
         await self._hold(_Request("rebuild", salvage, self._loop.create_future()), 0.0)
 
     def note(self, content: bytes, is_saved: bool) -> None:
-        self._hold(_Request("note", Note(is_saved, content), self._loop.create_future()), 0.0)
+        """Nobody waits for a note, so the thread does not wake the loop for it. Only the latest is written."""
+        if (note := Note(is_saved, content)) != self._note:
+            self._note = note
+            self._writer.nudge()
 
     async def last_note(self) -> bytes | None:
         note = await self._after_the_writes(self._witness.read)
@@ -184,10 +194,10 @@ class ThreadedDisk:
             self._reader.answer([request], [self._database.read(request.work)])
 
     def _run_writes(self, requests: list[_Request]) -> None:
-        if notes := [request for request in requests if request.kind == "note"]:
-            self._witness.write(notes[-1].work)
-            self._writer.answer(notes, [Outcome()] * len(notes))
-        for kind, group in groupby((each for each in requests if each.kind != "note"), key=lambda each: each.kind):
+        if (note := self._note) and note is not self._noted:
+            self._witness.write(note)
+            self._noted = note
+        for kind, group in groupby(requests, key=lambda each: each.kind):
             alike = list(group)
             works = [request.work for request in alike]
             if kind == "write":
@@ -198,7 +208,8 @@ class ThreadedDisk:
             else:
                 outcomes = [Outcome(action()) for action in works]
             self._writer.answer(alike, outcomes)
-        self._database.checkpoint_if_due()
+        if requests:
+            self._database.checkpoint_if_due()
 
 
 def _settle(requests: list[_Request], outcomes: list[Outcome]) -> None:
