@@ -6,7 +6,10 @@ import ctypes
 import faulthandler
 import gc
 import signal
+import time
 from collections.abc import Callable, Iterator
+
+from evoring.peer.ports import until_tick
 
 EVERY_S = 10.0
 COLLECT_EVERY_S = 60.0
@@ -61,7 +64,7 @@ def _repeating(chore: Callable[[], object], every_s: float) -> Iterator[None]:
     def repeat() -> None:
         nonlocal timer
         chore()
-        timer = asyncio.get_running_loop().call_later(every_s, repeat)
+        timer = asyncio.get_running_loop().call_later(until_tick(time.time(), every_s, min(every_s, 1.0)), repeat)
 
     repeat()
     try:

@@ -22,7 +22,7 @@ class Admission:
     def __init__(self, uplink: Uplink) -> None:
         self._uplink = uplink
         self._latest: SavedState | None = None
-        self._lacking: dict[int, tuple[Manifest, int]] = {}  # by holder: its version, and the bytes that it lacks
+        self._gained: dict[bytes, tuple[int, int]] = {}  # by ref, oldest first: the step that brought it, and its size
         self._results = self._result_bytes = 0.0  # sums in which the earlier ones fade
         self._admitted = 0  # made or under way, when last asked
         self._in_the_bucket = 0.0
@@ -31,11 +31,16 @@ class Admission:
     def note_version(self, state: SavedState) -> None:
         """An evaluation adds one candidate at most. The others are migrants, which come whatever this peer does."""
         before, self._latest = self._latest, state
-        self._lacking = {}
-        if before and (results := state.manifest.version.evaluations - before.manifest.version.evaluations) > 0:
+        if before is None:
+            return
+        version, changes = state.manifest.version, state.manifest.changes_since(before.manifest)
+        for ref in changes.lost | changes.gained:
+            self._gained.pop(ref, None)
+        sizes = {ref: len(state.records[ref].body) for ref in changes.gained}
+        self._gained |= {ref: (version.step, size) for ref, size in sizes.items()}
+        if (results := version.evaluations - before.manifest.version.evaluations) > 0:
             self._results = KEPT_SHARE * self._results + results
-            largest = sorted(_sizes_gained(before.manifest, state))[-results:]
-            self._result_bytes = KEPT_SHARE * self._result_bytes + sum(largest)
+            self._result_bytes = KEPT_SHARE * self._result_bytes + sum(sorted(sizes.values())[-results:])
 
     def room(self, admitted: int, copies: dict[int, Manifest]) -> float:
         """`copies` has the version of each holder that must keep up."""
@@ -47,14 +52,13 @@ class Admission:
         self._admitted, self._asked_at = admitted, now()
         if not each_bytes:
             return math.inf
-        backlog_bytes = sum(self._lacking_bytes(*each) for each in copies.items()) + self._in_the_bucket * each_bytes
+        backlog_bytes = sum(map(self._lacking_bytes, copies.values())) + self._in_the_bucket * each_bytes
         return (max(BACKLOG_S * bytes_per_s, LEAST_BACKLOG_BYTES) - backlog_bytes) // each_bytes + 1
 
-    def _lacking_bytes(self, holder: int, copy: Manifest) -> int:
-        if holder not in self._lacking or self._lacking[holder][0] is not copy:
-            self._lacking[holder] = copy, sum(_sizes_gained(copy, self._latest)) if self._latest else 0
-        return self._lacking[holder][1]
-
-
-def _sizes_gained(base: Manifest, state: SavedState) -> list[int]:
-    return [len(state.records[ref].body) for ref in state.manifest.changes_since(base).gained]
+    def _lacking_bytes(self, copy: Manifest) -> int:
+        lacking_bytes, copied = 0, copy.version.step
+        for step, size_bytes in reversed(self._gained.values()):
+            if step <= copied:
+                break
+            lacking_bytes += size_bytes
+        return lacking_bytes
