@@ -50,6 +50,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The stall rule](stall-rule.md) | A count for each place on the ring; every awaited peer confirms |
 | | [Twins](twins.md), [a bug stops the peer](crash-on-a-bug.md) | The incumbent wins; exit without saving |
 | Trade-offs | [Claims](claims.md) | The owner alone, with no hand-over, and its ids on disk |
+| | [Packed claims](packed-claims.md) | By the batch; the disk and the replicas are used while they prevent repeats |
 | | [The third copy](third-copy.md) | Wait for a holder, unless the other two are neighbours |
 | | [The delta interval](delta-interval.md) | 2 s |
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |
@@ -85,6 +86,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Search quality](search-quality.md) | The policy's rules, and every target for the search with its result |
 | | [Migration](migration.md) | The first policy: selection, draws and sheltered islands |
 | | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, and a charge for each input |
+| | [Pitch's kernel](pitch-kernel.md) | One small module in C, with the same bits on every processor |
 | | [Pitch's training](pitch-training.md) | Effort grows with each generation; an average whose errors cancel |
 | | [Reading logs](csv-library.md), [clocks](clocks.md) | polars; a name nominates a clock, and its values decide |
 | | [Columns that change](changing-columns.md) | A row's true width, and series that go on in another column |

@@ -3,7 +3,7 @@
 In the ring process: `pool` is the Evaluator port, and `jobs` the queue that its workers share. `slot` keeps one worker
 alive, with what the slots have in `common`. `outcomes` hands its `replies` to the peer, `doubts` settles those that it
 keeps back, and `verdicts` tells a structure's failure from an outage. `child` is the process, which `spawn` gets from
-the fork `server`, and `probe` loads a problem once. `check` tests workers, through `requests`,
+the fork `server`, itself a fork of the `nursery`. `probe` loads a problem once. `check` tests workers, by `requests`,
 against the run's fitness function, with `samples` and `memory`, and `repeats` puts its evaluations in the history.
 `culprits` holds back submits that crash peers. `clashes` picks the results to repeat if evaluations share a file.
 
