@@ -106,7 +106,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         settings=config.settings,
         since_improvement_s=stall.seconds(node.progress.elapsed_s) if run_state.best else None,
         evaluations_since_improvement=stall.evaluations if run_state.best else None,
-        lineages=len(signs.open_lineages) + signs.lineages,
+        lineages=len(signs.heads) + signs.lineages,
         success_share=signs.successes / signs.breeders / 1000 if signs.breeders else None,
         pruned=total.pruned,
         former_recovered=former.recovered,

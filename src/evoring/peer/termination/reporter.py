@@ -111,7 +111,6 @@ class ProgressReporter:
         last = self._progress.rows.get(ctx.me)
         was_stuck = last is not None and last.stuck and last.evaluations == state.evaluations
         islands = state.islands
-        lineages = [head.lineage for head in islands.heads()]
         vitals, build = ctx.history.vitals()
         self._progress.builds = self._progress.builds | {vitals.build: build}
         pinned_bytes = max((segment.pinned_bytes for segment in self._archive.segments.values()), default=0)
@@ -138,8 +137,7 @@ class ProgressReporter:
             waits=breeder.waits_for_a_save,
             infeasible=state.infeasible,
             forgets_ids=self._known.forgetting,
-            open_lineage=int(f"1{lineages[0][:7]}", 16) if lineages else 0,
-            sheltered_lineages=len(set(lineages)) - bool(lineages),
+            lineages=tuple({int(head.lineage[:7] or "0", 16) for head in islands.heads()}),
             successes=None if islands.success_share is None else round(1000 * islands.success_share),
             vitals=msgspec.structs.replace(vitals, evaluators=max(1, breeder.slots)),
             per_hour=0 if self._termination.done else self._rate.per_hour(),

@@ -42,7 +42,7 @@ class Row(Message, frozen=True, gc=False):
     http: str = ""
     state_time: int = 0  # these two are of its last start, if that lost work
     lost_evaluations: int = 0
-    open_lineage: int = 0  # a digest of the one that heads its open island; 0: none
+    open_lineage: int = 0  # this and the next are no longer used
     sheltered_lineages: int = 0
     successes: int | None = None  # in a thousand recent children
     tally: tuple[int, int] = (0, 0)  # no longer used
@@ -57,6 +57,7 @@ class Row(Message, frozen=True, gc=False):
     cells_held: tuple[Cells, ...] = ()  # for this and the next, see `archive.losses`
     doubts_its_segment: bool = False
     entries_at_risk: int = 0  # whose known copies are in one zone
+    lineages: tuple[int, ...] = ()  # digests of those that head its islands
 
     @property
     def totals(self) -> Totals:

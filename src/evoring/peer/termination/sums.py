@@ -76,8 +76,8 @@ class Signs(Message, frozen=True):
     missing_copies: int = 0
     missing_files: int = 0
     entries_at_risk: int = 0
-    lineages: int = 0  # besides the next
-    open_lineages: tuple[int, ...] = ()
+    lineages: int = 0  # of the whole ring; a group lists them instead
+    heads: tuple[int, ...] = ()
     successes: int = 0  # in a thousand children of each of the next
     breeders: int = 0
     in_flight: tuple[InFlight, ...] = ()
@@ -98,8 +98,7 @@ class Signs(Message, frozen=True):
             missing_copies=sum(row.missing_copies for row in live),
             missing_files=sum(row.missing_files for row in live),
             entries_at_risk=sum(row.entries_at_risk for row in live),
-            lineages=sum(row.sheltered_lineages for row in live),
-            open_lineages=tuple(sorted({row.open_lineage for row in live} - {0})),
+            heads=tuple(sorted({lineage for row in live for lineage in row.lineages})),
             successes=sum(successes),
             breeders=len(successes),
             in_flight=tuple(each for row in live for each in row.in_flight),
@@ -108,9 +107,8 @@ class Signs(Message, frozen=True):
 
     @classmethod
     def sum(cls, groups: Sequence["Signs"]) -> "Signs":
-        """Of the whole ring. The open lineages are counted here, so that no list of them goes to every peer."""
+        """Of the whole ring. The lineages are counted here, so that no list of them goes to every peer."""
         flags = {flag: peerset.union(each.flags.get(flag, b"") for each in groups) for flag in Flag}
-        open_lineages = {lineage for each in groups for lineage in each.open_lineages}
         return cls(
             flags={flag: peers for flag, peers in flags.items() if peers},
             fewest_evaluations=min((each.fewest_evaluations for each in groups), default=0),
@@ -120,7 +118,7 @@ class Signs(Message, frozen=True):
             missing_copies=sum(each.missing_copies for each in groups),
             missing_files=sum(each.missing_files for each in groups),
             entries_at_risk=sum(each.entries_at_risk for each in groups),
-            lineages=sum(each.lineages for each in groups) + len(open_lineages),
+            lineages=len({lineage for each in groups for lineage in each.heads}),
             successes=sum(each.successes for each in groups),
             breeders=sum(each.breeders for each in groups),
             in_flight=tuple(one for each in groups for one in each.in_flight),
