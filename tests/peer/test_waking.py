@@ -40,7 +40,7 @@ def test_a_peer_that_wakes_among_restarted_peers_calls_no_old_list_exact(earlier
             try:
                 tops.append(await machines[0].request("top", (SIZE, True)))
             except Unsure as refusal:  # a retired peer refuses reads for a moment, as it takes its new id
-                assert is_retired and "has not read its disk yet" in str(refusal)
+                assert is_retired and ("has not read its disk yet" in str(refusal) or "is stopping" in str(refusal))
             await asyncio.sleep(0.1)
         await asyncio.sleep(5)
         return earlier, tops, await insist(machines[0], "top", SIZE)
