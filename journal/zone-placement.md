@@ -38,7 +38,7 @@
 - **Rendezvous hashing** moves little, but three draws for each peer are too few to even out. It takes quadratic time, about 20 ms at 200 peers.
 - **The capped sweep** was chosen. A full disk or a swamped peer lasts, while a move is paid once. At 4,000 peers it takes 25 to 45 ms for the entries, and 25 to 35 ms for the islands. An epoch that changes only votes or settings reuses the last.
 
-Its price is in the last column. The cap falls as the ring grows, so now and then many peers have room for one segment less, and one join moves many copies. From 1,000 to 2,000 peers in three zones a join moved 2.3 shares on average and 186 at worst. In 80/10/10 it was 19 and 324, since the small zones are nearly full. The old copies stay as spares, so a ring whose size goes back and forth does not move the entries again.
+Its price is in the last column. The cap falls as the ring grows, so now and then many peers have room for one segment less, and one join moves many copies. Before large sets were dealt first, from 1,000 to 2,000 peers in three zones a join moved 2.3 shares on average and 186 at worst. In 80/10/10 it was 19 and 324, since the small zones are nearly full. The old copies stay as spares, so a ring whose size goes back and forth does not move the entries again.
 
 A table of holders in the config, changed as little as possible, would move less. It was not built: every wave of leavers would put a row for each member into the proposal, where it now puts a bit.
 
@@ -57,9 +57,23 @@ Mean shares moved by 15 joins of a ring of 300. These short samples miss most of
 - **Dithered caps failed.** Giving each peer a cap up to 12% lower spreads the bursts over all joins. But the lost slack raised the mean at 1,500 peers from 1.4 to 4.9 ("Try slack, a bounded look-ahead and dithered caps in the placement").
 - A wide segment could find every peer a little too full, and then loaded one 1.77 times. Dealing large sets first mended that. The first guess, that only sets of twice the mean mattered, changed nothing.
 
+## On real peers
+
+48 peers with slept evaluations shared 4 cores, and joined in random order. After 3,000 submits one zone's processes and disks were destroyed. Each row is one run. Where a zone had half of the peers or more, `recover` followed.
+
+| Zones | Acknowledged entries lost | Leaders, islands | History rows lost, and those over 15 s old |
+|---|---|---|---|
+| 2 | 0 of 5,289 | None | 326, 0 |
+| 3 | 0 of 5,172 | None | 12, 0 |
+| 6 | 0 of 5,248 | None | 34, 0 |
+| 38, 5 and 5 peers; the 38 are lost | 0 of 5,214 | None | 124, 0 |
+| 3, after every machine was drained and replaced | 0 of 3,772 | None | 150, 0 |
+
+The first runs lost 269 to 3,258 old rows of the history. A file has two copies, its writer's and one other, and the other could be in the writer's zone. The unit test had asked for three copies. It now asks for two as well.
+
 ## Capacity
 
-Islands grow with their owner's evaluators, so a peer's share of them follows its own. In rings of 4- and 192-core peers no narrow peer holds a wide one's islands, unless there are fewer than four wide peers, or the only other zone has none. A history file goes to a member that is drawn by capacity, and to the holders of that member's islands. Hubs go to peers that are at least as wide as the one with the median evaluator.
+The bytes that islands send grow with their owner's evaluators, so a peer's share of them follows its own. Their size at rest does not, and is not capped: a few wide peers that are the only other zone of many narrow ones store all their islands. In rings of 4- and 192-core peers no narrow peer holds a wide one's islands, unless there are fewer than four wide peers, or the only other zone has none. A history file goes to a member that is drawn by capacity, and to the holders of that member's islands. Hubs go to peers that are at least as wide as the one with the median evaluator.
 
 Segments do not follow capacity. `archive.disk_mb` is one budget for every disk, and a segment 48 times as wide would overrun it. So entries and claims are shared equally. A peer answers claims on one core however wide its machine is, and a narrow peer gets no more of them than a wide one.
 

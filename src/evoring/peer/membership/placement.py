@@ -5,8 +5,8 @@ and that stays within 1.5 times its share. A set that is still in a single one t
 may load a peer further, up to a ceiling. So it spans two zones unless one zone has nearly all the peers. A third is
 taken only if it is nearby. journal/zone-placement.md compares other ways.
 
-Every disk has the same budget for entries, so peers get equal shares of the key space. Islands grow with their owner's
-capacity, and a peer's share of them follows its own. `holders` says who stands in for a peer that is down.
+Every disk has the same budget for entries, so peers get equal shares of the key space. Islands change as fast as their
+owner evaluates, so a peer's share of them follows its capacity. `holders` says who stands in for a peer that is down.
 """
 
 import bisect
