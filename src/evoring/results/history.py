@@ -2,8 +2,10 @@
 
 import os
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from operator import attrgetter
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -33,7 +35,6 @@ COLUMNS = {
     "structure": str,
     "metrics": str,
 }
-_CSV_LINE = ",".join(["%s"] * len(COLUMNS)) + "\r\n"
 Writer = Callable[[History, Path], None]
 
 
@@ -85,16 +86,20 @@ def inert(json: str) -> str:
 
 
 def _write_csv(history: History, path: Path) -> None:
-    """The csv module would take half of the time, and only three columns can need quotes."""
+    """Column by column: Python takes longer to spell one float than msgspec takes for ten."""
     with path.open("w", newline="", encoding="utf-8") as file:
         file.write(",".join(COLUMNS) + "\r\n")
         for batch in history.batches():
-            rows = _cells(batch, _quoted, lambda error: _quoted(_encode(error).decode()), absent="")
-            file.write("".join([_CSV_LINE % row for row in rows]))
+            columns = _columns(batch, _quoted)
+            for name in (name for name, kind in COLUMNS.items() if kind is not str):
+                columns[name] = _encode(columns[name])[1:-1].decode().replace("null", "").split(",")
+            columns["error"] = ["" if each is None else _quoted(_encode(each).decode()) for each in columns["error"]]
+            file.write("\r\n".join(map(",".join, zip(*columns.values(), strict=True))) + "\r\n")
 
 
 def _quoted(json: str) -> str:
-    return '"' + inert(json).replace('"', '""') + '"'
+    """Each of several documents, if NUL is between them."""
+    return '"' + inert(json).replace('"', '""').replace("\0", '"\0"') + '"'
 
 
 def _write_parquet(history: History, path: Path) -> None:
@@ -105,29 +110,21 @@ def _write_parquet(history: History, path: Path) -> None:
     polars.DataFrame(schema=COLUMNS).write_parquet(parts[0])
     for batch in history.batches():
         parts.append(path.with_name(f"part-{len(parts)}"))
-        polars.DataFrame(list(_cells(batch, str, str)), schema=COLUMNS, orient="row").write_parquet(parts[-1])
+        polars.DataFrame(_columns(batch, str), schema=COLUMNS).write_parquet(parts[-1])
     polars.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
 
 
-def _cells(
-    batch: list[Evaluation], json: Callable[[str], str], text: Callable[[str], str], absent: str | None = None
-) -> Iterator[tuple[object, ...]]:
-    for row in batch:
-        yield (
-            row.id,
-            absent if row.fitness is None else row.fitness,
-            " ".join(row.parents),
-            row.peer,
-            row.time,
-            row.cost_s,
-            row.number,
-            row.lineage,
-            row.purpose,
-            row.outcome,
-            absent if row.error is None else text(row.error),
-            json(str(row.structure_json, "utf-8", "replace")),
-            json(_encode(row.metrics).decode()),
-        )
+def _columns(batch: list[Evaluation], spell_json: Callable[[str], str]) -> dict[str, list[Any]]:
+    """A column of JSON is spelt in one piece, with NUL, which no JSON contains, between its cells."""
+
+    def spelt(documents: Iterable[bytes]) -> list[str]:
+        return spell_json(b"\0".join(documents).decode(errors="replace")).split("\0")
+
+    fields = {name: "structure_json" if name == "structure" else name for name in COLUMNS}
+    columns = {name: list(map(attrgetter(field), batch)) for name, field in fields.items()}
+    columns["parents"] = list(map(" ".join, columns["parents"]))
+    columns["structure"], columns["metrics"] = spelt(columns["structure"]), spelt(map(_encode, columns["metrics"]))
+    return columns
 
 
 _encode = msgspec.json.Encoder().encode
