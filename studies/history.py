@@ -112,7 +112,7 @@ async def fill(folder: Path, peer: int, structures: list[bytes], metrics: dict[s
         job = Evaluate.one(number, id, structure, tuple(rng.choices(members, k=2) if members else ()), peer=peer)
         log.add(job, Evaluated(number, [record.fitness], [origin.time], [rng.random()], {0: {**figures}}, {}), number)
         members = [*members[-799:], record] if number % 4 == 0 else members
-        if number % 1000 == 0:
+        if number % 50 == 0:  # small blocks, as at the pitch problem's pace
             await log.sizes()
     log.close()
 

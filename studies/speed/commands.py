@@ -1,8 +1,8 @@
 """Times the commands that read a run, and submits, and checks their answers.
 
-    python studies/speed/commands.py EVALUATIONS ENTRIES WEIGHTS_BYTES
+    python studies/speed/commands.py EVALUATIONS ENTRIES WEIGHTS_BYTES [SLEPT_MS]
 
-It uses only what users have, so the Python of any release can run it. Three peers search a function that costs nothing.
+It uses only what users have, so the Python of any release can run it. Three peers search a trivial function.
 """
 
 import csv
@@ -24,19 +24,20 @@ from typing import Any
 from evoring import Client
 
 PROBLEM = """
-import hashlib
+import hashlib, time
 from evoring import Result
 
 class Problem:
-    def __init__(self, size): self.size = size
+    def __init__(self, size, cost_s): self.size, self.cost_s = size, cost_s
     def random(self, rng): return [rng.uniform(-5, 5) for _ in range(5)]
     def breed(self, parents, rng): return [x + rng.gauss(0, 0.3) for x in parents[0].structure]
     def evaluate(self, xs, parents):
+        if self.cost_s: time.sleep(self.cost_s)
         weights = hashlib.sha256(repr(xs).encode()).digest() * (self.size // 32)
         return Result(-sum(x * x for x in xs), weights, {"first": xs[0]})
 """
 SEARCH = """
-problem = {{factory = "quick:Problem", options = {{size = {size}}}}}
+problem = {{factory = "quick:Problem", options = {{size = {size}, cost_s = {cost_s}}}}}
 islands = {{count = 1, population = 50}}
 archive = {{size = {entries}, disk_mb = 2000}}
 """
@@ -103,10 +104,10 @@ def wait_for(condition: Callable[[], object]) -> None:
         time.sleep(0.3)
 
 
-def main(folder: Path, evaluations: int, entries: int, size: int) -> None:
+def main(folder: Path, evaluations: int, entries: int, size: int, slept_ms: int = 0) -> None:
     (project := folder / "project").mkdir()
     (project / "quick.py").write_text(PROBLEM)
-    (project / "search.toml").write_text(SEARCH.format(size=size, entries=entries))
+    (project / "search.toml").write_text(SEARCH.format(size=size, entries=entries, cost_s=slept_ms / 1000))
     command = ["run", project / "search.toml", "--dir", ring := folder / "ring", "--peers", 3, "--keep-serving"]
     with subprocess.Popen([sys.executable, "-m", "evoring", *map(str, command)], stdout=subprocess.DEVNULL) as run:
         try:

@@ -36,6 +36,7 @@ class FakeApi:
 
     def __init__(self, peers=600, entries=20):
         self.peers = peers
+        self.is_finished = False
         self.calls = []
         self.error = None
         self.delay_s = 0

@@ -229,6 +229,15 @@ def test_costly_requests_beyond_their_share_are_refused(monkeypatch):
     assert (statuses[0], statuses[-1]) == (200, 429)
 
 
+def test_clients_get_the_most_only_while_the_run_is_finished(monkeypatch):
+    monkeypatch.setattr(limits, "CLIENTS_SHARE", 1e-9)
+    with serving(Costly(), make_run()) as served:
+        served.api.is_finished = True
+        assert [served.ask("GET", "/v1/top")[0] for _ in range(5)] == [200] * 5
+        served.api.is_finished = False  # it was continued
+        assert [served.ask("GET", "/v1/top")[0] for _ in range(4)][-1] == 429
+
+
 def test_listings_are_paid_for_before_they_are_under_way(served, connect):
     served.api.delay_s = 600
     socks = [connect() for _ in range(40)]

@@ -336,6 +336,10 @@ class PeerApi:
         """For a backup: that peer's inventory, or else those of its records, as MessagePack."""
         return await self.member.inventories.ask(peer, AskInventory() if refs is None else AskRecords(refs))
 
+    @property
+    def is_finished(self) -> bool:
+        return self._peer.finished.is_set()
+
     async def wait_for_finish(self, timeout_s: float) -> None:
         await within(timeout_s, self._peer.finished.wait())
 

@@ -25,7 +25,7 @@ class Budget:
 
     def __init__(self, share: float, burst_s: float) -> None:
         self._loop = asyncio.get_running_loop()
-        self._share = share
+        self.share = share
         self._burst_s = burst_s
         self._balance_s = burst_s
         self._settled_at = self._loop.time()
@@ -86,13 +86,13 @@ class Budget:
 
     def _settle(self) -> float:
         now = self._loop.time()
-        self._balance_s = min(self._burst_s, self._balance_s + (now - self._settled_at) * self._share)
+        self._balance_s = min(self._burst_s, self._balance_s + (now - self._settled_at) * self.share)
         self._settled_at = now
         return self._balance_s
 
     def _wake(self) -> None:
         if self._settle() <= 0:
-            self._loop.call_later(_SAVE_UP_S - self._balance_s / self._share, self._wake)
+            self._loop.call_later(_SAVE_UP_S - self._balance_s / self.share, self._wake)
             return
         for _ in range(min(_TURNS_AT_ONCE, len(self._waiting))):
             place = heapq.heappop(self._waiting)[-1]

@@ -8,7 +8,7 @@ CONNECTIONS = 400  # with the peer's own sockets, within the usual limit of 1,02
 BACKLOG = 2048
 
 # Shares of the peer's cores, and the most of its one event loop. The door's pays for accepting, for TLS handshakes and
-# for all that has shown no token yet.
+# for all that has shown no token yet. After the finish no evaluation needs the cores, so clients get the most.
 CLIENTS_SHARE, MOST_CLIENTS_SHARE = 0.20, 0.70
 DOOR_SHARE, MOST_DOOR_SHARE = 0.15, 0.25
 BURST_S = 0.05

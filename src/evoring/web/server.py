@@ -98,7 +98,8 @@ class _Gate:
         self._scraped = scraped
         self._token = run.api_token.encode()
         self._viewing_key = viewing_key(run.api_token).encode()
-        self._budget = budget
+        self._api = api
+        self._budget, self._share_while_searching = budget, budget.share
         self._routes = Routes(api, run, self._budget)
         self._in_flight: set[asyncio.Timeout] = set()
         self._closes_at: float | None = None
@@ -113,6 +114,7 @@ class _Gate:
         if (connection := cast(Connection | None, request.transport)) is None:
             return web.Response()  # the client has left
         connection.begin_request()
+        self._budget.share = limits.MOST_CLIENTS_SHARE if self._api.is_finished else self._share_while_searching
         try:
             refused = await self._admit(request, connection)
             return await connection.budget.meter(self._answer(request, refused))
