@@ -72,7 +72,7 @@ def test_objectives_a_niche_a_violation_and_a_blob_stay_with_their_row_when_fram
     (merged,) = segments.packed([frame(0), full, frame(2)])
     plain = Evaluation(0, 1, "69", 0.0, 0.0, (), msgspec.Raw(b"1"), 1.0)
     rich = msgspec.structs.replace(plain, number=2, objectives=(1.0, 2.0), niche=(3, 7), violation=0.5, blob="ab")
-    assert segments.rows_in([merged]) == [plain, rich, msgspec.structs.replace(plain, number=3)]
+    assert list(segments.rows_in([merged])) == [plain, rich, msgspec.structs.replace(plain, number=3)]
 
 
 def test_any_flipped_byte_costs_at_most_its_block_and_is_reported(tmp_path):

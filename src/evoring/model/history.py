@@ -37,6 +37,7 @@ SEGMENT, FAILURES, DESCENT, ROTATED = ".rows", ".failures.json", ".descent.json"
 WITH_ROWS = SEGMENT, LINES
 NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.rows|\.jsonl\.gz|\.failures\.json|\.descent\.json|\.rotated)")
 READ_AHEAD = 6
+BATCH_ROWS = 2000
 UNREAD, DAMAGED = "could not be read", "is damaged"
 
 
@@ -83,14 +84,7 @@ class History:
                 overtaken.append(name)
             elif fault:
                 self.notes.append(f"{name}, of {holders[name][0].label}, {fault}")
-            if batch := rows_in_it():
-                self.rows += len(batch)
-                counted = filter(attrgetter("number"), batch)
-                for (peer, session), group in itertools.groupby(counted, key=attrgetter("peer", "session")):
-                    rows = list(group)
-                    numbers, places = [row.number for row in rows], [row.place for row in rows]
-                    coverage[self._writer(name, peer)].add_rows(session, numbers, places)
-                yield batch
+            yield from self._noted(name, iter(rows_in_it()), coverage)
         if overtaken:
             self.notes.append(f"{_some(overtaken, 3)} {UNREAD}, and may have been rotated away meanwhile")
         descents = (name for name in holders if name.endswith(DESCENT))
@@ -98,6 +92,20 @@ class History:
             if descent:
                 coverage[self._writer(name, _numbers_in(name)[0])].add_descent(descent)
         self._account(coverage, rotated)
+
+    def _noted(
+        self, name: str, rows: Iterator[Evaluation], coverage: dict[int, Coverage]
+    ) -> Iterator[list[Evaluation]]:
+        """The batches of one segment."""
+        numbers, places = defaultdict[tuple[int, int], list[int]](list), defaultdict[tuple[int, int], list[int]](list)
+        while batch := list(itertools.islice(rows, BATCH_ROWS)):
+            self.rows += len(batch)
+            for row in filter(attrgetter("number"), batch):
+                numbers[key := (row.peer, row.session)].append(row.number)
+                places[key].append(row.place)
+            yield batch
+        for peer, session in numbers:
+            coverage[self._writer(name, peer)].add_rows(session, numbers[peer, session], places[peer, session])
 
     def _writer(self, name: str, peer: int) -> int:
         """A peer from before a restore counts as a former member, though a present one may have its id."""
@@ -139,7 +147,7 @@ class Catalogue(NamedTuple):
             return segments.joined(self._frames(name)[0]) or (None if self.sizes[name] else b"\n")
         return _fetch(name, self.holders[name], _unless_damaged if name.endswith(LINES) else bytes)
 
-    def open(self, name: str) -> tuple[Callable[[], list[Evaluation]], str]:
+    def open(self, name: str) -> tuple[Callable[[], Iterable[Evaluation]], str]:
         """Fetches a segment. Gives a function for its rows, which take far more memory, and what is wrong with it."""
         if name.endswith(SEGMENT):
             frames, fault = self._frames(name)

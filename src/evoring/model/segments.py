@@ -5,6 +5,7 @@ copies fill each other's gaps, and each holder may merge small frames without th
 *trailer*, by which the end of a file shows how many rows the file has.
 """
 
+import itertools
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
@@ -87,11 +88,10 @@ def count_rows(frames: list[Frame]) -> int:
     return sum(frame.end - frame.first - repeated for frame, repeated in _overlaps(frames))
 
 
-def rows_in(frames: list[Frame]) -> list[Evaluation]:
-    rows = []
-    for frame, repeated in _overlaps(frames):
-        rows += Block.decode(frame.encoded()).rows()[repeated:]
-    return rows
+def rows_in(frames: list[Frame]) -> Iterator[Evaluation]:
+    """A frame is decoded only when its turn comes."""
+    blocks = (Block.decode(frame.encoded()).rows()[repeated:] for frame, repeated in _overlaps(frames))
+    return itertools.chain.from_iterable(blocks)
 
 
 def packed(frames: list[Frame]) -> Iterator[Frame]:

@@ -103,7 +103,7 @@ def _quoted(json: str) -> str:
 
 
 def _write_parquet(history: History, path: Path) -> None:
-    """A part for each segment, which polars then joins without holding them all."""
+    """A part for each batch, which polars then joins without holding them all."""
     import polars
 
     parts = [path.with_name("part-0")]
