@@ -3,6 +3,8 @@
 Someone who tried evoring as they would Optuna got 113 of 2,086 evaluations out, since only the leaders were kept. One peer failed half
 its evaluations, status said "healthy", and the traceback was on that machine alone.
 
+The files were JSON lines at first, as the next sections tell. They are now [blocks of columns](history-in-blocks.md).
+
 ## Where the rows go
 
 The database would have made the rows as durable as the results, but a full disk or a damaged page there costs results, and deleting from
@@ -86,7 +88,7 @@ thread gave 0.12 to 0.15 points in three runs, of which about half was there bef
 
 ## The figures
 
-| On 32 cores of an AMD EPYC VM, three runs | Target | Measured |
+| On 32 cores of an AMD EPYC VM, three runs, with JSON lines | Target | Measured |
 |---|---|---|
 | A million generated rows of the pitch problem's shape, from 4 running peers, as CSV | 30 s | 13 to 15 s, in 94 MB of memory |
 | The same as Parquet | 30 s | 13 to 16 s, in 780 MB |
@@ -106,5 +108,6 @@ the rows with each peer's count, and says how many are missing and why.
 | Its machine vanishes, or its disk is wiped | At most its last 15 s |
 | It drains | Nothing: it [leaves only once](bugs/drain-gives-up-history-at-a-short-cut.md) peers that stay have its files |
 | Two machines vanish at once | The files that only those two had |
-| A peer's files and copies pass twice `history.disk_mb`, 200 by default | The oldest rows. A row of the pitch problem takes 165 bytes, so 1.2 million fit for each member. |
-| Its disk is full or hangs | What exceeds 32 MB of waiting rows. The search does not wait. |
+| A peer's files and copies pass twice `history.disk_mb`, 200 by default | The oldest rows. |
+| A file is damaged | The blocks that no copy has intact |
+| Its disk is full or hangs | What exceeds 64 MB of waiting rows. The search does not wait. |

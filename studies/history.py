@@ -150,7 +150,7 @@ async def flood(folder: Path, rows_per_s: int = 100_000, children: int = 50, sec
     rng, logs = random.Random(0), [HistoryLog(folder / name, 400e6) for name in ("own", "copy")]
     structures = [msgspec.json.encode({"x": [rng.uniform(-5, 5) for _ in range(5)]}) for _ in range(50_000)]
     members, sent, on_the_loop_s, began = list[Record](), dict[str, int](), 0.0, time.monotonic()
-    for number in range(1, rows := rows_per_s * seconds, children):
+    for number in range(1, (rows := rows_per_s * seconds) + 1, children):
         ids, now = [rng.randbytes(16) for _ in range(children)], time.time()
         origin = Origin(0, now, "", f"{number % 7:032x}")
         members = members[-400:] + [seal(id, b"{}", (), Result(0.0), origin) for id in ids[::4]]
