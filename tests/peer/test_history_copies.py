@@ -120,6 +120,16 @@ def test_a_drained_peer_hands_all_its_rows_over_however_long_that_takes(disks, m
     assert {peer: rows_by_peer(disks, nodes)[peer] for peer in made} == made
 
 
+def test_only_a_peer_whose_own_rows_have_made_room_says_so_and_only_once(disks):
+    def look(stage, machines):
+        if stage.now() > 10 and (node := evolving(machines).get(1)):
+            disks[node.ctx.history]["1-0.rotated"] = b"x"
+
+    run = watch(calm(3, SMALL, workload=Shape(cost_s=0.5, weights_bytes=100), duration_s=50), look)
+    assert [each.peer for each in events(run, "history_full")] == [1]
+    assert sum("1-0.rotated" in files for files in disks.values()) == 2
+
+
 def test_what_a_retired_peer_made_while_it_was_cut_off_counts_once_it_is_back():
     run, nodes = last_nodes(load("retired-peer-returns"))
     assert events(run, "removed")
