@@ -28,7 +28,9 @@ Two things came up while building it.
 ## What cannot be counted
 
 A loss shows only if some survivor knows that the entry existed. Take two runs that differ in one submit, and stop every peer that has heard of it. The survivors are in the same state in both runs, so they give the same count, and one is wrong.
-More witnesses only move that line, unless an acknowledgement waits for every peer. At the acknowledgement the holders know, and two random other peers are told. After the next census all live peers know, and 2 s later their disks do.
+More witnesses only move that line, unless an acknowledgement waits for every peer. At the acknowledgement the holders know, and two witnesses are told. After the next census all live peers know, and 2 s later their disks do.
+
+The witnesses were [random at first](bugs/recover-misses-an-entry-whose-witnesses-went-too.md). They now follow from the config, so `recover` can see that a segment has lost them all, and says so.
 
 A member that is down may have taken a copy as a stand-in since the last row of it that a survivor has. That is seconds before its end, or as long as it was cut off. If all other copies are then lost, that entry is counted although a member has it.
 Only waiting for every member would rule that out.

@@ -254,6 +254,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
 - [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
 - [`status` said "healthy" after entries had lost every copy](status-calls-a-ring-with-lost-entries-healthy.md)
+- [`recover` gave a count as exact that was one short](recover-misses-an-entry-whose-witnesses-went-too.md)
 - [`status` passed off old counts as current, and was silent about a best that it held back](status-passes-off-old-news.md)
 - [The checker asked a stand-in for exact ranks](checker-asks-a-stand-in-for-exact-ranks.md)
 - [`status` said "finished" before its last counts came](status-says-finished-before-its-last-counts.md)

@@ -314,7 +314,7 @@ class Lost(View, frozen=True):
     leaders: int = 0  # whose weights are gone; `top` still lists them
     first_rank: int | None = None  # of the best of those, from 1
     acknowledged: int = 0  # archived entries
-    uncounted: list[int] = []  # members that may have held more, since every peer here has restarted without them
+    uncounted: list[int] = []  # members that may have held more, of which no peer here can have heard
 
 
 class Recovery(View, frozen=True):

@@ -1,6 +1,6 @@
 """The key of every acknowledged entry, which every peer keeps, so that an entry's loss leaves a trace (see `losses`).
 
-A key is *fresh* at first. Its holders know it, and so do two *witnesses* that hold no copy. Fresh keys go up with the
+A key is *fresh* at first. Its holders know it, and so do two `witnesses` that hold no copy. Fresh keys go up with the
 next census, which *publishes* them to all, with the fingerprint of all that were published. A peer that has missed some
 then sees that its own differs, and reconciles with another: they divide each span in which they differ, until it is
 small enough to list. Keys merge in any order, and one that is acknowledged twice counts once.
@@ -12,6 +12,7 @@ import itertools
 import sqlite3
 from collections.abc import Collection, Iterable
 
+from evoring.peer.archive import witnesses
 from evoring.peer.archive.keyset import Fingerprint, KeySet, fingerprint, key_of
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
@@ -22,7 +23,6 @@ from evoring.peer.storage.archive import Retention
 
 PREFIX = "catalogue/"
 VERDICT_KEY = "lost"
-WITNESSES = 2
 KEYS_PER_CENSUS = 4096
 KEYS_PER_PART = 400  # on disk, where only the last part is written again
 KEYS_PER_REPLY = 1 << 15
@@ -90,12 +90,13 @@ class Catalogue:
     def edition(self) -> Edition:
         return Edition(self.published.fingerprint, (self._verdict.number, self.lost.fingerprint))
 
-    def acknowledge(self, ids: Iterable[bytes], holders: Collection[int]) -> None:
-        """The witnesses leave a trace even if all the holders fail before the next census."""
+    def acknowledge(self, ids: list[bytes], holders: Collection[int]) -> None:
+        """Entries of one segment. The witnesses leave a trace even if all holders fail before the next census."""
         if keys := [key for key in map(key_of, ids) if key not in self.published]:
             self._note(keys)
-            others = (peer for peer in self._ctx.members.others(WITNESSES + len(holders)) if peer not in holders)
-            self._ctx.rpc.tell(list(itertools.islice(others, WITNESSES)), Witness(keys))
+            members = self._ctx.members
+            if members.config.spans:  # damage may have taken the config
+                self._ctx.rpc.tell(witnesses.to_tell(members, members.position_of(ids[0]), holders), Witness(keys))
 
     def news(self) -> CatalogueNews | None:
         return CatalogueNews(list(itertools.islice(self.fresh, KEYS_PER_CENSUS))) if self.fresh else None

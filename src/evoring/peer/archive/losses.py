@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from evoring.model import views
 from evoring.model.errors import Unsure
+from evoring.peer.archive import witnesses
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.catalogue import EVERYWHERE, Catalogue, Edition, Verdict
 from evoring.peer.archive.index import Index
@@ -21,6 +22,7 @@ from evoring.peer.archive.keyset import Fingerprint, fingerprint, key_of
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Span, Version
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.quorum.register import Register
@@ -53,14 +55,14 @@ class AskHeld(Query[Held], frozen=True):
 class Known(Message, frozen=True):
     editions: dict[Edition, int]  # with a peer that has each
     fresh: set[int]
-    is_current: bool
+    current: set[int]  # the peers whose catalogues are
 
 
 class AskKnown(Query[Known], frozen=True):
     def combine(self, answers: list[Known]) -> Known:
         editions = {edition: peer for answer in answers for edition, peer in answer.editions.items()}
         fresh = {key for answer in answers for key in answer.fresh}
-        return Known(editions, fresh, any(answer.is_current for answer in answers))
+        return Known(editions, fresh, {peer for answer in answers for peer in answer.current})
 
 
 class LossCounter:
@@ -128,8 +130,8 @@ class LossCounter:
     async def without(self, present: PeerSet, config: Config) -> views.Lost:
         """Raises Unsure if another has changed the config meanwhile.
 
-        If every peer that is here has started since the majority went, their catalogues may be old. The count is then
-        only a least number, and the absent are named.
+        The count is only a least number if some absent members may have had entries of which nobody here has heard.
+        Those members are named.
         """
         await self._polls.poll()
         ranks = enumerate(self._index.ranking[::-1][: budget_of(self._ctx).leaders], 1)
@@ -144,8 +146,18 @@ class LossCounter:
         unheld, silent = await self._unheld(self._acknowledged_in(config.spans), config)
         if present & (silent | known.silent) or config is not self._ctx.config:
             raise Unsure(CHANGED)
-        uncounted = [] if known.answer.is_current else list(config.everyone - present)
-        return views.Lost(len(leaders), min(leaders, default=None), len(unheld), uncounted)
+        uncounted = self._unwitnessed(known.answer.current, config) - present
+        return views.Lost(len(leaders), min(leaders, default=None), len(unheld), list(uncounted))
+
+    def _unwitnessed(self, current: set[int], config: Config) -> PeerSet:
+        """The holders of the segments whose last acknowledgements went to none of these peers.
+
+        The other peers' catalogues may be old, as they have started since the majority went.
+        """
+        placement = self._ctx.members.placement
+        unheard = (at for at in config.spans.values() if current.isdisjoint(witnesses.usual(placement, at)))
+        holders = peerset.of(peer for at in unheard for peer in placement.entries[at][: placement.copies])
+        return holders if current else config.everyone
 
     def _is_in_doubt(self, span: Span, owner: int, doubting: PeerSet) -> bool:
         """An owner that is down cannot say that a lost entry has come back."""
@@ -193,5 +205,5 @@ class LossCounter:
         return held
 
     def _on_ask_known(self, query: AskKnown, sender: int) -> Known:
-        catalogue = self._catalogue
-        return Known({catalogue.edition: self._ctx.me}, set(catalogue.fresh), catalogue.is_current)
+        catalogue, me = self._catalogue, self._ctx.me
+        return Known({catalogue.edition: me}, set(catalogue.fresh), {me} if catalogue.is_current else set())

@@ -100,14 +100,16 @@ class Holders:
     def _farthest_second(self, peers: list[int]) -> list[int]:
         """So that two copies span as much as more would."""
         if len(peers) > 2:
-            peers.insert(1, peers.pop(min(range(1, len(peers)), key=lambda at: self._shared(peers[at], peers[:1]))))
+            peers.insert(
+                1, peers.pop(min(range(1, len(peers)), key=lambda at: self._placement.shared(peers[at], peers[:1])))
+            )
         return peers
 
     def _stand_in(self, rule: Rule, held: list[int]) -> int | None:
         for level, domain in self._confining(rule, held):
             return next((peer for peer in self._others(rule, held) if level.domains[peer] != domain), None)
         nearest = itertools.islice(self._others(rule, held), LOOK_AHEAD)
-        return min(nearest, key=lambda peer: self._shared(peer, held), default=None)
+        return min(nearest, key=lambda peer: self._placement.shared(peer, held), default=None)
 
     def _others(self, rule: Rule, named: Container[int]) -> Iterator[int]:
         size = self._placement.capacities.get(rule.owner, 0) if rule.owner is not None else 0
@@ -117,11 +119,6 @@ class Holders:
     def _owner(self, rule: Rule) -> list[int]:
         """Its copy counts while it is up and stays."""
         return [rule.owner] if rule.owner is not None and rule.owner in self._live else []
-
-    def _shared(self, peer: int, others: Collection[int]) -> int:
-        """At how many levels it shares a domain with one of them."""
-        levels = self._placement.levels
-        return sum(any(level.domains[peer] == level.domains[other] for other in others) for level in levels)
 
     def _confining(self, rule: Rule, peers: Collection[int]) -> Iterator[tuple[Level, int]]:
         """The domains that have all these peers, although the set's row leaves them and there is room outside."""

@@ -14,7 +14,7 @@ import functools
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Collection, Hashable, Sequence
 from typing import NamedTuple
 
 from evoring.peer.membership.place import Place
@@ -94,6 +94,10 @@ class Placement:
 
     def stays(self, position: int) -> bool:
         return self._widths[position] > 0
+
+    def shared(self, peer: int, others: Collection[int]) -> int:
+        """At how many levels it shares a domain with one of them."""
+        return sum(any(level.domains[peer] == level.domains[other] for other in others) for level in self.levels)
 
 
 @functools.lru_cache(maxsize=16)
