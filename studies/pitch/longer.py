@@ -31,9 +31,11 @@ def child(problem: PitchProblem, ranked: list[Candidate], rng: Random) -> Candid
 
 
 def errors(problem: PitchProblem, ranked: list[Candidate]) -> dict[str, object]:
+    began = time.process_time()
     with tempfile.TemporaryDirectory() as folder:
         average = problem.export_average(ranked, Path(folder, "average"))
     return {
+        "export_s": round(time.process_time() - began, 1),
         "validation": ranked[0].metrics["validation_mse"],
         "best": problem.test_errors(ranked[0].weights).model,
         "average": average.assessment["test_mse"],

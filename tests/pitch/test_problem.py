@@ -17,6 +17,7 @@ from evoring.pitch.data.dataset import WARM_UP, WINDOW, tile
 from evoring.pitch.effort import Effort
 from evoring.pitch.forecast import forecast
 from evoring.pitch.genome import MAX_BRED_WEIGHTS, Breeder
+from evoring.pitch.net.average import Average
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import score
 from evoring.pitch.selection import choose_members, shortlist
@@ -91,10 +92,17 @@ def test_cost_buys_training(problem):
 
 
 @pytest.mark.parametrize(
-    ("cost_s", "efforts"), [(None, [0.02, 0.08, 0.32, 1.28, 2, 2]), (0.1, [0.02, 0.08, 0.1, 0.1, 0.1, 0.1])]
+    ("flights", "cost_s", "efforts"),
+    [
+        (240, None, [0.02, 0.08, 0.32, 1.28, 2, 2]),
+        (100, None, [0.02, 0.08, 0.32, 0.86, 0.86, 0.86]),
+        (3, None, [0.02, 0.08, 0.32, 0.32, 0.32, 0.32]),
+        (3, 2, [0.02, 0.08, 0.32, 1.28, 2, 2]),
+        (3, 0.1, [0.02, 0.08, 0.1, 0.1, 0.1, 0.1]),
+    ],
 )
-def test_each_generation_trains_longer_up_to_the_cost_and_then_some_children_found_lineages(cost_s, efforts):
-    problem, rng = PitchProblem(flights=3, cost_s=cost_s), Random(0)
+def test_each_generation_trains_longer_up_to_the_cost_and_then_some_children_found_lineages(flights, cost_s, efforts):
+    problem, rng = PitchProblem(flights=flights, cost_s=cost_s), Random(0)
     line = [Candidate("0" * 32, problem.random(rng), 0.0)]
     for _ in range(5):
         line.append(Candidate("0" * 32, problem.breed(line[-1:], rng), 0.0))
@@ -149,6 +157,31 @@ def test_the_members_of_the_average_are_chosen_without_the_validation_or_test_fl
     monkeypatch.setattr(type(problem.data), "windows", lambda *given: splits.append(given[1]) or windows(*given))
     assert len(set(choose_members(networks, problem.data))) == 3
     assert splits == ["training"]
+
+
+def test_the_average_recovers_from_leaders_that_lack_inputs_and_reads_no_held_out_flight_to_do_so(tmp_path):
+    """Selection that fits the validation flights drops the inputs that those flights can do without."""
+    clean, poisoned = (PitchProblem(flights=6, cost_s=0.05) for _ in range(2))
+    for split in ("validation", "test"):
+        for first, end in poisoned.data.layout.stretches[split]:
+            poisoned.data.rows[first:end] *= -2
+    leaders = [evaluated(clean, SMALL | {"inputs": ["Pitch"], "seed": seed}) for seed in range(3)]
+    averaged = clean.export_average(leaders, tmp_path / "clean")
+    assert averaged.assessment["test_mse"] < 0.8 * min(clean.test_errors(each.weights).model for each in leaders)
+    assert set(averaged.members) <= {each.id for each in leaders}
+    assert averaged.metrics["retrained_members"] == len(averaged.members) == 13
+    assert poisoned.export_average(leaders, tmp_path / "poisoned").weights_sha256 == averaged.weights_sha256
+
+
+def test_the_average_keeps_leaders_that_have_learnt_more_than_one_training_can(tmp_path):
+    problem = PitchProblem(flights=6, cost_s=0.05)
+    wide = SMALL | {"inputs": problem.data.channels, "effort_s": 0.5, "decay": 0.1}
+    leaders = [evaluated(PitchProblem(flights=6), wide | {"seed": seed}) for seed in range(2)]
+    of_a_subclass = [msgspec.structs.replace(each, structure={"own": each.id}) for each in leaders]
+    for name, ranked in (("built-in", leaders), ("subclass", of_a_subclass)):
+        problem.export_average(ranked, tmp_path / name)
+        members = Average.decode((tmp_path / name / "weights.bin").read_bytes()).members
+        assert {each.weights for each in leaders} < {each.encode() for each in members}
 
 
 def test_the_shortlist_reaches_below_a_family_that_fills_the_top():

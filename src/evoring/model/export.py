@@ -52,7 +52,7 @@ class Exported(msgspec.Struct):
 
 
 class Averaged(msgspec.Struct):
-    members: list[str]  # their ids
+    members: list[str]  # the id of the candidate that each is, or was made from
     weights_sha256: str
     metrics: dict[str, float]
     assessment: dict[str, float]

@@ -9,6 +9,8 @@ from typing import NamedTuple
 from evoring.pitch.net.design import Design
 
 MOST_S = 2.0
+# A usual network gains nothing after about 50 passes over the training flights (journal/overfitting.md).
+_ENOUGH_S_A_ROW, _LEAST_ENOUGH_S = 16e-6, 0.32
 _STEPS_FOR_READOUT = 300
 _STEP_S = 5e-6
 _WEIGHT_STEP_S = 30e-9
@@ -35,6 +37,9 @@ class Effort(NamedTuple):
     @property
     def most_s(self) -> float:
         return self.cost_s or MOST_S
+
+    def enough_s(self, training_rows: int) -> float:
+        return min(self.most_s, max(_LEAST_ENOUGH_S, round(_ENOUGH_S_A_ROW * training_rows, 2)))
 
     @property
     def validation_windows(self) -> int:

@@ -24,6 +24,7 @@ NOISES = (0.0, 0.03, 0.1, 0.25, 0.4)
 FIRST_EFFORT_S = 0.02
 PROMOTION = 4  # a child may train this many times as long as its parent
 RESTARTS = 0.3  # of the children of fully trained parents
+_WIDE_INPUTS, _LEAST_WIDENING = 16, 3
 _CLIP = 8.0
 _SIZES = (16, 24, 32, 32)
 _CELLS: tuple[CellName, ...] = ("lstm", "lstm", "lstm", "lstm", "gru", "elman")
@@ -112,9 +113,16 @@ class Breeder:
             child = _with_room_for_probes(child, parent)
             if child.weight_count <= max(MAX_BRED_WEIGHTS, parent.weight_count):
                 child = replace(child, parent=parent_id, seed=rng.getrandbits(32), effort_s=effort_s)
-                if parent.effort_s == self._most_effort_s and rng.random() < RESTARTS:
+                if (parent.effort_s or 0) >= self._most_effort_s and rng.random() < RESTARTS:
                     return replace(child, parent=None, founder=child.seed, rate=RATES[1])
                 return child
+
+    def widened(self, genome: Genome, inputs: Sequence[str], rng: Random) -> Genome:
+        """A fresh start on these inputs and on random others, which bring them to half of the channels or to 16."""
+        unused = [name for name in self._channels if name not in inputs]
+        count = max(_LEAST_WIDENING, min(_WIDE_INPUTS, len(self._channels) // 2) - len(inputs))
+        inputs = self._ordered([*inputs, *rng.sample(unused, min(count, len(unused)))])
+        return replace(genome, inputs=inputs, parent=None, seed=rng.getrandbits(32))
 
     def _cross(self, genome: Genome, mate: Genome, rng: Random) -> Genome:
         swapped = {name for name in self._channels if rng.random() < 0.3}

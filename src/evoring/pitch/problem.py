@@ -23,7 +23,7 @@ from evoring.pitch.net.inherit import inherit, initialise
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import Errors, descend, normal_equations, score, solve_readout
 from evoring.pitch.options import parse_options
-from evoring.pitch.selection import MOST_WINDOWS, choose_members, shortlist
+from evoring.pitch.selection import MOST_WINDOWS, choose_members, fresh_starts, shortlist
 
 VERSION = "2"  # changes whenever the same weights would get another fitness
 _KEEP = 0.5
@@ -41,7 +41,10 @@ class PitchProblem:
         self.data = source.load(self.options)
         self.identity = {PITCH: VERSION} | self.data.layout.identity
         self._effort = Effort(self.options.cost_s)
-        self._breeder = Breeder(self.data.channels, self.data.task.target, self._effort.most_s)
+        self._enough_s = self._effort.enough_s(
+            sum(end - first for first, end in self.data.layout.stretches["training"])
+        )
+        self._breeder = Breeder(self.data.channels, self.data.task.target, self.options.cost_s or self._enough_s)
         self._training = self.data.windows("training")
         self._validation = self.data.windows("validation", self._effort.validation_windows)
 
@@ -83,15 +86,20 @@ class PitchProblem:
         """Of two candidates or more, best first."""
         listed = shortlist(ranked)
         networks = [Network.decode(each.weights) for each in listed]
-        members = choose_members(networks, self.data)
-        average = Average([networks[at] for at in members])
+        pool = [(listed[at], networks[at]) for at in choose_members(networks, self.data)]
+        archived = len(pool)
+        for leader, genome in fresh_starts(tuple(pool), self._breeder):
+            pool.append((leader, self._train(msgspec.structs.replace(genome, effort_s=self._enough_s), None)))
+        members = choose_members([network for _, network in pool], self.data)
+        average = Average([pool[at][1] for at in members])
         validation = self.data.windows("validation", MOST_WINDOWS)
         ours, best = (score(model, self.data, validation).model for model in (average, networks[0]))
         metrics = {"validation_mse": ours, "validation_mse_of_the_best": best}
+        metrics["retrained_members"] = sum(at >= archived for at in members)
         digest = write_weights(folder, average.encode())
         with suppress(InvalidInput):  # onnx is not installed, as each candidate's notes say
             _write(average, folder)
-        return Averaged([listed[at].id for at in members], digest, metrics, self._assessment(average))
+        return Averaged([pool[at][0].id for at in members], digest, metrics, self._assessment(average))
 
     def test_errors(self, weights: bytes) -> Errors:
         """How a candidate does on the test flights, which no evaluation reads. `.skill` compares with fitness."""

@@ -3,19 +3,29 @@
 The very best are mostly one family and make the same mistakes, so their average gains little. What counts is how
 the errors of the members cancel. The validation flights cannot judge that: the search has selected on them, so they
 favour whichever family has fitted them most. So the training flights judge.
+
+The longer a search runs, the more of its leaders' fitness comes from fitting the validation flights, in their weights,
+their few inputs and their recipes. So the leaders are also trained again in ways that selection has had no part in,
+and those networks compete for the places (journal/overfitting.md).
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import cycle, islice
+from random import Random
 
 import numpy as np
 
 from evoring.model.candidate import Candidate
+from evoring.model.errors import InvalidInput
 from evoring.pitch.data.dataset import Dataset
+from evoring.pitch.genome import Breeder, Genome
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import residuals
 
 MOST_MEMBERS = 16
 MOST_WINDOWS = 1024
+RETRAINED = 24
 
 
 def shortlist(ranked: Sequence[Candidate]) -> list[Candidate]:
@@ -31,6 +41,15 @@ def shortlist(ranked: Sequence[Candidate]) -> list[Candidate]:
         founders.setdefault(each.structure.get("founder") or each.id, each)
     listed = [each for kind in (ranked, founders.values(), lineages.values()) for each in list(kind)[:MOST_MEMBERS]]
     return list({each.id: each for each in listed}.values())
+
+
+def fresh_starts(leaders: Sequence[tuple[Candidate, Network]], breeder: Breeder) -> Iterator[tuple[Candidate, Genome]]:
+    """Of the leaders in turn, with more inputs: once in its own design and recipe, and once in a random one."""
+    rng = Random(0)
+    for leader, network in islice(cycle(leaders), RETRAINED // 2):
+        with suppress(InvalidInput):  # a subclass may have structures of its own
+            yield leader, breeder.widened(breeder.parse(leader.structure), network.inputs, rng)
+        yield leader, breeder.widened(breeder.random(rng), network.inputs, rng)
 
 
 def choose_members(networks: Sequence[Network], data: Dataset) -> list[int]:
