@@ -1,9 +1,9 @@
-/* Matrix products, where training spends three quarters of its time, and transposition.
+/* Matrix products, where training spends most of its time, and transposition.
  *
  * A product is made in tiles whose sums stay in registers. Each sum runs in the order of its terms, so the shape of
  * a tile changes only the speed.
  */
-#define TILE_ROWS (LANES == 16 ? 12 : 6) /* two registers each, which leaves three for the factors */
+#define TILE_ROWS (LANES == 16 ? 8 : 6) /* of two registers each */
 
 /* c[row][column] = the sum over k of a[row][k] * b[k][column]. Each stride is in floats. */
 typedef struct {
@@ -30,10 +30,9 @@ INLINE void tile(int rows, int vectors, bool is_transposed, Product p) {
     UNROLLED EACH(row, rows) UNROLLED EACH(v, vectors) AT(p.c + row * p.c_stride + v * LANES) = sums[row][v];
 }
 
-/* The rows are dealt out evenly, since a tile of a few rows would wait for its own sums. */
 INLINE void tiles(int vectors, int64_t columns, bool is_transposed, Product p) {
-    for (int64_t left = (p.rows + TILE_ROWS - 1) / TILE_ROWS; left; left--) {
-        int64_t rows = p.rows >= 3 * TILE_ROWS ? TILE_ROWS : left == 3 ? (p.rows + 2) / 3 : left == 2 ? (p.rows + 1) / 2 : p.rows;
+    while (p.rows) {
+        int64_t rows = least(p.rows, TILE_ROWS);
         for (int64_t column = 0; column < columns; column += vectors * LANES) {
             Product part = p;
             part.b += column, part.c += column;
