@@ -104,13 +104,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("logs")
     parser.add_argument("--horizon", type=int, default=1)
+    parser.add_argument("--options", type=json.loads, default={}, help="more of the problem's, as JSON")
     parser.add_argument("--trials", type=int, default=80)
     parser.add_argument("--settings", type=json.loads, help="those that an earlier call chose, in place of tuning")
     parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--test", action="store_true")
     given = parser.parse_args()
-    data = PitchProblem(data=given.logs, horizon=given.horizon).data
+    data = PitchProblem(data=given.logs, horizon=given.horizon, **given.options).data
     ranking = Booster(data, list(range(len(data.channels))), FIRST, TUNING_RATE).ranking()
     with ThreadPoolExecutor(given.jobs) as pool:
         settings = given.settings or tune(data, ranking, given.trials, pool)

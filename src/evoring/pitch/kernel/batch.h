@@ -12,8 +12,10 @@ typedef struct {
 } Target;
 
 static bool rows_fit(const Rows *rows, const Network *net) {
-    if (rows->channels < 1 || rows->values.count % rows->channels || rows->columns.count != net->design->inputs) return false;
-    EACH(i, rows->columns.count) if (!within(rows->columns.at[i], 0, rows->channels - 1)) return false;
+    if (rows->channels < 1 || rows->values.count % rows->channels || rows->columns.count != net->design->inputs)
+        return false;
+    EACH(i, rows->columns.count)
+        if (!within(rows->columns.at[i], 0, rows->channels - 1)) return false;
     return true;
 }
 
@@ -22,7 +24,8 @@ static bool target_fits(const Target *target, const Rows *rows) {
 }
 
 static bool windows_fit(Ints starts, int64_t length, const Rows *rows) {
-    EACH(i, starts.count) if (!within(starts.at[i], 0, rows->values.count / rows->channels - length)) return false;
+    EACH(i, starts.count)
+        if (!within(starts.at[i], 0, rows->values.count / rows->channels - length)) return false;
     return true;
 }
 
@@ -41,7 +44,8 @@ static void cut(const Network *net, const Rows *rows, const Target *target, cons
     const float *firsts[BATCH];
     EACH(window, BATCH) firsts[window] = rows->values.at + starts[least(window, count - 1)] * channels;
     EACH(time, net->times) {
-        float *now = net->raw + time % 2 * n, *before = net->raw + (time + 1) % 2 * n, *features = signals(net, time, 0);
+        float *now = net->raw + time % 2 * n, *before = net->raw + (time + 1) % 2 * n,
+              *features = signals(net, time, 0);
         EACH(input, design.inputs) {
             int64_t at = time * channels + rows->columns.at[input];
             EACH(window, BATCH) now[input * BATCH + window] = firsts[window][at];
@@ -50,11 +54,14 @@ static void cut(const Network *net, const Rows *rows, const Target *target, cons
             const float *scale = design.scaling.at + 4 * input;
             for (int64_t i = input * BATCH; i < (input + 1) * BATCH; i += LANES) {
                 AT(features + i) = tamed((AT(now + i) - scale[0]) / scale[1], design.clip);
-                if (time && design.lags) AT(features + n + i) = tamed(wrapped(AT(now + i) - AT(before + i), scale[3]) / scale[2], design.clip);
+                if (time && design.lags)
+                    AT(features + n + i) =
+                        tamed(wrapped(AT(now + i) - AT(before + i), scale[3]) / scale[2], design.clip);
             }
         }
         if (!time) clear(features + n, design.lags * n);
-        else if (design.lags) __builtin_memcpy(features + 2 * n, signals(net, time - 1, 0) + n, (design.lags - 1) * n * sizeof(float));
+        else if (design.lags)
+            __builtin_memcpy(features + 2 * n, signals(net, time - 1, 0) + n, (design.lags - 1) * n * sizeof(float));
         if (!target) continue;
         float *wanted = signals(net, time, net->wanted);
         int64_t at = time * channels + target->column, ahead = at + target->horizon * channels;
@@ -115,15 +122,17 @@ static void disturb(const Network *net, const Disturbance *by, uint64_t *state) 
         streams[i / LANES] = stream;
     }
     const float *white = by->white.at;
-    EACH(time, times) EACH(lag, 1 + lags) {
-        float *features = signals(net, time, lag * inputs);
-        EACH(input, inputs) {
-            Vector reach = all(white[lag * inputs + input] * 1.73205081f); /* of a uniform number with that spread */
-            UNROLLED EACH(v, BATCH / LANES) {
-                int64_t at = input * BATCH + v * LANES;
-                Vector value = fused(AT(features + at), AT(factors + at), lag ? all(0) : AT(offsets + at));
-                AT(features + at) = fused(uniform(streams + v), reach, value);
+    EACH(time, times)
+        EACH(lag, 1 + lags) {
+            float *features = signals(net, time, lag * inputs);
+            EACH(input, inputs) {
+                Vector reach =
+                    all(white[lag * inputs + input] * 1.73205081f); /* of a uniform number with that spread */
+                UNROLLED EACH(v, BATCH / LANES) {
+                    int64_t at = input * BATCH + v * LANES;
+                    Vector value = fused(AT(features + at), AT(factors + at), lag ? all(0) : AT(offsets + at));
+                    AT(features + at) = fused(uniform(streams + v), reach, value);
+                }
             }
         }
-    }
 }

@@ -37,7 +37,8 @@ static void forward(const Network *net) {
         const float *table = signals(net, time, 0), *readout = net->weights + net->readout_at;
         Vector sums[BATCH / LANES] = {0};
         EACH(j, net->readouts)
-            UNROLLED EACH(v, BATCH / LANES) sums[v] = fused(all(readout[j]), AT(table + net->read[j] * BATCH + v * LANES), sums[v]);
+            UNROLLED EACH(v, BATCH / LANES) sums[v] =
+                fused(all(readout[j]), AT(table + net->read[j] * BATCH + v * LANES), sums[v]);
         UNROLLED EACH(v, BATCH / LANES) AT(net->changes + time * BATCH + v * LANES) = sums[v];
     }
 }
@@ -53,7 +54,8 @@ static void through_gates(const Network *net, const Layer *layer, int64_t time, 
     } else if (layer->gates == GRU) {
         const float *gates = trace(net, layer, time), *before = signals(net, time - 1, layer->own);
         EACH_VECTOR(i, n) {
-            Vector update = AT(gates + i), reset = AT(gates + n + i), fresh = AT(gates + 2 * n + i), echo = AT(gates + 3 * n + i);
+            Vector update = AT(gates + i), reset = AT(gates + n + i), fresh = AT(gates + 2 * n + i),
+                   echo = AT(gates + 3 * n + i);
             Vector by_fresh = AT(d_output + i) * (1 - update), d_fresh = by_fresh * fused(-fresh, fresh, all(1));
             AT(d + i) = by_fresh * update * (AT(before + i) - fresh);
             AT(d + n + i) = d_fresh * echo * fused(-reset, reset, reset);
@@ -79,7 +81,7 @@ static void through_gates(const Network *net, const Layer *layer, int64_t time, 
     clear(d + layer->gates * n, layer->stride * BATCH - layer->gates * n);
 }
 
-/* Adds to the gradient of the weights from the signals `below`, and of those from the outputs `before`. Either may be 0. */
+/* Adds to the gradient of the weights from the signals `below`, and from the outputs `before`, where given. */
 static void credit(const Layer *layer, const float *d, const float *below, const float *before, float *gradient) {
     _Alignas(64) float turned[BATCH * BATCH];
     for (int64_t done = 0, stride = layer->stride; done < stride; done += BATCH) {
@@ -91,7 +93,8 @@ static void credit(const Layer *layer, const float *d, const float *below, const
 
 static void step_backward(const Network *net, int64_t index, int64_t time, float *d, float *gradient) {
     const Layer *layer = net->layers + index;
-    int64_t units = layer->units, n = units * BATCH, rows = layer->gates * units, stride = padded(layer->sources + units);
+    int64_t units = layer->units, n = units * BATCH, rows = layer->gates * units;
+    int64_t stride = padded(layer->sources + units);
     const float *before = time ? signals(net, time - 1, layer->own) : 0;
     bool is_gru = layer->gates == GRU;
     gradient += layer->packed_at;
@@ -107,7 +110,7 @@ static void step_backward(const Network *net, int64_t index, int64_t time, float
     apply(units, rows, layer->reversed + layer->sources, stride, d, layer->d_output, is_gru);
 }
 
-/* `changes` holds their gradient by now. `d` has room for the widest layer's gates, and `sums` a row for each readout. */
+/* `changes` holds their gradient by now. `d` has room for any layer's gates, and `sums` a row for each readout. */
 static void backward(const Network *net, float *d, float *sums, float *gradient) {
     clear(gradient, net->packed_count), clear(sums, net->readouts * BATCH);
     EACH(index, net->layer_count) {

@@ -20,7 +20,8 @@ static bool lesson_fits(const Lesson *lesson, const Network *net, const Rows *ro
     int64_t before = 0;
     EACH(i, lesson->firsts.count) {
         int64_t first = lesson->firsts.at[i], count = lesson->counts.at[i];
-        if (first < 0 || count < before || (count > before && (first > last || count - before - 1 > last - first))) return false;
+        if (first < 0 || count < before || (count > before && (first > last || count - before - 1 > last - first)))
+            return false;
         before = count;
     }
     return before > 0;
@@ -66,7 +67,8 @@ static Learner house_learner(const Network *net, Arena *arena) {
 
 /* The gradient is cut to a length of 1. `left` is the share of the rate that remains. */
 static void adam(const Network *net, Learner *learner, float left) {
-    float length = __builtin_sqrtf(sum_of_squares(learner->gradient, net->packed_count)), cut = length > 1 ? 1 / length : 1;
+    float length = __builtin_sqrtf(sum_of_squares(learner->gradient, net->packed_count)),
+          cut = length > 1 ? 1 / length : 1;
     float first_gain = 1 / (1 - (learner->first_bias *= 0.9)), second_gain = 1 / (1 - (learner->second_bias *= 0.99));
     const Learner the = *learner;
     float *weights = net->weights;
@@ -75,7 +77,8 @@ static void adam(const Network *net, Learner *learner, float left) {
         AT(the.first + i) = first = fused(gradient - first, all(0.1f), first);
         AT(the.second + i) = second = fused(fused(gradient, gradient, -second), all(0.01f), second);
         Vector direction = first * first_gain / (root(second * second_gain) + 1e-6f);
-        AT(weights + i) = fused(AT(the.rates + i) * -left, fused(AT(the.decays + i), AT(weights + i), direction), AT(weights + i));
+        AT(weights + i) =
+            fused(AT(the.rates + i) * -left, fused(AT(the.decays + i), AT(weights + i), direction), AT(weights + i));
     }
 }
 

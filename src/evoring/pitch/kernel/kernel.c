@@ -17,7 +17,8 @@
 #define MAX_TIMES 65536
 
 /* `changes` is [time][window]. */
-int64_t predict(const Design *design, const Rows *rows, const Ints *starts, int64_t times, const Floats *changes, const Floats *memory) {
+int64_t predict(const Design *design, const Rows *rows, const Ints *starts, int64_t times, const Floats *changes,
+                const Floats *memory) {
     Network net;
     if (!lay_out(&net, design) || !rows_fit(rows, &net) || !within(times, 1, MAX_TIMES)) return REFUSED;
     if (!windows_fit(*starts, times, rows) || changes->count != times * starts->count) return REFUSED;
@@ -29,18 +30,21 @@ int64_t predict(const Design *design, const Rows *rows, const Ints *starts, int6
         int64_t count = least(BATCH, starts->count - done);
         cut(&net, rows, 0, starts->at + done, count);
         forward(&net);
-        EACH(time, times) EACH(window, count) changes->at[time * starts->count + done + window] = net.changes[time * BATCH + window];
+        EACH(time, times)
+            EACH(window, count) changes->at[time * starts->count + done + window] = net.changes[time * BATCH + window];
     }
     return 0;
 }
 
 /* Trains the design's weights in place. Unless `last` is empty, it gets the last step's gradient, and then that step's
  * features and wanted change as [time][feature + 1][window]. */
-int64_t descend(const Design *design, const Rows *rows, const Target *target, const Lesson *lesson, const Floats *last, const Floats *memory) {
+int64_t descend(const Design *design, const Rows *rows, const Target *target, const Lesson *lesson, const Floats *last,
+                const Floats *memory) {
     Network net;
     if (!lay_out(&net, design) || !rows_fit(rows, &net) || !target_fits(target, rows)) return REFUSED;
     if (!within(lesson->times, 1, MAX_TIMES) || !lesson_fits(lesson, &net, rows, target)) return REFUSED;
-    if (last->count && (!lesson->steps || last->count != net.stored_count + lesson->times * (net.features + 1) * BATCH)) return REFUSED;
+    if (last->count && (!lesson->steps || last->count != net.stored_count + lesson->times * (net.features + 1) * BATCH))
+        return REFUSED;
     Arena arena = {*memory};
     house(&net, &arena, lesson->times, true);
     Learner learner = house_learner(&net, &arena);
@@ -51,16 +55,18 @@ int64_t descend(const Design *design, const Rows *rows, const Target *target, co
     if (!last->count) return 0;
     repack(&net, last->at, learner.gradient, false);
     float *next = last->at + net.stored_count;
-    EACH(time, net.times) EACH(row, net.features + 1) EACH(window, BATCH)
-        *next++ = signals(&net, time, row < net.features ? row : net.wanted)[window];
+    EACH(time, net.times)
+        EACH(row, net.features + 1)
+            EACH(window, BATCH) *next++ = signals(&net, time, row < net.features ? row : net.wanted)[window];
     return 0;
 }
 
 /* See `add_products`. */
-int64_t gather(const Design *design, const Rows *rows, const Target *target, const Ints *starts, const Ints *skipped, int64_t times,
-               const Doubles *equations, const Floats *memory) {
+int64_t gather(const Design *design, const Rows *rows, const Target *target, const Ints *starts, const Ints *skipped,
+               int64_t times, const Doubles *equations, const Floats *memory) {
     Network net;
-    if (!lay_out(&net, design) || !rows_fit(rows, &net) || !target_fits(target, rows) || !within(times, 1, MAX_TIMES)) return REFUSED;
+    if (!lay_out(&net, design) || !rows_fit(rows, &net) || !target_fits(target, rows) || !within(times, 1, MAX_TIMES))
+        return REFUSED;
     if (!windows_fit(*starts, times + target->horizon, rows) || skipped->count != starts->count) return REFUSED;
     if (equations->count != net.readouts * (net.readouts + 1)) return REFUSED;
     Arena arena = {*memory};

@@ -20,7 +20,9 @@ typedef struct {
 INLINE void tile(int rows, int vectors, bool is_transposed, Product p) {
     Vector sums[TILE_ROWS][2];
     UNROLLED EACH(row, rows) UNROLLED EACH(v, vectors) sums[row][v] = all(0);
-    if (p.adds) UNROLLED EACH(row, rows) UNROLLED EACH(v, vectors) sums[row][v] = AT(p.c + row * p.c_stride + v * LANES);
+    if (p.adds) {
+        UNROLLED EACH(row, rows) UNROLLED EACH(v, vectors) sums[row][v] = AT(p.c + row * p.c_stride + v * LANES);
+    }
     _Pragma("GCC unroll 1") EACH(k, p.depth) {
         UNROLLED EACH(row, rows) {
             Vector factor = all(is_transposed ? p.a[k * p.a_stride + row] : p.a[row * BATCH + k]);
@@ -36,19 +38,22 @@ INLINE void tiles(int vectors, int64_t columns, bool is_transposed, Product p) {
         for (int64_t column = 0; column < columns; column += vectors * LANES) {
             Product part = p;
             part.b += column, part.c += column;
-            UNROLLED for (int size = TILE_ROWS; size; size--) if (rows == size) tile(size, vectors, is_transposed, part);
+            UNROLLED for (int size = TILE_ROWS; size; size--) /* so that each size has code of its own */
+                if (rows == size) tile(size, vectors, is_transposed, part);
         }
         p.rows -= rows, p.a += is_transposed ? rows : rows * BATCH, p.c += rows * p.c_stride;
     }
 }
 
 /* Passes rows of signals through weights[source][row], which have `stride`. */
-static void apply(int64_t rows, int64_t sources, const float *weights, int64_t stride, const float *signals, float *out, bool adds) {
+static void apply(int64_t rows, int64_t sources, const float *weights, int64_t stride, const float *signals, float *out,
+                  bool adds) {
     tiles(2, BATCH, true, (Product){rows, sources, weights, stride, signals, out, BATCH, adds});
 }
 
-/* Adds to sums[row][column] the products of rows of signals with `turned`, which is [window][column], over the batch. */
-static void correlate(int64_t rows, int64_t columns, const float *signals, const float *turned, float *sums, int64_t stride) {
+/* Adds to sums[row][column] the products of rows of signals with `turned`, which is [window][column]. */
+static void correlate(int64_t rows, int64_t columns, const float *signals, const float *turned, float *sums,
+                      int64_t stride) {
     Product product = {rows, BATCH, signals, BATCH, turned, sums, stride, true};
     if (columns >= 2 * LANES) tiles(2, columns, false, product);
     else tiles(1, columns, false, product);
@@ -64,20 +69,22 @@ static void correlate(int64_t rows, int64_t columns, const float *signals, const
     }
 
 /* Both sizes are multiples of BLOCK. */
-INLINE void transpose(int64_t rows, int64_t columns, const float *from, int64_t from_stride, float *to, int64_t to_stride) {
-    EACH_VECTOR(row, rows) EACH_VECTOR(column, columns) {
-        Vector x[LANES];
-        UNROLLED EACH(i, LANES) x[i] = AT(from + (row + i) * from_stride + column);
+INLINE void transpose(int64_t rows, int64_t columns, const float *from, int64_t from_stride, float *to,
+                      int64_t to_stride) {
+    EACH_VECTOR(row, rows)
+        EACH_VECTOR(column, columns) {
+            Vector x[LANES];
+            UNROLLED EACH(i, LANES) x[i] = AT(from + (row + i) * from_stride + column);
 #if LANES > 8
-        EXCHANGE(x, 8)
+            EXCHANGE(x, 8)
 #endif
 #if LANES > 4
-        EXCHANGE(x, 4)
+            EXCHANGE(x, 4)
 #endif
-        EXCHANGE(x, 2)
-        EXCHANGE(x, 1)
-        UNROLLED EACH(i, LANES) AT(to + (column + i) * to_stride + row) = x[i];
-    }
+            EXCHANGE(x, 2)
+            EXCHANGE(x, 1)
+            UNROLLED EACH(i, LANES) AT(to + (column + i) * to_stride + row) = x[i];
+        }
 }
 
 /* Makes the `turned` of `correlate` from the next rows of signals, of which `left` remain. Returns how many it took. */

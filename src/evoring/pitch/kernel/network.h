@@ -21,9 +21,18 @@
 
 enum { ELMAN = 1, GRU = 3, LSTM = 4 }; /* by their gates */
 
-typedef struct { float *at; int64_t count; } Floats;
-typedef struct { double *at; int64_t count; } Doubles;
-typedef struct { const int64_t *at; int64_t count; } Ints;
+typedef struct {
+    float *at;
+    int64_t count;
+} Floats;
+typedef struct {
+    double *at;
+    int64_t count;
+} Doubles;
+typedef struct {
+    const int64_t *at;
+    int64_t count;
+} Ints;
 
 typedef struct {
     int64_t inputs, lags;
@@ -54,7 +63,10 @@ typedef struct {
 } Network;
 
 /* Hands out the caller's memory. It counts on past the end, so that a call can tell how much it needs. */
-typedef struct { Floats memory; int64_t used; } Arena;
+typedef struct {
+    Floats memory;
+    int64_t used;
+} Arena;
 
 static float *take(Arena *arena, int64_t count) {
     int64_t start = arena->used + (-(uintptr_t)arena->memory.at / sizeof(float)) % BLOCK;
@@ -65,7 +77,9 @@ static float *take(Arena *arena, int64_t count) {
 }
 
 /* 0 if all that was taken is there, and otherwise the floats that it takes. */
-static int64_t shortage(const Arena *arena) { return arena->used + BLOCK > arena->memory.count ? arena->used + BLOCK : 0; }
+static int64_t shortage(const Arena *arena) {
+    return arena->used + BLOCK > arena->memory.count ? arena->used + BLOCK : 0;
+}
 
 INLINE bool within(int64_t value, int64_t first, int64_t last) { return first <= value && value <= last; }
 
@@ -88,7 +102,8 @@ static bool lay_out(Network *net, const Design *design) {
     EACH(index, net->layer_count) {
         int64_t gates = design->layers.at[2 * index], units = design->layers.at[2 * index + 1], own = below + width + 1;
         if ((gates != ELMAN && gates != GRU && gates != LSTM) || !within(units, 1, MAX_UNITS)) return false;
-        net->layers[index] = (Layer){gates, units, below, own, width + 1, padded(gates * units), net->packed_count, net->readouts};
+        net->layers[index] =
+            (Layer){gates, units, below, own, width + 1, padded(gates * units), net->packed_count, net->readouts};
         EACH(i, units) net->read[net->readouts++] = own + i;
         net->stored_count += (width + 1 + units) * gates * units;
         net->packed_count += (width + 1 + units) * padded(gates * units);
@@ -127,8 +142,10 @@ static void repack(const Network *net, float *stored, float *packed, bool packs)
     EACH(index, net->layer_count) {
         const Layer *layer = net->layers + index;
         int64_t rows = layer->gates * layer->units, at = layer->packed_at, stride = layer->stride;
-        EACH(row, rows) EACH(source, layer->sources - 1) MOVE(at + source * stride + row);
-        EACH(row, rows) EACH(unit, layer->units) MOVE(at + (layer->sources + unit) * stride + row);
+        EACH(row, rows)
+            EACH(source, layer->sources - 1) MOVE(at + source * stride + row);
+        EACH(row, rows)
+            EACH(unit, layer->units) MOVE(at + (layer->sources + unit) * stride + row);
         EACH(row, rows) MOVE(at + (layer->sources - 1) * stride + row);
     }
     EACH(i, net->readouts) MOVE(net->readout_at + i);
@@ -138,7 +155,8 @@ static void repack(const Network *net, float *stored, float *packed, bool packs)
 static void reset_signals(const Network *net) {
     clear(signals(net, -1, 0), net->table_size);
     EACH(time, net->times) {
-        EACH(index, net->layer_count) EACH_VECTOR(i, BATCH) AT(signals(net, time, net->layers[index].own - 1) + i) = all(1);
+        EACH(index, net->layer_count)
+            EACH_VECTOR(i, BATCH) AT(signals(net, time, net->layers[index].own - 1) + i) = all(1);
         EACH_VECTOR(i, BATCH) AT(signals(net, time, net->wanted - 1) + i) = all(1);
         clear(signals(net, time, net->wanted), net->table_size - net->wanted * BATCH);
     }

@@ -11,7 +11,9 @@ static void add_products(const Network *net, const int64_t *skipped, int64_t cou
         int64_t counted = 0;
         EACH(window, count) counted += time >= skipped[window];
         if (!counted) continue;
-        EACH(window, BATCH) if (window >= count || time < skipped[window]) EACH(row, size) table[row * BATCH + window] = 0;
+        EACH(window, BATCH)
+            if (window >= count || time < skipped[window])
+                EACH(row, size) table[row * BATCH + window] = 0;
         for (int64_t done = 0; done < size; done += BATCH) { /* the upper triangle */
             int64_t columns = turn(size - done, table + done * BATCH, turned);
             correlate(least(done + columns, net->wanted), columns, table, turned, sums + done, size);

@@ -91,7 +91,8 @@ INLINE Vector root(Vector x) {
 INLINE Vector power_of_two(Vector x) {
     x = clamp(x, 30);
     Vector whole = x + ROUNDER, f = x - (whole - ROUNDER);
-    Vector sum = fused(f, fused(f, fused(f, all(0.00132186725f), all(0.00967169794f)), all(0.0555089295f)), all(0.24022238f));
+    Vector sum =
+        fused(f, fused(f, fused(f, all(0.00132186725f), all(0.00967169794f)), all(0.0555089295f)), all(0.24022238f));
     return (Vector)((Bits)fused(f, fused(f, sum, all(0.693146856f)), all(1)) + ((Bits)whole << 23));
 }
 
