@@ -19,6 +19,8 @@ With the third leader deleted from every folder, the old run called 2 ranks exac
 | Let `evoring fork` compare all folders | With local disks no process sees them all |
 | **When the import ends, each reader looks for the old leaders in the new index** | Built. If one is absent after a later poll, the gap is raised to it, and the finish waits for that |
 
-The list of old leaders is only in the readers' memory. Whoever reads the last folder has it, so it is lost only if every reader restarts before the next poll, or before the last missing folder is given up.
+At first the list of old leaders was only in the readers' memory. If every reader restarted before the next poll, or before the last missing folder was given up, the fork called ranks exact below the lost leader for good.
+A reader now saves those that the index still lacks with its islands, in the commit that marks the folder as read. So they come back from any disk or copy, and go to the heir of a reader that leaves.
+To read the seals again after a restart would have stored nothing, but the folders may be gone by then. Until that poll, an exact list is one of what has been imported, as it is during the import.
 
-**Tests.** `test_nor_in_a_fork_that_keeps_the_old_ranking` in `tests/ring/test_restore.py`, and `test_no_rank_is_exact_at_or_below_an_old_leader_that_no_folder_holds` in `tests/peer/test_imports.py`.
+**Tests.** `test_nor_in_a_fork_that_keeps_the_old_ranking` in `tests/ring/test_restore.py`, and `test_no_rank_is_exact_at_or_below_an_old_leader_that_no_folder_holds` and the test after it in `tests/peer/test_imports.py`.

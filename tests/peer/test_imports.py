@@ -269,3 +269,31 @@ def test_no_rank_is_exact_at_or_below_an_old_leader_that_no_folder_holds(monkeyp
     run = watch(fork(3, 4), look, every_s=0.1, must_pass=not is_lost)
     assert events(run, "finished") and len(gaps) == 3
     assert all(gap == third[0] if is_lost else gap < third[0] for gap in gaps.values())
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+def test_nor_if_every_reader_restarts_just_as_the_import_ends(monkeypatch, disk):
+    read, third, gaps, ended = Part.read, [], {}, []
+
+    def without_the_third(part, item):
+        third[:] = third or [part.seal.ranking()[-3][:2]]
+        return None if item.id == third[0][1] else read(part, item)
+
+    def look(stage, machines):
+        nodes = evolving(machines[4:])
+        gaps.update((id, node.index.coverage.gap) for id, node in nodes.items())
+        if (
+            stage.old
+            and not ended
+            and len(nodes) == 3
+            and not any(each.register.owes_imports for each in nodes.values())
+        ):
+            ended.append((stage.now(), max(gaps.values())))
+
+    monkeypatch.setattr(Part, "read", without_the_third)
+    zero_s = watch(fork(3, 4), look, every_s=0.01, must_pass=False).zero_s
+    (at_s, gap), _ = ended[0], gaps.clear()
+    assert gap < third[0]
+    kills = (Kill(at_s=at_s - zero_s, for_s=1, victims=(id,), disk="intact" if id else disk) for id in range(3))
+    run = watch(fork(3, 4, *kills), look, every_s=0.01, must_pass=False)
+    assert events(run, "finished") and list(gaps.values()) == third * 3

@@ -178,6 +178,7 @@ class Head(Message, frozen=True):
     to_retry: tuple[bytes, ...] = ()  # refs; see `search/retries.py`
     tallies: dict[int, tuple[int, ...]] = msgspec.field(default_factory=dict)  # see `search/tallies.py`
     job_bits: int = 16  # a job whose number is further above `last_job` than fits in these is of another session
+    old_leaders: tuple[tuple[float, bytes], ...] = ()  # see `search/state.py`
 
 
 class Manifest(Message, frozen=True):

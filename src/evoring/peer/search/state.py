@@ -5,7 +5,7 @@ Random state is not part of it. Each incarnation draws a new stream, so no strea
 
 import math
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
@@ -30,6 +30,7 @@ from evoring.peer.search.idset import IdSet
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.peer.search.retries import Retries
 from evoring.peer.search.tallies import Tallies, Tally
+from evoring.peer.storage.leaders import Rank
 
 JOB_BITS = 28  # for the numbers that a session uses between two commits
 MOST_FINISHED = 50_000  # while the disk takes no commit
@@ -48,6 +49,8 @@ class State:
         self.is_restored = False
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
+        self.old_leaders: set[Rank] = set()  # that the imported parts name, and that this run's index has yet to get
+        self.on_old_leaders: Callable[[], None] = lambda: None  # told when some are adopted
         self.reserved = 0  # evaluations that an import is about to submit, and that the budget must leave room for
         self.failures = 0
         self.infeasible = self.pruned = 0
@@ -142,6 +145,7 @@ class State:
             to_retry=tuple(to_retry),
             tallies=self._tallies.by_session(self._tally, stamp.vector),
             job_bits=JOB_BITS,
+            old_leaders=tuple(sorted(self.old_leaders)),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -161,6 +165,9 @@ class State:
         """Take in the members, the results and the waiting children of any peer's state."""
         records = snapshot.records
         self.merge_members(snapshot)
+        if snapshot.manifest.head.old_leaders:
+            self.old_leaders.update(snapshot.manifest.head.old_leaders)
+            self.on_old_leaders()
         for waiting in snapshot.manifest.head.waiting:
             is_new = waiting.id not in self.children and waiting.id not in self.islands
             if is_new and all(ref in records for ref in waiting.parents):

@@ -71,7 +71,7 @@ class _Importer:
                 await within(REPORT_S, intake.until_it_opens_or_ends())
             else:
                 intake.spawn(self._scoring.forget())
-                await intake.until_it_opens_or_ends()
+                await intake.until_there_is_work()
             if now() >= self._look_at and intake.is_open and not (self._parts and intake.owed == self._in_reach()):
                 await self._look()
 
@@ -160,6 +160,7 @@ class _Importer:
                     await intake.make_room(part.seal, part.archive_bytes)
                     await self._await_the_samples(part)
                     counts = await self._reader.take_in(part, where, len(self.sharing.share.busy))
+            intake.remember_the_absent()
             intake.progress[str(id)] = done
             await intake.save()
         except MAY_PASS as error:

@@ -55,7 +55,7 @@ class Intake:
         self.peer = node.ctx.me
         self.slots = node.breeder.slots
         self.scored_here = node.migration.imported
-        self.expected: set[Rank] = set()  # the leaders that old indexes name, while their scores are kept
+        self.expected: set[Rank] = set()  # the leaders that the present part names, if their scores are kept
         self.needs_disk_mb = 0  # while it waits for room
         # By part: how many items are left, and a digest of their order. It is saved with the islands, so a restart
         # from any disk or copy goes on from where that state was saved.
@@ -68,6 +68,7 @@ class Intake:
         self._results_before = self._results()
         self._submitted: dict[bytes, None] = {}
         node.register.listeners += [self._changed.set, self._heed_a_stop, self._hold_the_finish]
+        node.state.on_old_leaders = self._on_old_leaders
         node.ctx.rpc.serve(Inherit, self._on_inherit)
         node.ctx.rpc.serve(HasMember, lambda request, _: request.id in node.state.islands)
         node.ctx.rpc.serve(InheritHistory, self._on_inherit_history)
@@ -119,6 +120,12 @@ class Intake:
         was_open = self.is_open
         await until(self._node.register.listeners, lambda: self.is_open != was_open)
 
+    async def until_there_is_work(self) -> None:
+        """Once the import has ended. It may open again, or an adopted state may name old leaders."""
+        while not (self.is_open or self._node.state.old_leaders):
+            self._changed.clear()
+            await self._changed.wait()
+
     async def make_room(self, seal: Seal, archive_bytes: float) -> None:
         """For an old archive of this size. It was acknowledged, so no part of it may be left out.
 
@@ -143,17 +150,21 @@ class Intake:
         index.coverage = index.coverage.merge(Coverage(gap=rank))
         index.save_soon()
 
+    def remember_the_absent(self) -> set[Rank]:
+        """The old leaders that the index lacks. They are saved with the islands, as their part is not read again."""
+        node = self._node
+        least = max(node.index.coverage.gap, (node.register.run_state.floor.score, b"\xff" * ID_BYTES))
+        named, self.expected = node.state.old_leaders | self.expected, set()
+        node.state.old_leaders = {rank for rank in named if rank > least and not node.index.get(rank[1])}
+        return node.state.old_leaders
+
     async def doubt_the_absent(self) -> None:
-        """Once all is imported. An `expected` leader that no part has brought was lost with all its holders."""
+        """Once all is imported. An old leader that no part has brought was lost with all its holders."""
         node, ended = self._node, self.ctx.ring_time()
-        while not self.is_open:
-            least = max(node.index.coverage.gap, (node.register.run_state.floor.score, b"\xff" * ID_BYTES))
-            self.expected = {rank for rank in self.expected if rank > least and not node.index.get(rank[1])}
-            if not self.expected:
-                return
-            outcome, best = node.leader_poll.outcome, max(self.expected)
+        while (absent := self.remember_the_absent()) and not self.is_open:
+            outcome, best = node.leader_poll.outcome, max(absent)
             if outcome.began > ended and (outcome.unsure < best or outcome.missing):  # so it is not on its way
-                self.log("import_lacks", leaders=len(self.expected), best=best[1].hex())
+                self.log("import_lacks", leaders=len(absent), best=best[1].hex())
                 self.doubt_up_to(best)
                 await node.leader_poll.poll()
             await asyncio.sleep(LOOK_S)
@@ -270,8 +281,12 @@ class Intake:
         return next((record for record in members if record.id == id), state.outbox.records.get(id))
 
     def _hold_the_finish(self) -> None:
-        if self.expected and not self.is_open:
+        if self._node.state.old_leaders and not self.is_open:
             self._node.state.is_importing = True
+
+    def _on_old_leaders(self) -> None:
+        self._hold_the_finish()
+        self._changed.set()
 
     def _heed_a_stop(self) -> None:
         for id in list(self._submitted) if self._node.register.cuts_imports_short else ():
