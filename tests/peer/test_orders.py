@@ -81,3 +81,22 @@ def test_losers_count_for_their_islands_and_for_the_share_of_successes():
     assert [stats.children for stats in islands.island_stats] == [2, 2]  # the last is of no lineage of its island
     assert islands.success_share == 0.25
     assert islands.members(1) == [winner, other]
+
+
+def test_only_what_a_crash_would_leave_raises_the_bar_over_that_of_the_saved_islands():
+    islands = Islands(IslandSettings(count=1, population=3), 1, Random(0))
+    parents = (result(0),)
+    islands.note_best(result(1000, parents))  # of their lineage
+
+    def bar():
+        return islands.bars_for([OPEN], [parents], saved_bars=[1.0], floor=2000)[0]
+
+    for fitness in (10, 11, 12):
+        islands.add_migrant(result(fitness))
+    assert bar() == 1
+    for fitness in (20, 21, 22):
+        assert bar() == 1
+        islands.add_result(OPEN, result(fitness, parents), parents)
+    assert bar() == 20
+    islands.add_migrant(result(30))
+    assert bar() == 20

@@ -15,6 +15,7 @@ or outdone by a whole population. An id is on one island at most, so a migrant t
 """
 
 import bisect
+import heapq
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -81,6 +82,7 @@ class Islands:
         self.count, self.population = settings.count, settings.population
         self.slots: list[bytes] = [EMPTY_SLOT] * (self.count * self.population)  # refs, island after island
         self.records: dict[bytes, Record] = {}  # by ref
+        self._own_scores = [-math.inf] * self.population  # a heap of the best that this process has made
         self._lineages: dict[bytes, str] = {}  # of the members, by id
         self._islands: list[Island] = [
             Island(IslandStats(self._founders if at else self.population)) for at in range(self.count)
@@ -175,10 +177,13 @@ class Islands:
         """For each child: with a lower score it would enter no island, lead no lineage and be under the floor.
 
         That must also hold after a crash, which takes away the migrants that came since the islands were saved.
+        The spool brings back this peer's own results, so a whole population of those may outdo it instead.
         """
         if len(saved_bars) != self.count:
             return [-math.inf] * len(islands)
-        to_enter = list(map(min, self.bars(), saved_bars))
+        to_enter = [
+            min(bar, max(saved, self._own_scores[0])) for bar, saved in zip(self.bars(), saved_bars, strict=True)
+        ]
         by_island = {island: min(to_enter[island % self.count], to_enter[OPEN], floor) for island in set(islands)}
         to_lead = [self._best_scores.get(lineage, self._least_best) for lineage in self._lineages_of(parents)]  # type: ignore[arg-type]
         return list(map(min, map(by_island.__getitem__, islands), to_lead))
@@ -203,7 +208,8 @@ class Islands:
         attempts = Counter(islands)
         for place, record in kept.items():
             self.note_best(record, lineage := record.lineage)
-            self.add(islands[place], record, lineage)
+            if self.add(islands[place], record, lineage):
+                heapq.heappushpop(self._own_scores, record.fitness * sign)
         for island, children in attempts.items():
             self.note_attempts(island, children)
 
