@@ -24,8 +24,9 @@ def evaluated(rows: Sequence[Scored], snapshot: str, code: str) -> Evaluated:
 def spooled(entry: Scored | Raised) -> Spooled:
     if isinstance(entry, Raised):
         return Spooled(entry.previous, entry.job, b"", failure_of(entry))
-    id = entry.record.id if entry.record else entry.id
-    return Spooled(entry.previous, entry.job, id, None if entry.is_loser else entry.record)
+    if (record := entry.record) is None:
+        return Spooled(entry.previous, entry.job, entry.id, entry.fitness)
+    return Spooled(entry.previous, entry.job, record.id, record.fitness if entry.is_loser else record)
 
 
 def failure_of(raised: Raised) -> Failed:

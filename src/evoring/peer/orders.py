@@ -117,7 +117,7 @@ class Spooled(msgspec.Struct, frozen=True, gc=False):
     previous: int  # the job that the same worker had evaluated before
     job: int
     id: bytes  # a failure needs none
-    outcome: Record | Failed | None  # None for a loser
+    outcome: Record | Failed | float  # of a loser, the fitness
 
 
 Job = Breed | Evaluate

@@ -5,12 +5,16 @@ A result first waits for its copies. It is then *delivered*, and stays until a m
 A peer that is cut off keeps as many as the leaderboard holds. Whatever it drops has that many better results above it,
 so nothing that could rank is lost before the heal (P7, P8). It stays overdue until the floor has passed it, or a
 leaderboard that is made larger would count on it.
+
+The floor is seconds old, and a quick search may pass it with nearly every result. So a peer also drops, likewise, what
+is below twice as many of its own results as the leaderboard holds. Its evaluators do that, and send no weights.
 """
 
 import heapq
 import math
 from collections.abc import Collection, Iterable
 
+from evoring.model import limits
 from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of, charge
 from evoring.peer.archive.index import Index
@@ -23,6 +27,7 @@ from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import AutoResetEvent, now
 
 OVERDUE_S = 1.5
+OUTDONE_BY = 2  # leaderboards. A floor that keeps up is higher than that
 
 
 class Outbox:
@@ -39,6 +44,9 @@ class Outbox:
         self._index = index
         self._posted_at: dict[bytes, float] = {}
         self._dropped: list[tuple[Rank, float]] = []  # with when each was posted
+        self._own: list[Rank] = []  # a heap of the best that this process has made and posted
+        self._own_ids: set[bytes] = set()
+        self._own_floor, self._own_room = -math.inf, 0  # as they were when that was last used
 
     def __len__(self) -> int:
         return len(self.records)
@@ -55,6 +63,32 @@ class Outbox:
     @property
     def floor_score(self) -> float:
         return self._register.run_state.floor.score
+
+    def bar(self) -> float:
+        """The score that a new result must reach to be worth posting."""
+        floor, room = self.floor_score, OUTDONE_BY * min(self._ctx.run.archive.size, limits.TOP_K)
+        if floor < self._own_floor or room != self._own_room:  # the ring may have dropped some that would now rank
+            self._own, self._own_ids = [], set()
+        self._own_floor, self._own_room = floor, room
+        return max(floor, self._own[0][0]) if len(self._own) == room else floor
+
+    def post_own(self, record: Record, waited_s: float) -> None:
+        """A new result of this peer that is above the floor."""
+        own, rank = self._own, self.rank(record)
+        if own and len(own) == self._own_room and rank[0] < own[0][0]:
+            self.note_dropped(rank, waited_s)
+            return
+        self.post(record, waited_s=waited_s)
+        if record.id not in self._own_ids:
+            self._own_ids.add(record.id)
+            heapq.heappush(own, rank)
+            if len(own) > self._own_room:
+                self._own_ids.remove(heapq.heappop(own)[1])
+
+    def note_dropped(self, rank: Rank, waited_s: float) -> None:
+        since, dropped = now() - waited_s, self._dropped
+        if rank[0] > self.floor_score and not (dropped and dropped[-1][0] >= rank and dropped[-1][1] <= since):
+            dropped.append((rank, since))
 
     def saved(self) -> list[Record]:
         return [*self.records.values(), *self.delivered.values()]

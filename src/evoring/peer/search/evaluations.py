@@ -28,7 +28,7 @@ class Evaluations:
         state, saved, children, self.unordered = self._state, self._replicator.committed, self.unordered, []
         for child, job in zip(children, itertools.count(state.new_number(len(children)))):
             child.job = job
-        floor = state.outbox.floor_score
+        floor = state.outbox.bar()
         ids, structures = [child.id for child in children], [child.structure for child in children]
         islands, parents = [child.island for child in children], [child.parents for child in children]
         bars = state.islands.bars_for(islands, parents, saved.bars if saved else (), floor)

@@ -52,6 +52,7 @@ class Outcomes:
             if output.job in self._evaluations:
                 order, some = self._evaluations.end(output.jobs)
                 self._count(order, output)
+                self._post(order, output)
                 for offset, record in output.kept.items():
                     kept[len(children) + offset] = record
                 children += some
@@ -59,21 +60,36 @@ class Outcomes:
                 seconds += output.seconds
             elif submitted := self._submits.begun.get(output.job):
                 self._count(submitted, output)
-                self._state.islands.note_best(output.kept[0])
-                self._submits.end(output.job, output.kept[0])
+                self._state.outbox.post(output.record, waited_s=self._waited_s(output, 0))
+                self._state.outbox.expected.pop(output.record.id, None)
+                self._state.islands.note_best(output.record)
+                self._submits.end(output.job, output.record)
         if children:
             self._take_in(children, fitness, seconds, kept)
 
     def _count(self, order: Evaluate, output: Evaluated) -> None:
-        ctx, state, outbox = self._ctx, self._state, self._state.outbox
+        ctx, state = self._ctx, self._state
         ctx.history.add(order, output, state.evaluations + 1, ctx.session, state.made + 1)
         state.count_results(len(output.fitness))
-        # On a full core an evaluator may wait long for its turn to hand a result over (P8).
-        due = ctx.wall_clock() - HAND_OVER_S if output.kept and ctx.health.is_crowded else 0.0
+
+    def _post(self, order: Evaluate, output: Evaluated) -> None:
+        outbox, sign, start = self._state.outbox, self._ctx.sign, output.job - order.job
+        floor, ids = outbox.floor_score, order.ids[start : start + len(output.fitness)]
         for offset, record in output.kept.items():
-            outbox.post(record, waited_s=max(0.0, due - output.began[offset] - output.seconds[offset]))
-        for job in output.jobs if outbox.expected else ():
-            outbox.expected.pop(order.ids[job - order.job], None)
+            if record.fitness * sign > floor:
+                outbox.post_own(record, self._waited_s(output, offset))
+        if order.floor > floor:
+            scores = enumerate(output.fitness)
+            if losers := [(each * sign + 0.0, ids[at]) for at, each in scores if at not in output.kept]:
+                outbox.note_dropped(max(losers), self._waited_s(output, 0))
+        for id in ids if outbox.expected else ():
+            outbox.expected.pop(id, None)
+
+    def _waited_s(self, output: Evaluated, offset: int) -> float:
+        """Since it was made. On a full core an evaluator may wait long for its turn to hand a result over (P8)."""
+        if not self._ctx.health.is_crowded:
+            return 0.0
+        return max(0.0, self._ctx.wall_clock() - output.began[offset] - output.seconds[offset] - HAND_OVER_S)
 
     def _take_in(
         self, children: list[Child], fitness: list[float], seconds: list[float], kept: dict[int, Record]

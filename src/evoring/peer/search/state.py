@@ -212,7 +212,9 @@ class State:
             child = self.children.pop(each.id, None)
             self.note_finished([each.id])
             self.to_retry.pop(each.id)
-            if record := each.outcome:
+            if isinstance(record := each.outcome, float):
+                self.outbox.note_dropped((record * self._ctx.sign + 0.0, each.id), waited_s=math.inf)
+            else:
                 self.islands.add_result(child.island if child else OPEN, record, child.parents if child else ())
                 self.outbox.post(record, late=True)
         self.inherited = [child for child in self.inherited if child.id in self.children]

@@ -492,7 +492,7 @@ class _Worker:
         self._pool.best = max(self._pool.best, record.fitness * self._pool.sign)
         self._may_lead = record.fitness * self._pool.sign > job.floor
         is_loser = record is found and record.fitness * self._pool.sign < job.bars[0]
-        self._spool(job, None if is_loser else record)
+        self._spool(job, record.fitness if is_loser else record)
         body = record.open()
         began, metrics = body.origin.time if body.origin else 0.0, {0: body.metrics} if body.metrics else {}
         result = Evaluated(
@@ -502,12 +502,12 @@ class _Worker:
             self.spawn(check.recheck(self))
         return result
 
-    def _spool(self, job: Evaluate, outcome: Record | Failed | None) -> None:
+    def _spool(self, job: Evaluate, outcome: Record | Failed | float) -> None:
         self._append(job, outcome)
         self._previous = job.job
         self.log()
 
-    def _append(self, job: Evaluate, outcome: Record | Failed | None) -> Spooled:
+    def _append(self, job: Evaluate, outcome: Record | Failed | float) -> Spooled:
         """Like the real spool, this keeps two laps, and the last process's until this one has a result."""
         medium = self._pool.medium
         if medium.spool is self._pool.salvaged:
