@@ -23,10 +23,11 @@ class Setting(NamedTuple):
     islands: IslandSettings
     archive_size: int = ArchiveSettings().size
     cost_s: float = 0.8  # virtual
+    evaluators: int = 1  # of each peer
 
     @property
     def seconds(self) -> float:
-        return self.evaluations / self.peers * self.cost_s
+        return self.evaluations / self.peers / self.evaluators * self.cost_s
 
 
 class Recorder:
@@ -50,7 +51,7 @@ def run_ring(problem: Problem, setting: Setting, seed: int, churn: bool = False)
         seed=seed,
         duration_s=SPARE_TIME * setting.seconds + 5,
         settle_s=10,
-        ring=RingSettings(peers=setting.peers),
+        ring=RingSettings(peers=setting.peers, evaluators=setting.evaluators),
         search=Search(
             islands=setting.islands,
             archive=ArchiveSettings(size=setting.archive_size),
