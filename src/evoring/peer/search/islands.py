@@ -41,6 +41,7 @@ OPEN_GROUPS, IN_EVERY = 2, 6
 MIX_AFTER = 1000  # children of stall
 LINEAGES = 16
 SUCCESS_WINDOW = 200  # children
+TURNOVER_WINDOW = 20_000  # results
 
 
 class Island:
@@ -48,6 +49,7 @@ class Island:
         self.stats = stats
         self.ranking: list[tuple[float, int]] = []  # score, slot; worst first
         self.lineages: set[str] = set()  # of all that have entered
+        self.entered = 0.0  # members, of which the earlier ones fade as `Islands._results` does
 
     @property
     def best_score(self) -> float:
@@ -68,6 +70,7 @@ class Islands:
         self._least_best = -math.inf
         self._children = 0
         self._turn = 0
+        self._results = 0.0  # lately
         self._best_scores: dict[str, float] = {}  # of the `bests`
         self._draw_in = self._draw_gap = DRAW_AGAIN
         self.configure(settings)
@@ -158,14 +161,19 @@ class Islands:
         """For each child two tournament winners, the better first; then as many of the best as the settings ask for."""
         each, records, slots = self._islands[island], self.records, self.slots
         ranking = each.ranking
-        among = len(ranking) if island else min(len(ranking), self._founders + each.stats.children // STALL_PER_PARENT)
-        winners = zip(self._winners(among, children), self._winners(len(ranking), children), strict=True)
+        winners = zip(
+            self._winners(self._breeds_from(each), children), self._winners(len(ranking), children), strict=True
+        )
         ranks = [(one, other) if one < other else (other, one) for one, other in winners]
         pairs: list[Parents] = [
             (records[slots[ranking[-one][1]]], records[slots[ranking[-other][1]]]) for one, other in ranks
         ]
         best = tuple([records[slots[slot]] for _, slot in ranking[: 1 - self._settings.parents : -1]])
         return [pair + best for pair in pairs] if best else pairs
+
+    def turnover(self) -> float:
+        """In how many results the quickest island has lately replaced as many members as it breeds from."""
+        return self._results * min([self._breeds_from(each) / (each.entered + 1) for each in self._islands])
 
     def bars(self) -> tuple[float, ...]:
         """The score that it takes to enter each island."""
@@ -205,6 +213,11 @@ class Islands:
                 at if at and at < count and (lineage is None or lineage in all_islands[at].lineages) else OPEN
                 for at, lineage in zip(islands, self._lineages_of(parents), strict=True)
             ]
+        self._results += len(islands)
+        if self._results > TURNOVER_WINDOW:
+            self._results /= 2
+            for each in self._islands:
+                each.entered /= 2
         attempts = Counter(islands)
         for place, record in kept.items():
             self.note_best(record, lineage := record.lineage)
@@ -241,6 +254,7 @@ class Islands:
         self.slots[slot] = ref = record.ref
         self.records[ref] = record
         bisect.insort(ranking, (score, slot))
+        each.entered += 1
         if island:
             each.lineages.add(lineage)
             if displaced:
@@ -300,6 +314,12 @@ class Islands:
         self._islands[island] = Island(IslandStats(size))
         for _, slot in reversed(each.ranking):
             self.add(OPEN, *self._remove(slot))
+
+    def _breeds_from(self, island: Island) -> int:
+        """Among how many of its best members the first tournament is held."""
+        if island is not self._islands[OPEN]:
+            return len(island.ranking)
+        return min(len(island.ranking), self._founders + island.stats.children // STALL_PER_PARENT)
 
     def _remove(self, slot: int) -> tuple[Record, str]:
         """Gives the member and its lineage."""

@@ -19,6 +19,7 @@ MAX_AHEAD_BYTES = 2_000_000  # of structures, which travel in every manifest
 BREEDING_AHEAD_S = 0.5  # for each evaluator. Breeding goes first, so more would keep the children from being evaluated
 LOW_S = 0.4
 SLOW_S = 0.25
+STALE_SHARE = 0.25  # of an island, that may be replaced while a quick child is under way
 ORDER_S = 0.02
 ORDERS_AHEAD = 3  # for each evaluator, if the children suffice
 LEAST_S = 1e-4  # that a job counts as taking
@@ -53,8 +54,8 @@ class Pace:
     def ahead(self, has_parents: bool = False) -> int:
         """How many children may be under way, or how many of them may have parents.
 
-        The evaluators share what is spare, and quick ones are held to a part of the population. On a swamped peer slow
-        ones wait for each child, which eases the load.
+        The evaluators share what is spare. Quick ones are held to a part of the population, or to the results that
+        would replace such a part, if few do. On a swamped peer slow ones wait for each child, which eases the load.
         """
         slots, cost_s = self.slots, self._evaluation_s[True] if has_parents else self.cost_s
         if cost_s >= SLOW_S and self._ctx.health.is_swamped:
@@ -62,6 +63,8 @@ class Pace:
         jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))
         jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
         most = 8 * slots + len(self._islands.slots) // 4
+        if jobs > most and cost_s < ORDER_S:
+            most = max(most, int(STALE_SHARE * self._islands.turnover()))
         return min(jobs, most, max(MAX_AHEAD_BYTES // self.structure_bytes, 2 * slots))
 
     def most_breeding(self, has_parents: bool) -> int:
