@@ -6,6 +6,7 @@ A peer of a sheltered group does neither: it draws from the open islands of its 
 
 The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). So does
 one whose deliveries stall, unless too few disks work. A side without a majority never does (P7).
+While its results outrun the floor, most of its leaders are outdone within a second. It then sends them in rounds.
 """
 
 import asyncio
@@ -30,6 +31,7 @@ from evoring.peer.waiting import now, resolve
 RETRY_S = 0.5
 LATE_S = 0.05  # on a full core, such a result has no time left to wait for a shared sync
 SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
+OUTRUN_S = 0.9  # between two rounds, which leaves a leader time to be delivered before it is overdue
 LEAST_BACKLOG = 500  # a full window of entries that only just count as quick delivers these in 24 s
 LEAST_BACKLOG_BYTES = 5_000_000
 BACKLOG_S = 5.0
@@ -112,7 +114,7 @@ class Migration:
         outbox = self._outbox
         self._ctx.spawn(self._better.run())
         while True:
-            if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE or now() - self._sorted_at >= RETRY_S / 2:
+            if now() - self._sorted_at >= self._sort_every_s():
                 self._sort()
             while self._unsent and self._writer.has_enough_peers():
                 record = self._unsent[0]
@@ -124,6 +126,13 @@ class Migration:
                     self._ctx.spawn(self._deliver(record))
                 self._unsent.popleft()
             await outbox.posted.wait(self._ctx.tick_in(RETRY_S) if outbox else 3600)
+
+    def _sort_every_s(self) -> float:
+        """Only what was there at a sort is sent."""
+        outbox = self._outbox
+        if outbox.bar() > outbox.floor_score > -math.inf:
+            return OUTRUN_S
+        return 0.0 if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE else RETRY_S / 2
 
     def _sort(self) -> None:
         outbox = self._outbox
