@@ -7,14 +7,14 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.search import IslandSettings, StopRules
+from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
 from evoring.peer.orders import Evaluate
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.proving.faults import Kill, KillEvaluators
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Evaluator
 from tests.peer.test_policy import result
-from tests.peer.watched import calm, watch
+from tests.peer.watched import calm, events, watch
 
 
 def quick(cost_s=0.002, evaluations=2000, peers=2, **changes):
@@ -100,3 +100,19 @@ def test_only_what_a_crash_would_leave_raises_the_bar_over_that_of_the_saved_isl
     assert bar() == 20
     islands.add_migrant(result(30))
     assert bar() == 20
+
+
+@pytest.mark.parametrize(("enters_every", "turnover"), [(1, 50), (10, 500)])
+def test_the_turnover_is_the_results_that_replace_an_island(enters_every, turnover):
+    islands = Islands(IslandSettings(count=1, population=50, founders=50), 1, Random(0))
+    for number in range(5000):
+        islands.add_results([OPEN], [()], [number], {} if number % enters_every else {0: result(number)})
+    assert islands.turnover() == pytest.approx(turnover, rel=0.01)
+
+
+def test_a_search_that_outruns_the_floor_delivers_few_of_its_results_and_keeps_its_ranks_exact():
+    scenario = quick(evaluations=8000, archive=ArchiveSettings(size=5))
+    clients = replace(scenario.clients, per_second=5, submit=0, top=1.0)
+    run = watch(replace(scenario, workload=replace(scenario.workload, trend=20), clients=clients))
+    assert run.report["P8"].outcome == "kept"
+    assert len(events(run, "replicated")) < 550  # sending each at once takes about 800

@@ -37,3 +37,36 @@ def test_without_a_floor_more_is_sent_as_soon_as_the_index_has_the_first():
         return [[each.fitness for each in sent] for sent in (first, before, box.to_send())]
 
     assert asyncio.run(sent_in_turn()) == [[5, 6, 7], [], [2, 3, 4]]
+
+
+def outrun(check):
+    """Calls `check(box, register)` with an outbox whose own results 1 to 6 outdo a floor of 0, on a board of two."""
+
+    async def run():
+        ctx = SimpleNamespace(run=Search(archive=ArchiveSettings(size=2)), sign=1)
+        register = SimpleNamespace(run_state=RunState(floor=Floor(0.0, b"", 2)))
+        box = Outbox(ctx, register, SimpleNamespace(has=lambda rank: False))
+        for number in (1, 2, 3, 3, 3, 4, 5, 6):
+            assert box.bar() == max(0, number - 4)  # an id that comes again counts once
+            box.post_own(seal(number.to_bytes(16), b"1", (), Result(number)), waited_s=0.0)
+        check(box, register)
+
+    asyncio.run(run())
+
+
+def test_a_result_that_two_leaderboards_of_own_ones_outdo_is_dropped_and_stays_overdue():
+    def check(box, register):
+        box.post_own(seal(bytes(16), b"1", (), Result(2.5)), waited_s=10.0)
+        assert bytes(16) not in box.records
+        assert box.best_overdue() == box.cut.rank == (2.5, bytes(16))
+
+    outrun(check)
+
+
+def test_own_results_set_no_bar_once_the_floor_has_fallen():
+    def check(box, register):
+        assert box.bar() == 3
+        register.run_state = RunState(floor=Floor(-1.0, b"", 2))
+        assert box.bar() == -1
+
+    outrun(check)

@@ -1,5 +1,6 @@
 """Which of the spool's results count as the last life's."""
 
+import asyncio
 from random import Random
 from types import SimpleNamespace
 
@@ -92,3 +93,12 @@ def test_a_version_of_an_earlier_release_takes_no_results_of_the_session_after_i
     manifest = Manifest(head := msgspec.convert(stored[: Head.__struct_fields__.index("job_bits")], Head), b"")
     assert after.take_salvaged(manifest, [result(head.last_job + 1), result(head.last_job + 2**16 + 1)])
     assert after.evaluations == 1
+
+
+def test_no_list_is_exact_below_a_salvaged_loser_that_is_above_the_floor():
+    async def overdue():
+        before, after = state_of(1), state_of(2)
+        after.take_salvaged(before.snapshot(()).manifest, [Spooled(0, before.new_number(), b"loser", 7.0)])
+        return after.evaluations, after.outbox.best_overdue()
+
+    assert asyncio.run(overdue()) == (1, (7.0, b"loser"))
