@@ -36,13 +36,13 @@ _OUR_FOLDERS = (os.path.join(_OURS, "evaluate", ""), os.path.join(_OURS, "model"
 class Parent:
     """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
 
-    __slots__ = ("_fitness", "_metrics", "_origin", "_parents", "_structure", "_weights", "id", "lineage", "size")
+    __slots__ = ("_fitness", "_hex", "_metrics", "_origin", "_parents", "_structure", "_weights", "id", "lineage", "size")
 
     def __init__(self, record: Record) -> None:
         body = record.open()
         self.id, self.size = record.id, len(record.body)
         self.lineage = body.origin.lineage if body.origin else ""
-        self._fitness = record.fitness
+        self._hex, self._fitness = record.id.hex(), record.fitness
         self._structure = body.structure
         self._metrics = body.metrics
         self._origin = body.origin
@@ -52,7 +52,7 @@ class Parent:
     def candidate(self) -> Candidate:
         structure = _decode_structure(self._structure)
         return Candidate(
-            self.id.hex(), structure, self._fitness, self._weights, self._metrics.copy(), self._parents, self._origin
+            self._hex, structure, self._fitness, self._weights, self._metrics.copy(), self._parents, self._origin
         )
 
 
@@ -97,7 +97,7 @@ def identity_of(problem: Problem) -> dict[str, str]:
 
 def breed(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
     """A new structure's id and JSON."""
-    structure = problem.breed([parent.candidate() for parent in parents], rng) if parents else problem.random(rng)
+    structure = problem.breed(list(map(_candidate, parents)), rng) if parents else problem.random(rng)
     id = structure_id(structure)
     encoded = _encode_structure(structure)
     if len(encoded) > 2 * limits.STRUCTURE_BYTES:  # "1.0," takes twice the room of its canonical form
@@ -111,7 +111,7 @@ def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Pa
 
 def score(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent]) -> Result:
     """If the first parent has this very id, it is an old run's result, which is scored again in its own place."""
-    candidates = [parent.candidate() for parent in parents]
+    candidates = list(map(_candidate, parents))
     old = candidates.pop(0) if parents and parents[0].id == id else None
     if old and hasattr(problem, "rescore"):
         result = problem.rescore(old)
@@ -240,5 +240,6 @@ def _plain(value: object) -> object:
     raise InvalidInput(f"a structure is JSON, which has no {type(value).__name__}")
 
 
+_candidate = Parent.candidate
 _decode_structure = msgspec.json.Decoder().decode
 _encode_structure = msgspec.json.Encoder(enc_hook=_plain).encode

@@ -27,8 +27,8 @@ MOST_CLAIMS = 32
 class _Evaluation:
     """What one evaluation has done with files."""
 
-    def __init__(self) -> None:
-        self._began_ns = file_clock_ns()
+    def __init__(self, began_ns: int) -> None:
+        self._began_ns = began_ns
         self._written: set[str] = set()
         self._in_place: set[str] = set()  # those of them that were not renamed to their name
         self._logs: set[str] = set()
@@ -67,17 +67,18 @@ class _Evaluation:
 
 class Scratch:
     def __init__(self) -> None:
-        self._use: _Evaluation | None = None
+        self._began_ns = 0  # while an evaluation runs
+        self._use: _Evaluation | None = None  # once it has used a file
         self._claims: dict[str, socket.socket | None] = {}  # the latest last; None: another worker has it
         self._home = os.getcwd()
         audit.listen(self._note)
 
     def begin(self) -> None:
-        self._use = _Evaluation()
+        self._began_ns, self._use = file_clock_ns(), None
 
     def shared(self) -> tuple[str, ...]:
         """Ends an evaluation. The names are quoted."""
-        use, self._use = self._use, None
+        use, self._use, self._began_ns = self._use, None, 0
         if not (paths := use and use.passages()):
             return ()
         return tuple(ascii(portable_name(path, self._home)) for path in paths if self._is_shared(path))
@@ -92,7 +93,8 @@ class Scratch:
         return claim is None or _has_callers(claim)
 
     def _note(self, use: Use, path: str) -> None:
-        if self._use:
+        if self._began_ns:
+            self._use = self._use or _Evaluation(self._began_ns)
             self._use.note(use, path)
 
 

@@ -11,7 +11,7 @@ class Surroundings:
     """As they are when this is made."""
 
     def __init__(self) -> None:
-        self._folder = os.getcwd()
+        self._folder = os.getcwdb()
         # Comparing the dict behind `os.environ` takes under a microsecond, and copying through its interface fifty.
         self._variables: dict[bytes, bytes] = vars(os.environ)["_data"]
         self._saved = dict(self._variables)
@@ -25,7 +25,7 @@ class Surroundings:
         """Gives the names of the variables that had changed, and others for the folder and the umask."""
         changed = set()
         try:
-            has_moved = os.getcwd() != self._folder
+            has_moved = os.getcwdb() != self._folder
         except OSError:  # user code has entered a folder and removed it
             has_moved = True
         if has_moved:
