@@ -113,12 +113,12 @@ class Taker:
         self._words, self._fence = channel.words, threading.Lock()
         self._seen = [0, 0]  # the counts of urgent and breeding posts at which their pipes were found empty
         self._ticket = channel.words.cast("B")[protocol.TICKET_AT :]
-        self._readable = select.epoll()
-        self._readable.register(channel.stream, select.EPOLLIN)
+        self._readable = select.poll()
+        self._readable.register(channel.stream, select.POLLIN)
         self._pipes = [io.FileIO(each) for each in socket.recv_fds(channel.doorbell, 1, 3)[1]]
         for pipe in self._pipes:
             os.set_inheritable(pipe.fileno(), False)
-            self._readable.register(pipe, select.EPOLLIN | select.EPOLLEXCLUSIVE)
+            self._readable.register(pipe, select.POLLIN)
 
     def take(self) -> tuple[int, memoryview, int] | None:
         """The next order's priority, its content, and about how many orders to evaluate are queued behind it.

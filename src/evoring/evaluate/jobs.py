@@ -73,7 +73,7 @@ class JobQueue:
             if tickets:
                 with contextlib.suppress(BlockingIOError):
                     while tickets:
-                        del tickets[: os.write(self._pipes[priority][1], tickets[: TICKET.size])]
+                        del tickets[: os.write(self._pipes[priority][1], tickets[: select.PIPE_BUF])]
                 self._posted[priority] = self._evaluations if priority == EVALUATIONS else self._posted[priority] + 1
 
     def order_of(self, job: int) -> Job | None:
