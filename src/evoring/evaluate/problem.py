@@ -36,7 +36,18 @@ _OUR_FOLDERS = (os.path.join(_OURS, "evaluate", ""), os.path.join(_OURS, "model"
 class Parent:
     """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
 
-    __slots__ = ("_fitness", "_hex", "_metrics", "_origin", "_parents", "_structure", "_weights", "id", "lineage", "size")
+    __slots__ = (
+        "_fitness",
+        "_hex",
+        "_metrics",
+        "_origin",
+        "_parents",
+        "_structure",
+        "_weights",
+        "id",
+        "lineage",
+        "size",
+    )
 
     def __init__(self, record: Record) -> None:
         body = record.open()

@@ -37,10 +37,10 @@ class Operators:
     def breed(self, members: Array, losses: Array, rng: Generator) -> Array:
         """`members` has a point in each row, the least loss first, and NaN on the axes that a member does not use."""
         donors = self._filled(members, rng)
-        known = {point.tobytes() for point in members.round(DIGITS)}
-        trials = self._trials(donors, rng)
+        known = set(_keys(members))
+        trials = None if rng.random() < MUTANT_SHARE else self._trials(donors, rng)
         # The second case grows common as the island converges, and then its differences lead nowhere.
-        if rng.random() < MUTANT_SHARE or self._masked(trials[:1]).round(DIGITS).tobytes() in known:
+        if trials is None or _keys(self._masked(trials[:1]))[0] in known:
             return self._mutant(donors[int(len(donors) * rng.random() ** 8)], rng)
         if rng.random() < UNSCREENED_SHARE or losses[0] == losses[-1]:
             return trials[:1].ravel()
@@ -49,7 +49,7 @@ class Operators:
 
         def ranked(points: Array) -> Array:
             used = self._masked(points)
-            is_known = np.array([point.tobytes() in known for point in used.round(DIGITS)])
+            is_known = np.array([key in known for key in _keys(used)])
             return points[np.lexsort((model.predict(features(used)), is_known))]
 
         trials = ranked(trials[:FEW_TRIALS] if model.error > POOR_ERROR else trials)
@@ -60,10 +60,10 @@ class Operators:
     def choose(self, points: Array, losses: Array, rng: Generator) -> Array:
         """As `breed`, by Bayesian optimization, which takes ten times as long and needs fewer evaluations."""
         if len(self._levels) <= bayesian.MOST_AXES and losses[0] != losses[-1]:
-            known = {point.tobytes() for point in points.round(DIGITS)}
+            known = set(_keys(points))
             trials = bayesian.ranked_trials(points, losses, self._unordered, self._as_used, rng)
-            for trial, used in zip(self._snapped(trials), self._as_used(trials).round(DIGITS), strict=True):
-                if used.tobytes() not in known:
+            for trial, key in zip(self._snapped(trials), _keys(self._as_used(trials)), strict=True):
+                if key not in known:
                     return np.asarray(trial)
         return self.breed(points, losses, rng)
 
@@ -72,6 +72,8 @@ class Operators:
 
     def _filled(self, members: Array, rng: Generator) -> Array:
         """An unused axis takes the value of a random member that uses it, or a random one."""
+        if not np.isnan(members).any():
+            return members
         for spare in (rng.permuted(members, axis=0), rng.random(members.shape)):
             members = np.where(np.isnan(members), spare, members)
         return members
@@ -88,27 +90,28 @@ class Operators:
         size, axes = donors.shape
         top = math.ceil(TOP_SHARE * size)
 
-        def drawn(among: int = size) -> Array:
-            return donors[rng.integers(among, size=TRIALS)]
+        # A call of numpy costs more than its arithmetic here, so the draws are made together.
+        among = np.array([[axes], [size // 2 + 1], [top], [top], *[[size]] * 6])
+        ranks = (rng.random((len(among), TRIALS)) * among).astype(int)
+        crossing, (start, best, kept, *others) = ranks[0], donors[ranks[1:]]
+        step, rate, coin, lead = rng.random((4, TRIALS, 1))
+        scale = 0.2 + 0.8 * step
 
-        scale = rng.uniform(0.2, 1.0, (TRIALS, 1))
+        pulled = start + scale * (best - start + others[0] - others[1])  # current-to-pbest moves along every axis
 
-        start = drawn(size // 2 + 1)  # current-to-pbest, which moves along every axis
-        pulled = start + scale * (drawn(top) - start + drawn() - drawn())
-
-        kept = drawn(top)  # binomial crossover, which often moves along few
-        crosses = rng.random((TRIALS, axes)) < rng.random((TRIALS, 1)) ** 2
-        crosses[np.arange(TRIALS), rng.integers(axes, size=TRIALS)] = True
-        mutant = np.where(rng.random((TRIALS, 1)) < 0.5, drawn(), kept) + scale * (drawn() - drawn())
-        crossed = np.where(crosses, np.where(self._unordered, drawn(), mutant), kept)
+        crosses = rng.random((TRIALS, axes)) < rate**2  # binomial crossover often moves along few
+        crosses[np.arange(TRIALS), crossing] = True
+        mutant = np.where(coin < 0.5, others[2], kept) + scale * (others[3] - others[4])
+        crossed = np.where(crosses, np.where(self._unordered, others[5], mutant), kept)
 
         mean, centre = donors.mean(0), donors[:top].mean(0)  # a Gaussian of the members' shape, ahead of the best
-        noise = rng.standard_normal((TRIALS, size)) @ (donors - mean) / np.sqrt(size)
-        noise += 0.3 * rng.standard_normal((TRIALS, axes)) * donors.std(0)
-        sampled = centre + rng.uniform(0, 2, (TRIALS, 1)) * (centre - mean) + 1.3 * scale * noise
+        offsets = (donors - mean) / math.sqrt(size)
+        noise = rng.standard_normal((TRIALS, size)) @ offsets
+        noise += 0.3 * rng.standard_normal((TRIALS, axes)) * np.sqrt((offsets**2).sum(0))
+        sampled = centre + 2 * lead * (centre - mean) + 1.3 * scale * noise
 
         pulled, sampled = np.where(self._unordered, start, pulled), np.where(self._unordered, kept, sampled)
-        return self._snapped(rng.permutation(np.vstack([pulled, crossed, sampled])))
+        return self._snapped(np.concatenate([pulled, crossed, sampled])[rng.permutation(3 * TRIALS)])
 
     def _snapped(self, points: Array) -> Array:
         """Into the cube, and onto the levels of discrete axes."""
@@ -125,6 +128,12 @@ class Operators:
             level = np.floor(points[:, other] * self._levels[other])
             points[~((first <= level) & (level <= last)), axis] = np.nan
         return points
+
+
+def _keys(points: Array) -> list[bytes]:
+    """Equal for points that are the same."""
+    rounded = np.ascontiguousarray(points.round(DIGITS))
+    return list(rounded.view(f"V{rounded.itemsize * rounded.shape[1]}").ravel().tolist())
 
 
 class _Features:

@@ -17,12 +17,12 @@ from evoring.optimize.encoding import Encoding
 from evoring.optimize.mutations import Mutations
 from evoring.optimize.operators import Operators
 from evoring.optimize.space import Space
-from evoring.optimize.surrogate import Array
 
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
 SLOTS = 4096
 LEAST_STANDINGS = 10
+REMEMBERED_POINTS, REMEMBERED_NUMBERS = 2048, 1_000_000
 
 
 class FunctionProblem:
@@ -34,7 +34,7 @@ class FunctionProblem:
             raise InvalidInput(f"{function} is not a function")
         self._encoding = Encoding(_named(space))
         self._operators = Operators(self._encoding.axes)
-        self._points: dict[str, Array] = {}  # of the last parents, by id
+        self._points: dict[str, bytes] = {}  # of recent parents, by id
         self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
         self.is_spent = False  # an evaluation has changed an object of the space, so this worker must be replaced
@@ -49,15 +49,14 @@ class FunctionProblem:
         if point := self._from_rungs(rng):
             return self._encoding.decode(point)
         members = parents[2:] or parents  # the best first, which also tells the direction
-        points = [self._point(member) for member in members]
-        self._points = {member.id: point for member, point in zip(members, points, strict=True)}
+        points = np.frombuffer(b"".join([self._points.get(each.id) or self._point(each) for each in members]))
         losses = np.array([member.fitness for member in members])
         losses *= 1 if losses[0] <= losses[-1] else -1
         slot = int(os.environ.get(SLOT, 0)) % len(self._children)
         is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
         self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
         operator = self._operators.choose if is_early and rng.random() < MODEL_SHARE else self._operators.breed
-        child = operator(np.array(points), losses, np.random.default_rng(rng.getrandbits(64)))
+        child = operator(points.reshape(len(members), -1), losses, np.random.default_rng(rng.getrandbits(64)))
         return self._encoding.decode(child.tolist())
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
@@ -79,9 +78,11 @@ class FunctionProblem:
         places = np.log1p([place for place, _ in standings])  # which keeps the best few apart
         return list(self._operators.choose(points, places, np.random.default_rng(rng.getrandbits(64))).tolist())
 
-    def _point(self, member: Candidate) -> Array:
-        known = self._points.get(member.id)
-        return np.array(self._encoding.encode(member.structure)) if known is None else known
+    def _point(self, member: Candidate) -> bytes:
+        if len(self._points) * len(self._encoding.axes) > REMEMBERED_NUMBERS or len(self._points) > REMEMBERED_POINTS:
+            self._points.clear()
+        point = self._points[member.id] = np.array(self._encoding.encode(member.structure), float).tobytes()
+        return point
 
 
 def result_of(outcome: Any) -> Result:
