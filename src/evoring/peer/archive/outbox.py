@@ -101,13 +101,18 @@ class Outbox:
         share = 2 + 2 * budget_of(self._ctx).leaders // self._ctx.members.size
         if self.floor_score > -math.inf:
             return self.records.values()
-        unindexed = (rank for rank in map(self.rank, self.saved()) if not self._index.has(rank))
+        unindexed = (rank for rank in self._ranks(self.saved()) if not self._index.has(rank))
         best = heapq.nlargest(share, unindexed)
         least = best[-1] if len(best) == share else LOWEST
         return [each for id, each in self.records.items() if id in self.submitted or self.rank(each) >= least]
 
     def rank(self, record: Record) -> Rank:
         return record.fitness * self._ctx.sign + 0.0, record.id
+
+    def _ranks(self, records: Iterable[Record]) -> list[Rank]:
+        """As `rank`, with no call for each, since the whole outbox is ranked after most results of a young search."""
+        sign = self._ctx.sign
+        return [(record.fitness * sign + 0.0, record.id) for record in records]
 
     def post(self, record: Record, submitted: bool = False, late: bool = False, waited_s: float = 0.0) -> None:
         """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
@@ -160,9 +165,9 @@ class Outbox:
             least = max(floor, heapq.nlargest(room, ranks)[-1]) if len(ranks) > room else floor
             return [rank for rank in ranks if rank < least]
 
-        for _, id in not_kept(list(map(self.rank, self.delivered.values()))):
+        for _, id in not_kept(self._ranks(self.delivered.values())):
             del self.delivered[id]
-        dropped = not_kept([self.rank(record) for id, record in self.records.items() if id not in self.submitted])
+        dropped = not_kept(self._ranks([record for id, record in self.records.items() if id not in self.submitted]))
         self._dropped += [(rank, self._posted_at[rank[1]]) for rank in dropped]
         overdue = max([floor, *(rank for rank, since in self._dropped if since < now() - OVERDUE_S)])
         self._dropped = [(rank, since) for rank, since in self._dropped if rank >= overdue]
