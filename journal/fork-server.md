@@ -74,6 +74,8 @@ With private folders each slot had a server of its own, and each server was a ne
 | **Private folders, one nursery** | 1.9 s | 3.2 s | 10.7 MB |
 | One shared load, as for `minimize` and the pitch problem | 0.6 s | 0.5 s | 3.6 MB |
 
+In a real peer with private folders, 25 KB of weights and 3,000 slept results a second, each of 192 held 16 MB. On the same 4 cores its first evaluation ended 2.5 s after the launch, and it reached 80% of its rate after 7 s.
+
 The target of 5 MB is met only by the last. A private slot is three processes, and each pays for the pages in which Python has touched a reference count: 1.6 MB for the server that has not loaded, 3.2 for the one that has, and 3.7 for the worker.
 Letting the nursery do the first one's work would save a seventh, but it would have to tell apart the orphans of all slots. Passing every slot's descriptors to one process at the start needs no protocol, but after `evoring update` each slot would be an interpreter again.
 
