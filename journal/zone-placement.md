@@ -85,4 +85,6 @@ Reads ask 20 of a committee of 24, and every quorum needs 5 of them. Drawn by id
 
 Dealing again whenever a peer goes down would cost every peer those milliseconds at each rumour. So the usual holders depend on the config alone, and a stand-in is the next live peer that restores the second zone. It has no cap of its own. Instead, a zone takes stand-ins only while it has a fifteenth of the live peers, or the first peer of a zone to come back would be offered everything.
 
+A promotion at first counted a slow holder as one without room, so a zone whose disks all took 3 s to sync let entries be acknowledged in the other alone. Now only a disk that fails has no room (`tests/peer/test_two_zones.py`).
+
 A spare copy used to be dropped on the word of peers nearer to the key. Holders are no longer in that order, and two configs can each make the other's holders spare. So a holder now confirms such an offer only in the sender's own config.

@@ -103,7 +103,8 @@ class Repair(Keeper[Span, Version]):
 
     def are_enough(self, span: Span, holders: list[int]) -> bool:
         """For an acknowledgement: all the copies, and in two zones unless only one can be reached or has room (P9)."""
-        willing = [*holders, *set(self.holders(span)) - self._unable(span)] if len(holders) > 1 else holders
+        with_room = (peer for peer in self.holders(span) if peer not in self._ctx.members.failing_disks)  # if slow, too
+        willing = [*holders, *with_room] if len(holders) > 1 else holders
         return len(holders) >= self._register.copies and self._ctx.members.span_two_zones(holders, willing)
 
     def is_caught_up(self, span: Span) -> bool:
