@@ -27,7 +27,8 @@ In the simulator, we cut a peer off 0.3 ms before it wrote "retire zone 4", and 
 | Run state only | Two zones retired | Retired |
 | Consensus only | One | Not run. By reasoning never, since voters catch up only when the absent are retired, and consensus needs them caught up |
 | Consensus if a majority has caught up, else the run state | Two, if half of the peers have just restarted | Retired |
-| **The same, and a peer that finds itself retired drops the retirements that it carries** | One | Retired |
+| The same, and a peer that finds itself retired drops the retirements that it carries | One, but [see below](#three-faults-that-were-left) | Retired |
+| **The same, with an order that replaces any earlier one** | One | Retired |
 
 A wrong guess: the run state would be needed only after a power cut, so the plain three quarters would do for it (commit "Let the standing order retire one lost zone, and no second until it is replaced").
 But with 4 of 12 lost, one more dead and one restarted, only 6 had caught up, and the order never fired.
@@ -38,8 +39,23 @@ But with 4 of 12 lost, one more dead and one restarted, only 6 had caught up, an
 - 120 simulated splits that move from one zone to another, at steps of 0.1 s around the first retirement, with a stop asked for meanwhile: never fewer than four zones of five, and one finish each. These did not find the race above, whose window is one round trip.
 - A third of 300 simulated peers, with 6% crashing a minute, was retired 4.0 s after the order's time. With 9 real processes that slept, `status` showed it 2.2 s after.
 
-## What is left
+## Three faults that were left
 
-- Splits that never heal, and each take at most half of a zone, can wear a second zone down to one member. They look like ordinary deaths, and each needs three quarters of the voters.
-- By reasoning only: while no majority has caught up, a peer could write an order that nobody hears of, and return after another zone has been retired without being retired itself. The zone that it named would be retired too, and would rejoin if it is up.
-  Dropping such orders at every peer would close that, but could also drop an operator's acknowledged `retire`.
+**An order that nobody heard.** Dropping only the retirements of a retired peer was not enough. We had reasoned that its order could still add a zone if that peer came back in time, and a staged run then retired 6, 7, 8 and 9, two zones of five.
+
+| Option | Verdict |
+|---|---|
+| Drop all retirements from the run state when a zone is named | It could drop an operator's acknowledged `retire`, and two orders of one epoch still add up |
+| Keep the standing order's apart, and let the larger win | Not built. An old order for a zone that is back would win, and the ring would wait for the zone that is gone |
+| **Keep them apart, let the later win, and let them lapse with the epoch** | Chosen. Each order alone obeys the rule, so no merge breaks it |
+
+A peer that only such an order names goes on working until a config removes it, since being done could not be taken back.
+The staging showed a second fault. If the zone that was named came back before the ring had recovered, its order held up that of a zone which was really gone, and the ring waited for an operator. A new order now leaves out those who are back.
+
+**Wear.** Splits that never heal, and each take at most half of a zone, could wear every zone down to one member. The config now counts, by zone, the members that were retired and not replaced there, and they count as absent.
+Members that leave with notice are not counted, which was the objection to keeping each zone above half of its size. The price: a ring that loses over half of two zones, one death at a time and with no replacements, needs an operator.
+
+**Lone machines.** Under Slurm a node that is alone on its switch is a zone. A tester killed two such nodes of ten, 25 s apart, and the second was never retired. Such a zone now counts only in a ring of under four, where its loss needs the exemption.
+To name a zone only if retiring it needed the exemption was the first idea. With five or more zones none does, so splits could have taken one after another. The count of wear tells a lone machine from the last of a zone.
+
+The walk over all states now demands that no second zone falls below half of its first size.

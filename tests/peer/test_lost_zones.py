@@ -22,10 +22,10 @@ from tests.peer.test_standing_order import retired_at
 from tests.peer.watched import calm, events, evolving, watch
 
 
-def config_of(sizes, lost=None):
+def config_of(sizes, lost=None, worn=()):
     zones = [str(zone) for zone, size in enumerate(sizes) for _ in range(size)]
     members = [Member(id, 0, voter=True, place=Place(zone)) for id, zone in enumerate(zones)]
-    return replace(Config.of_members(members, len(members)), lost_zone=lost)
+    return replace(Config.of_members(members, len(members)), lost_zone=lost, worn=worn)
 
 
 def following(config, up, retired=peerset.NOBODY):
@@ -45,8 +45,11 @@ def splits(config):
 
 @pytest.mark.parametrize("first", [(3, 3, 3), (4, 3, 1), (4, 2), (2, 2, 2, 1), (1, 1, 1, 1, 1, 1)])
 def test_no_series_of_splits_takes_a_second_zone(first):
-    """Every state that the order can reach, by the size of each zone."""
-    seen, waiting = set(), [(first, None)]
+    """Every state that the order can reach, by the size of each zone.
+
+    No second zone falls below half of its first size. A lone machine is no zone, unless it is over a quarter of all.
+    """
+    seen, waiting = set(), [(first, None, ())]
     while waiting:
         if (state := waiting.pop()) in seen:
             continue
@@ -57,10 +60,11 @@ def test_no_series_of_splits_takes_a_second_zone(first):
                 assert 2 * len(up) > len(config.members) and not retired - overdue
                 after = following(config, up, retired)
                 sizes = tuple(len(after.zones.get(str(zone), ())) for zone in range(len(first)))
-                taken = {str(zone) for zone, size in enumerate(sizes) if 2 * size < state[0][zone]}
-                assert sizes.count(0) <= 1 and taken <= {after.lost_zone and after.lost_zone.name}
+                taken = {str(zone) for zone, size in enumerate(sizes) if 2 * size < first[zone] > 1}
+                taken |= {name for name in config.zones if name not in after.zones and len(config.members) < 4}
+                assert taken <= {after.lost_zone and after.lost_zone.name}
                 assert config.lost_zone in (None, after.lost_zone)
-                waiting.append((sizes, after.lost_zone))
+                waiting.append((sizes, after.lost_zone, after.worn))
     config = config_of(first)
     for zone in map(peerset.of, config.zones.values()):
         assert (may_retire(config, config.everyone - zone, zone) == zone) == (2 * len(zone) < sum(first))
@@ -205,3 +209,45 @@ def test_a_peer_that_is_cut_off_as_it_retires_one_zone_adds_none_to_what_the_oth
     assert events(run, "retired")[0].time == order.time
     assert min(len(config.zones) for config in configs) == 4
     assert set(configs[-1].retired) == {order.peer, order.peer ^ 1}
+
+
+@pytest.mark.parametrize("alone_s", [8, 9])
+def test_an_order_that_nobody_heard_adds_no_zone_when_its_peer_returns(monkeypatch, alone_s):
+    """Too few have caught up to agree on it. Meanwhile the zone that it names is back, and another is retired."""
+
+    def cuts(at_s):
+        first, second = Partition(at_s=1, for_s=at_s - 1, victims=(8, 9)), Leave(at_s=4, victims=(6, 7))
+        restarts, alone = (
+            Terminate(at_s=4, for_s=1, victims=(2, 3, 4)),
+            Partition(at_s=at_s, for_s=alone_s, victims=(0,)),
+        )
+        return zoned(10, 5, first, second, restarts, alone, duration_s=45)
+
+    monkeypatch.setattr(standing_order, "ACTORS", 1)
+    order = events(run := watch(cuts(20)), "retired")[0]
+    run, configs = followed(cuts(order.time - run.zero_s - 3e-4))
+    assert (events(run, "retired")[0].time, order.peer) == (order.time, 0)
+    assert {event.fields["peer"] for event in events(run, "retired")} >= {6, 7, 8, 9}
+    assert set(configs[-1].retired) - {0} == {6, 7}
+    assert all(event.time > run.zero_s + 45 for peer in (8, 9) for event in events(run, "done", peer))
+
+
+def test_an_order_gives_way_to_another_if_its_zone_is_back_before_the_ring_has_recovered():
+    faults = Partition(at_s=1, for_s=19, victims=(8, 9)), Terminate(at_s=4, for_s=1, victims=(2, 3, 4))
+    run, configs = followed(zoned(10, 5, *faults, Leave(at_s=4, victims=(6, 7)), duration_s=45))
+    assert sorted(retired_at(run)) == [6, 7, 8, 9] and configs[-1].retired == (6, 7)
+    assert all(event.time > run.zero_s + 45 for peer in (8, 9) for event in events(run, "done", peer))
+
+
+def test_a_worn_zone_waits_until_it_gets_a_newcomer():
+    deaths = (Leave(at_s=at_s, victims=victims) for at_s, victims in ((1, (0, 1, 2, 3)), (17, (8, 9)), (33, (10,))))
+    run, configs = followed(zoned(12, (4, 4, 5), *deaths, Join(at_s=55, victims=(12,)), spare=1, duration_s=70))
+    times = retired_at(run)
+    assert times[8] == times[9] < 33 and 55 < times[10] < 65
+    assert configs[-1].worn == (("zone2", 2),)
+
+
+def test_machines_that_are_alone_in_their_zones_are_retired_one_after_another():
+    faults = Leave(at_s=1, victims=(9,)), Leave(at_s=18, victims=(8,))
+    run, configs = followed(zoned(10, (2, 2, 2, 1, 1, 1, 1), *faults, duration_s=35))
+    assert retired_at(run)[9] < 18 < retired_at(run)[8] < 32 and configs[-1].lost_zone is None

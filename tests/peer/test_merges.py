@@ -51,6 +51,15 @@ def an_id(number):
 
 
 @untimed
+@given(st.lists(st.tuples(st.floats(1, 2), peersets), min_size=1), peersets)
+def test_standing_orders_never_add_up_and_undo_no_operator(orders, retired):
+    merged = RunState(retired=retired)
+    for order in orders:
+        merged = merged.merge(RunState(overdue=order))
+    assert merged.given_up == peerset.unpack(max(orders)[1]) | peerset.unpack(retired)
+
+
+@untimed
 @given(facts, facts, facts)
 def test_facts_are_a_semilattice(a, b, c):
     assert a.merge(a) == a.merge(RunState(Agreement(transferred=False))) == a

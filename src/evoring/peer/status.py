@@ -78,7 +78,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         up=election.waiting if node.ctx.is_applicant else len(members.up & config.everyone),
         down=list(missing if node.ctx.is_applicant else node.register.unretired - members.up),
         not_done=list(node.register.awaited),
-        retired=sorted({*config.retired, *peerset.unpack(run_state.retired)}),
+        retired=sorted({*config.retired, *run_state.given_up}),
         evaluations=node.progress_reporter.evaluations,
         failures=total.failures,
         evaluations_per_minute=0.0 if node.register.finished else node.progress.evaluations_per_minute,
@@ -130,7 +130,7 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
     members, run_state, sign = node.ctx.members, node.register.run_state, node.ctx.sign
     table = fetched or node.progress.snapshot()
     rows = {row.peer: row for row in table.rows}
-    done, retired = peerset.unpack(run_state.done), peerset.unpack(run_state.retired)
+    done, retired = peerset.unpack(run_state.done), run_state.given_up
 
     def member(peer: int) -> views.Member:
         member_state, row = members.rows.get(peer), rows.get(peer)

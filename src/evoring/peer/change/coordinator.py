@@ -124,7 +124,7 @@ class Coordinator:
         """Removes those of the peers that the agreed state allows, in one step. Raises Unsure."""
 
         def propose(committed: Committed) -> Config:
-            retired = peerset.pack(peerset.unpack(committed.run_state.retired) | allowed(committed) & peers)
+            retired = peerset.pack(committed.run_state.given_up | allowed(committed) & peers)
             return self._propose(
                 Committed(replace(committed.run_state, retired=retired), committed.config, committed.votes)
             )
@@ -243,7 +243,7 @@ class Coordinator:
         agreed, caught_up, exiting = of_the_round
         # A member whose counts have not been fetched is left to the next change, so that it is credited in full.
         totals = self.totals()
-        if any(peer not in totals for peer in committed.config.everyone & peerset.unpack(committed.run_state.retired)):
+        if any(peer not in totals for peer in committed.config.everyone & committed.run_state.given_up):
             return committed.config
         final = totals if self._has_all_rows() else self._fetched  # a leaver sends its last row only to its group
         wishes = {peer: wish for peer, wish in self._wishes().items() if wish != Wish.GO or peer in final}

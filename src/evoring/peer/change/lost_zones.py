@@ -6,7 +6,11 @@ if most of its members are absent. One fallen zone is left out of that count, an
 A zone that is cut off looks the same as one that is lost. If the order could do this again and again, a series of
 splits would shrink the ring to one zone, where the copies of all the others are no longer waited for. So the config
 that removes most of a zone also names it, and while it does, nobody is retired from another zone that has fallen.
+Those who have been retired from a zone count as absent until they are replaced there, or smaller splits would take it
+piece by piece. A zone that has only had one member is just a machine, unless that is over a quarter of the ring.
 """
+
+from collections import Counter
 
 from msgspec.structs import replace
 
@@ -19,21 +23,20 @@ WIDE_MARGIN = 3 / 4
 
 def fallen(config: Config, absent: PeerSet) -> list[str]:
     """The largest first."""
-    ids, zones = set(absent), config.zones if len(config.zones) > 1 else {}
-    return sorted(
-        (name for name in zones if 2 * len(zones[name] & ids) > len(zones[name])), key=lambda name: -len(zones[name])
-    )
+    ids, zones, least = set(absent), config.zones if len(config.zones) > 1 else {}, _least_zone(config)
+    sizes = {name: _former_size(config, name) for name in zones if zones[name] & ids}
+    names = (name for name, size in sizes.items() if size >= least and size > 2 * len(zones[name] - ids))
+    return sorted(names, key=lambda name: -len(zones[name]))
 
 
 def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet = NOBODY) -> PeerSet:
     """Those of the overdue that the order may give up. The `retired` have been given up, but are still members."""
-    absent = fallen(config, config.everyone - up)
     if config.lost_zone:
         given_up = [config.lost_zone.name]
     else:
         given_up = (fallen(config, retired) or fallen(config, overdue | retired))[:1]
     counted, held = config.voters, NOBODY
-    for name in absent:
+    for name in fallen(config, config.everyone - up | retired):
         if name in given_up:
             counted -= peerset.of(config.zones[name])
         else:
@@ -44,8 +47,23 @@ def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet =
 
 def after_retiring(config: Config, retired: PeerSet) -> LostZone | None:
     """For the config that removes them."""
-    lost = (LostZone(name, len(config.zones[name]), len(config.staying)) for name in fallen(config, retired))
+    lost = (LostZone(name, _former_size(config, name), len(config.staying)) for name in fallen(config, retired))
     return config.lost_zone or next(lost, None)
+
+
+def worn_by(config: Config, retired: PeerSet) -> tuple[tuple[str, int], ...]:
+    """Likewise."""
+    worn = Counter(dict(config.worn)) + Counter(map(config.zone_of, retired & config.everyone))
+    remaining = {name for name, ids in config.zones.items() if len(config.zones) > 1 and ids - set(retired)}
+    return tuple(sorted(each for each in worn.items() if each[0] in remaining))
+
+
+def after_joins(before: Config, config: Config) -> Config:
+    """Each newcomer replaces one member that has been retired from its zone."""
+    if not config.worn or config is before:
+        return config
+    worn = Counter(dict(config.worn)) - Counter(map(config.zone_of, config.everyone - before.everyone))
+    return replace(config, worn=tuple(worn.items()))
 
 
 def forgotten_if_replaced(config: Config) -> Config:
@@ -54,4 +72,12 @@ def forgotten_if_replaced(config: Config) -> Config:
         return config
     voters = config.voters & config.staying
     is_back = 2 * len(voters & peerset.of(config.zones.get(lost.name, ()))) > lost.members
-    return replace(config, lost_zone=None) if is_back or len(voters) >= lost.ring_members else config
+    return replace(config, lost_zone=None, worn=()) if is_back or len(voters) >= lost.ring_members else config
+
+
+def _former_size(config: Config, name: str) -> int:
+    return len(config.zones[name]) + dict(config.worn).get(name, 0)
+
+
+def _least_zone(config: Config) -> int:
+    return 2 if len(config.members) - 1 >= WIDE_MARGIN * len(config.members) else 1

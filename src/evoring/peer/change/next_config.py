@@ -50,7 +50,7 @@ class Seen:
 
 def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     """Most of its voters have caught up, and somebody stays. It is `config` itself if nothing can be granted."""
-    retired = peerset.unpack(run_state.retired) & config.everyone
+    retired = run_state.given_up & config.everyone
     drained = peerset.of(member.id for member in config.members if member.leaving == Leaving.DRAINED)
     noticed = seen.wishing(Wish.LEAVE, Wish.RESIGN, Wish.GO)
     heirs = config.everyone - (retired | drained | noticed | seen.exiting)
@@ -92,12 +92,14 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     named = peerset.unpack(config.committee)
     if (wanted := next_committee(voters, named, voters - seen.up, seen.long_down, following.zone_of)) != named:
         following = replace(following, committee=peerset.pack(wanted))
-    return _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
+    joined = _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
+    return lost_zones.after_joins(following, joined)
 
 
 def removing(config: Config, peers: Sequence[int], retired: Sequence[int], totals: Mapping[int, Account]) -> Config:
-    former, lost_zone = config.former.credited(totals, peers), lost_zones.after_retiring(config, peerset.of(retired))
-    return replace(config.without(set(peers)).with_retired(retired), former=former, lost_zone=lost_zone)
+    former, given_up = config.former.credited(totals, peers), peerset.of(retired)
+    lost_zone, worn = lost_zones.after_retiring(config, given_up), lost_zones.worn_by(config, given_up)
+    return replace(config.without(set(peers)).with_retired(retired), former=former, lost_zone=lost_zone, worn=worn)
 
 
 def _is_fresh(application: Application, config: Config) -> bool:

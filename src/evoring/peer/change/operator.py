@@ -121,8 +121,9 @@ class Operator:
     async def configure(self, command: Command, settings: dict[str, Any]) -> None:
         def propose(committed: Committed) -> Config:
             check_settings(self._ctx.run_file, merged := committed.config.settings | settings)
-            lost_zone = None if "members.retire_after_s" in settings else committed.config.lost_zone  # a new order
-            return replace(committed.config, settings=merged, lost_zone=lost_zone)
+            if "members.retire_after_s" in settings:  # a new order
+                return replace(committed.config, settings=merged, lost_zone=None, worn=())
+            return replace(committed.config, settings=merged)
 
         await self._revise(command, propose)
 
@@ -137,7 +138,7 @@ class Operator:
             leaving = [peer for peer in self._members_among(peers) if config.by_id[peer].leaving != Leaving.DRAINED]
             if down := [peer for peer in leaving if not self._ctx.members.is_alive(peer)]:
                 raise Conflict(f"peers {_listed(down)} are down; start them, or give them up with `retire`")
-            remaining = config.staying - peerset.of(leaving) - peerset.unpack(committed.run_state.retired)
+            remaining = config.staying - peerset.of(leaving) - committed.run_state.given_up
             up = remaining & committed.votes.voters(caught_up=False) - peerset.unpack(committed.votes.exiting)
             if leaving and not (len(up) >= LEAST_VOTERS and peerset.is_majority(up, (remaining,))):
                 staying = f"at least {LEAST_VOTERS} members, and most of those that remain,"

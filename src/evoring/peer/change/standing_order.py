@@ -4,8 +4,9 @@ That time is in their rows. Every peer that reaches a majority adds to it, and t
 outlasts any one peer and a requeue. The first few live peers act on it as an operator would, through the run state.
 So the order also ends the wait for a peer that did not come back from a power cut.
 
-`lost_zones` says whom it may retire. What is in the run state merges with what another side has put there, and two
-such orders could add up to two zones. So a ring with zones agrees on the removal itself, unless it has yet to recover.
+`lost_zones` says whom it may retire. An operator's retirements merge with what another side has decided, and two such
+orders could add up to two zones. So a ring with zones agrees on the removal itself. If it has yet to recover, it writes
+an order that replaces any earlier one, and lapses with the epoch.
 """
 
 import asyncio
@@ -101,14 +102,25 @@ class StandingOrder:
                 )
             else:
                 self._log(overdue)
-                await register.decide(RunState(retired=peerset.pack(overdue)))
+                await register.decide(self._as_run_state(overdue))
                 ctx.spawn(self._coordinator.ask())
 
+    def _as_run_state(self, overdue: PeerSet) -> RunState:
+        if len(self._ctx.config.zones) == 1:
+            return RunState(retired=peerset.pack(overdue))
+        later = max(self._ctx.ring_time(), math.nextafter(self._register.run_state.overdue[0], math.inf))
+        return RunState(overdue=(later, peerset.pack(overdue | self._still_absent())))
+
+    def _still_absent(self) -> PeerSet:
+        """Of those whom the order in the run state names. A zone that is back need not hold up that of another."""
+        return peerset.unpack(self._register.run_state.overdue[1]) - self._ctx.members.up
+
     def _allowed(self, up: PeerSet, overdue: PeerSet) -> PeerSet:
-        return may_retire(self._ctx.config, up, overdue, peerset.unpack(self._register.run_state.retired))
+        retired = peerset.unpack(self._register.run_state.retired) | self._still_absent()
+        return may_retire(self._ctx.config, up, overdue, retired)
 
     def _by_agreement(self, answered: PeerSet, overdue: PeerSet, committed: Committed) -> PeerSet:
-        config, up, retired = committed.config, self._ctx.members.up, peerset.unpack(committed.run_state.retired)
+        config, up, retired = committed.config, self._ctx.members.up, committed.run_state.given_up
         overdue = overdue & config.everyone - up - peerset.unpack(committed.votes.agreed)
         self._log(allowed := may_retire(config, answered & up, overdue, retired))
         return allowed

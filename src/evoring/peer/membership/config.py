@@ -108,6 +108,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     committee: bytes = b""  # empty if it follows from the ids of the voters; see `quorum.committee`
     previous_committee: bytes = b""
     lost_zone: LostZone | None = None
+    worn: tuple[tuple[str, int], ...] = ()  # by zone: how many members were retired, and have not been replaced there
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":

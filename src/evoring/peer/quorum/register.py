@@ -469,7 +469,7 @@ class Register:
         self.awaited = self.run_state.awaited(config)
         accepted = self.run_state.agreement.accepted
         self._ctx.rpc.proposed_generation = accepted.difference.new_value("generation") if accepted else None
-        self.unretired = config.everyone - peerset.unpack(self.run_state.retired)
+        self.unretired = config.everyone - self.run_state.given_up
         self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired & config.staying)))  # of an entry
 
     def _note_epoch(self, config: Config) -> None:
@@ -482,9 +482,7 @@ class Register:
     def _carried_over_to(self, config: Config) -> RunState:
         before, settings = self._ctx.config, configured(self._ctx.run_file, config.settings).archive
         takes_part = self._ctx.me in config.by_id and config.has_inherited(before.generation, before.epoch)
-        carried = self.run_state.carried_over(before, config, settings, takes_part)
-        # A retirement that no other peer has heard of may be of a second zone; see `change.standing_order`.
-        return replace(carried, retired=b"") if config.lost_zone and config.is_retired(self._ctx.me) else carried
+        return self.run_state.carried_over(before, config, settings, takes_part)
 
     def _trimmed(self, run_state: RunState) -> RunState:
         return run_state.among(self._ctx.members.counted)

@@ -21,6 +21,7 @@ from evoring.peer.quorum.owed import Imports
 from evoring.peer.rpc.calls import Message
 
 STOPS_KEPT = 16
+NO_ORDER = 0.0, b""
 
 
 class Best(Message, frozen=True, order=True):
@@ -68,6 +69,13 @@ class RunState(Message, frozen=True):
     imports: Imports = Imports()
     ran_out: bytes = b""  # members that are about to be done for that reason, which they would forget in a crash
     stop_ids: tuple[int, ...] = ()  # of the commands that asked for the stop
+    # The standing order's retirements in this epoch, with their ring time. Two sides' could add up to two zones, so the
+    # later replaces the earlier.
+    overdue: tuple[float, bytes] = NO_ORDER
+
+    @property
+    def given_up(self) -> PeerSet:
+        return peerset.unpack(self.retired) | peerset.unpack(self.overdue[1])
 
     @property
     def best_rank(self) -> tuple[float, bytes]:
@@ -100,6 +108,7 @@ class RunState(Message, frozen=True):
             self.imports.merge(other.imports),
             peerset.union(run_state.ran_out for run_state in same_rules),
             tuple(sorted({id for run_state in same_continuation for id in run_state.stop_ids})[-STOPS_KEPT:]),
+            max(self.overdue, other.overdue),
         )
 
     def merge_across_epochs(self, other: "RunState") -> "RunState":
@@ -122,7 +131,12 @@ class RunState(Message, frozen=True):
         id, so only an operator's orders are kept. A verdict that still holds is soon reached again.
 
         Into another generation a peer brings only its results, unless it `takes_part` in the `recover` that began it.
+        The standing order's retirements lapse unless that config has carried them out.
         """
+        if self.overdue != NO_ORDER:
+            retired = peerset.unpack(self.retired) | peerset.of(filter(config.is_retired, self.given_up))
+            lapsed = msgspec.structs.replace(self, retired=peerset.pack(retired), overdue=NO_ORDER)
+            return lapsed.carried_over(before, config, settings, takes_part)
         if before.is_started and config.generation != before.generation and not takes_part:
             return RunState(self.agreement, self.best, self.floor.under(settings), imports=self.imports)
         if config.everyone and not config.everyone - peerset.unpack(self.retired):  # `recover` has left only them
@@ -164,16 +178,16 @@ class RunState(Message, frozen=True):
         """The voters that keep the best. A retired one is not waited for after a restart, so it never counts."""
         electorates = self.agreement.electorates(config)
         voters = electorates[0] | electorates[-1]
-        unretired = voters - peerset.unpack(self.retired)
+        unretired = voters - self.given_up
         return unretired if peerset.is_majority(unretired, electorates) else voters
 
     def must_answer(self, config: Config) -> PeerSet:
         """Who must answer a recovery that has no quorum. The disk of a sole voter may be from before the others
         got their votes, and must not pass for the whole ring."""
         voters = self.required_voters(config)
-        return voters if len(config.voters) > 1 else voters | config.everyone - peerset.unpack(self.retired)
+        return voters if len(config.voters) > 1 else voters | config.everyone - self.given_up
 
     def awaited(self, config: Config) -> PeerSet:
         """The members that are neither done nor retired."""
         is_over = config.phase == Phase.FINISHED
-        return NOBODY if is_over else config.everyone - peerset.unpack(self.retired) - peerset.unpack(self.done)
+        return NOBODY if is_over else config.everyone - self.given_up - peerset.unpack(self.done)

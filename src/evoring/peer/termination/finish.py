@@ -22,7 +22,7 @@ from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.quorum.run_state import NO_ORDER, RunState
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.migration import Migration
@@ -83,13 +83,17 @@ class Termination:
         run_state, limit = self._register.run_state, self.rules.evaluations_per_peer
         if run_state.stop_reason:
             return run_state.stop_reason
-        if self._ctx.me not in self._register.awaited:
+        if self._ctx.me not in self._register.awaited and not self._may_stay():
             return "this peer is done or retired"
         if limit is not None and self._state.evaluations >= limit:
             return f"this peer has made its {limit:,} evaluations"
         if run_state.exhausted and (self._breeder.is_stuck or self._ctx.me in peerset.unpack(run_state.ran_out)):
             return EXHAUSTED
         return None
+
+    def _may_stay(self) -> bool:
+        """Only the standing order has named this peer. That may lapse, while being done is for good."""
+        return self._ctx.me in replace(self._register.run_state, overdue=NO_ORDER).awaited(self._ctx.config)
 
     def rule_met(self, rules: StopRules) -> str | None:
         """Why these rules would end the run now."""

@@ -1,6 +1,6 @@
 """Machines that are taken away: with notice they leave the ring, and without it the standing order retires them."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Collection, Iterator, Set
 from itertools import zip_longest
 from math import inf
 
@@ -88,9 +88,22 @@ def _order_s(facts: Facts, config: Config) -> float:
 
 
 def _fallen(config: Config, absent: Set[int]) -> list[str]:
-    """The zones of which most members are absent, in a ring that has several."""
-    zones = config.zones if len(config.zones) > 1 else {}
-    return [name for name, ids in zones.items() if len(ids & absent) > len(ids - absent)]
+    """The zones of which most members are absent, in a ring that has several.
+
+    Members that were retired and not replaced count as absent.
+    """
+    zones, worn = config.zones if len(config.zones) > 1 else {}, dict(config.worn)
+    return [
+        name
+        for name, ids in zones.items()
+        if ids & absent and len(ids & absent) + worn.get(name, 0) > len(ids - absent)
+        if not is_lone(config, ids)
+    ]
+
+
+def is_lone(config: Config, ids: Collection[int]) -> bool:
+    """Whether a zone is just one machine: it has lost no other, and the rest of the ring are a wide majority."""
+    return len(ids) == 1 and config.zone_of(min(ids)) not in dict(config.worn) and len(config.members) >= 4
 
 
 def _too_soon(facts: Facts, event: Event) -> Iterator[Breach]:

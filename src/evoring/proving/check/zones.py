@@ -12,7 +12,7 @@ from operator import attrgetter
 
 from evoring.peer.membership.config import Config, Phase
 from evoring.proving.check.archive import acknowledgements
-from evoring.proving.check.departures import by_standing_order
+from evoring.proving.check.departures import by_standing_order, is_lone
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.finish import in_reach_of
 from evoring.proving.check.leaders import absent
@@ -175,14 +175,14 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
     for time, config, _ in facts.epochs.decided.values():
         before = facts.epochs.before(config)
         for zone, ids in _zones(facts, before, time).items() if ordered and before.everyone - config.everyone else ():
-            if 2 * len(ordered.intersection(ids) - config.by_id.keys()) <= len(ids):
+            if 2 * len(ordered.intersection(ids) - config.by_id.keys()) <= len(ids) or is_lone(before, ids):
                 continue
             until = _replaced_at(facts, zone, before, time)
             for event in (event for event in orders if time <= event.time < until):
                 id, heard = event.fields["peer"], in_reach_of(facts, event.peer, event.time)
-                for other, members in _zones(facts, facts.epochs.at(event.time - 0.001), event.time).items():
+                for other, members in _zones(facts, then := facts.epochs.at(event.time - 0.001), event.time).items():
                     away = sum(place not in heard for place in facts.places(members, event.time))
-                    if other != zone and id in members and 2 * away > len(members):
+                    if other != zone and id in members and 2 * away > len(members) and not is_lone(then, members):
                         message = f"was retired with {other} by the standing order, which had already given up {zone}"
                         yield facts.breach(event.time, facts.ids.place_of(id, event.time), message)
 

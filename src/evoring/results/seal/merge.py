@@ -54,7 +54,7 @@ class Merge:
         """A disk may be added again, as it is later."""
         run_state, config = disk.run_state, disk.config
         config, version = (self._configs.setdefault(config.version, config), config.version) if config else (None, None)
-        agreed = RunState(floor=run_state.floor, retired=run_state.retired)
+        agreed = RunState(floor=run_state.floor, retired=peerset.pack(run_state.given_up))
         self._agreed[version] = agreed.merge(self._agreed.get(version, agreed))
         self._imports = self._imports.merge(run_state.imports)
         self._coverage = self._coverage.merge(disk.index[0])
