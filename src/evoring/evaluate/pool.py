@@ -27,6 +27,7 @@ from evoring.peer.ports import DiskError, batch_s
 EARLY_S = 0.002  # by which a timer may fire before its tick
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
 REPLACEMENT_S = 5.0
+PASS_EVERY_S = 25e-6  # for each slot, so that passes take a few percent of the loop at most
 
 
 class WorkerPool:
@@ -49,6 +50,7 @@ class WorkerPool:
         self._has_outputs = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._soon: asyncio.TimerHandle | None = None
+        self._next_pass = 0.0
         self._queue = JobQueue(self.slots)
         self.ended_trials: list[bytes] = []  # the ids of evaluations that may have left checkpoints
         self.repeats = Repeats()
@@ -196,11 +198,16 @@ class WorkerPool:
                 self._spool.forget_earlier()
 
     def _on_doorbell(self) -> None:
-        """One more look follows soon, so that a rush of leaders rings only a few times a second."""
+        """One more look follows soon, so that a rush of leaders rings only a few times a second.
+
+        Many workers ring together, and share one pass over all slots.
+        """
         if self._soon is None:
             self._soon = self._loop.call_later(LEADER_S, self._look_soon)
             self._queue.set_next_look(time.monotonic() + LEADER_S)
-        self._collect_all()
+        if (now := time.monotonic()) >= self._next_pass:
+            self._next_pass = now + self.slots * PASS_EVERY_S
+            self._collect_all()
 
     def _look_soon(self) -> None:
         self._soon = None
