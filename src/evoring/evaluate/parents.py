@@ -2,7 +2,7 @@
 
 import struct
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 from evoring.evaluate.arena import Arena, Block, Segments
 from evoring.evaluate.problem import Parent
@@ -18,7 +18,7 @@ NAME_BYTES = _NAME.size
 
 
 class ParentStore:
-    """The ring process's end. Records are known by their identity, and one that is here already runs no Python."""
+    """The ring process's end. Records are known by their identity."""
 
     def __init__(self, arena: Arena, workers: int) -> None:
         self._arena = arena
@@ -30,17 +30,16 @@ class ParentStore:
     def is_full(self) -> bool:
         return self._room_bytes < 0
 
-    def names(self, records: Sequence[Record]) -> bytes:
-        keys = list(map(id, records))
-        if new := set(keys).difference(self._names):
-            by_key = dict(zip(keys, records, strict=True))
-            for key in new:
-                record = by_key[key]
-                block = self._arena.put(record.body)
-                self._names[key] = _NAME.pack(record.id, record.digest, record.checksum, record.fitness, *block)
-                self._stored[key] = record, block
-                self._room_bytes -= len(record.body) + OVERHEAD_BYTES
-        return b"".join(map(self._names.__getitem__, keys))
+    def names(self, records: Iterable[Record]) -> bytes:
+        known = self._names
+        return b"".join([known.get(id(record)) or self._add(record) for record in records])
+
+    def _add(self, record: Record) -> bytes:
+        block = self._arena.put(record.body)
+        self._stored[id(record)] = record, block
+        self._room_bytes -= len(record.body) + OVERHEAD_BYTES
+        name = self._names[id(record)] = _NAME.pack(record.id, record.digest, record.checksum, record.fitness, *block)
+        return name
 
     def keep_only(self, named: Iterable[Record]) -> None:
         for key in self._names.keys() - set(map(id, named)):
@@ -50,7 +49,7 @@ class ParentStore:
 
 
 class ParentCache:
-    """A worker's end."""
+    """A worker's end. The oldest goes first, since keeping them in order of use costs more than it saves."""
 
     def __init__(self, segments: Segments) -> None:
         self._segments = segments
@@ -61,11 +60,8 @@ class ParentCache:
         """Those whose names lie between two offsets."""
         cache, found = self._cache, []
         while start < stop:
-            if parent := cache.get(key := names[start : start + _CONTENT_BYTES]):
-                cache.move_to_end(key)
-            else:
-                parent = self._add(key, *_NAME.unpack_from(names, start))
-            found.append(parent)
+            key = names[start : start + _CONTENT_BYTES]
+            found.append(cache.get(key) or self._add(key, *_NAME.unpack_from(names, start)))
             start += NAME_BYTES
         return found
 

@@ -36,6 +36,7 @@ FROM_OUTSIDE = (BY_NOTICE, f"was killed by signal {signal.SIGKILL:d} ")
 RELOAD_AFTER_S = 10.0  # of an outage, in case the server holds something that has expired
 REAP_S = 10.0
 HUNG_S = 1.5 * STALLED_S  # a worker that waits this long for its spool has made the write itself
+HUNG_REAP_S = 0.5  # for such a worker, which may not end until the disk works again
 STUCK = "is stuck in the kernel, as on a disk that hangs"
 
 
@@ -341,7 +342,7 @@ class Slot:
         """The next worker starts only after the end of this one's processes, which may hold a GPU or a port."""
         ended: asyncio.Future[None] = self._loop.create_future()
         self._loop.add_reader(self._process.lifeline.fileno(), resolve, ended, None)
-        await within(REAP_S, ended)
+        await within(HUNG_REAP_S if self._handing_s > HUNG_S else REAP_S, ended)
         self._stop_awaiting_end()
         ending = self._process.reap()
         self._collect()
