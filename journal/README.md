@@ -61,6 +61,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The evaluator's channel](evaluator-channel.md) | Batches, and a spool for crashes |
 | | [The fork server](fork-server.md), [whose failure it is](failing-fast.md) | Share a load where a fork is as good; a failure counts only if its slot can evaluate |
 | | [The hot path](hot-path.md) | One queue, parents by name, losers dropped; cold code is the cost |
+| | [A worker's loop](worker-loop.md) | Orders that the peer can cut, results through shared memory, and a spool without its thread |
 | | [Where the waste goes](where-the-waste-goes.md) | Parts taken out one by one; bytes hardly matter; two designs for claims that lost |
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
 | | [Full pages](full-pages.md) | Export asks one holder for a batch |

@@ -1,6 +1,7 @@
 # Getting results from the evaluator to the ring process
 
-Jobs now travel through [a shared queue](hot-path.md). Results still travel as below.
+Jobs now travel through [a shared queue](hot-path.md). Small results travel through [shared memory](worker-loop.md), and large ones as below.
+The benchmark has been rewritten since, and no longer has these variants.
 
 ## The problem
 
