@@ -4,6 +4,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A spare copy was dropped although a holder lacked it](spare-leader-dropped-unconfirmed.md)
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
 - [An applicant gave way to a twin whose disk was full](applicant-gives-way-to-a-twin-on-a-full-disk.md)
 - [A backup that was copied over a crashed folder was damaged by that folder's log](backup-meets-a-newer-log.md)
@@ -287,6 +288,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A call to a newcomer went nowhere, try after try](call-to-a-newcomer-goes-nowhere.md)
 - [A comment in a module that was imported late ended a noisy `minimize` for good](a-comment-ends-a-noisy-minimize-for-good.md)
 - [With most machines gone, the documented remedy could not work](adding-machines-cannot-restore-a-majority.md)
 - [A peer that the token passed by got no share of the budget](bridged-side-starves-of-quota.md)

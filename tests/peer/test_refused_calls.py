@@ -51,3 +51,23 @@ def test_a_full_queue_fails_the_call_at_once(full_at, asked):
 def test_a_call_outlives_the_refusal_of_a_retry_while_its_first_reply_fills_the_queue():
     reply, _ = outcome(Echo(b"", QUEUE_BYTES + 20_000_000), timeout_s=15, tries=4)
     assert len(reply) == QUEUE_BYTES + 20_000_000
+
+
+def test_a_call_to_a_newcomer_reaches_it_once_its_address_is_known():
+    world = World()
+
+    async def main():
+        tables = [Members(Config.of_roster(2), me, str(me), "", Random(me), copies=3) for me in (0, 1)]
+        sockets = [Socket(world.network, world.loop, me, str(me), "") for me in (0, 1)]
+        rpcs = [Rpc(sockets[me], tables[me], Health(), asyncio.create_task, Random(me)) for me in (0, 1)]
+        for rpc in rpcs:
+            rpc.open(None)
+        rpcs[1].serve(Echo, lambda request, sender: b"here")
+        tables[0].merge([MemberState(1, 1, 0, "", "")])
+        call = rpcs[0].call(1, Echo(b"", 0), 1, tries=10)
+        tables[0].merge([MemberState(1, 1, 2, "1", "")])
+        return await call, now()
+
+    task = world.loop.create_task(main())
+    world.run(60)
+    assert task.result()[0] == b"here" and task.result()[1] < 2

@@ -63,6 +63,7 @@ class _Walk:
     wanted: dict[bytes, Label] = field(default_factory=dict)
     writes: list[asyncio.Task[bool]] = field(default_factory=list)
     skipped: list[Label] = field(default_factory=list)
+    listed: list[Label] = field(default_factory=list)
     is_back: bool = False  # it has come back to those that it skipped
     has_received: bool = False
 
@@ -164,6 +165,8 @@ class Intake:
         rest = list(walk.wanted.values())  # these came from another sender, or not at all
         if not is_served or any(map(self._is_wanted, rest)):
             return Stored.NOT_YET
+        if offer.only_in and any(self._archive.lacks(*each[:2]) for each in walk.listed):
+            return Stored.NOT_YET  # a leader that is under this peer's floor, which the sender has yet to hear of
         return Stored.YES if await self._archive.follow_retentions(rest) else Stored.CANNOT
 
     async def _list(self, span: Span, buckets: list[int], sender: int, walk: _Walk) -> bool:
@@ -178,6 +181,7 @@ class Intake:
                 return False
             labels = [each for each in page.labels if each.retention > Retention.LEADER or not ctx.is_applicant]
             walk.wanted.update((each.id, each) for each in labels if self._is_wanted(each))
+            walk.listed += labels
             here = [each for each in labels if each.id not in walk.wanted]
             walk.writes.append(ctx.spawn(self._archive.follow_retentions(here)))  # or a leader could be evicted
             leaf = page.next_leaf

@@ -236,8 +236,10 @@ class Repair(Keeper[Span, Version]):
                     labels, version = list(self._archive.segments[span].entries.values()), self._version(span, True)
                     supplies = (self._ctx.spawn(self._supply(span, version, peer)) for peer in holders)
                     is_safe = set(await asyncio.gather(*supplies)) == {Stored.YES}
-                    if is_safe and version.only_in == self._ctx.config.version:
-                        await self._archive.drop(labels)
+                    # A leader that the floor has passed meanwhile was not listed, so nobody has confirmed it.
+                    confirmed = [each for each in labels if not self._archive.is_displaced(each)]
+                    if is_safe and confirmed and version.only_in == self._ctx.config.version:
+                        await self._archive.drop(confirmed)
 
     def _is_spare(self, span: Span, holders: list[int]) -> bool:
         members, me, copies = self._ctx.members, self._ctx.me, self._register.copies

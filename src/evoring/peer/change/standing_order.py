@@ -83,6 +83,8 @@ class StandingOrder:
         """A row that is missing, or was never declared down, would count no time."""
         is_reached = await self._detector.anyone_reaches(row.peer)
         self._probing.remove(row.peer)
+        if row.peer not in self._ctx.members.positions:  # it has been removed meanwhile
+            return
         self._unreached_at[row.peer] = -math.inf if is_reached else now()
         if row.up and not is_reached:
             self._ctx.members.merge([row.declared_down()])

@@ -250,6 +250,8 @@ class Rpc:
 
     def _try(self, number: int) -> None:
         call = self._calls[number]
+        if not call.address and (row := self._members.rows.get(call.peer)):
+            call.address = row.address  # a newcomer's may have come since the last try
         call.tries -= 1
         call.unrefused += 1
         call.sent = now()
