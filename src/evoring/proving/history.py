@@ -287,7 +287,7 @@ class Holdings(Item, frozen=True):
 
 
 class Copies(Item, frozen=True):
-    """Soon after the loss of a zone: the entries on the disk of one peer that was up."""
+    """Soon after the loss of a zone: the entries on the disk of one peer that was up. A real peer locks its own."""
 
     time: float  # the same for all the disks of one look
     peer: int

@@ -44,6 +44,23 @@ def peer_zero(tmp_path):
     return afflict(Ports(real, real, None, Random(), lambda: 100.0, None), Watcher(path, 0)), real, post
 
 
+def test_a_message_to_another_site_takes_half_the_round_trip(tmp_path):
+    path, real = tmp_path / "conditions.json", Recorder()
+    Board(Layout(RingSettings(peers=4, sites=2), 20_000, subnet=1), site_round_trip_s=0.2).post(path)
+    ports = afflict(Ports(real, real, None, Random(), time.time, None), Watcher(path, 0))
+
+    async def send():
+        began = time.monotonic()
+        for peer in (2, 1):
+            ports.network.send(LAYOUT.address(peer, 0), b"")
+        assert real.sent == [(1, b"")]
+        while len(real.sent) < 2:
+            await asyncio.sleep(0.005)
+        assert time.monotonic() - began >= 0.099
+
+    asyncio.run(asyncio.wait_for(send(), 10))
+
+
 @pytest.mark.parametrize(
     ("fault", "victims", "reached", "heard"),
     [

@@ -29,7 +29,7 @@ class Dip(msgspec.Struct, frozen=True):
 class ZoneLoss(msgspec.Struct, frozen=True):
     time: float
     peers: int
-    entries: int  # that had their copies before, and were still listed in the audit
+    entries: int  # that had their copies before, and were still listed in the audit; 0 if nobody looked at the disks
     copies_restored_s: float | None  # for the last of those; None: not while anyone looked
     retired_late_s: float | None  # from the order's time until the last was no member; None: not all by the order
     dip: Dip | None
@@ -89,7 +89,7 @@ def _first_lost_zone(facts: Facts, window: Window) -> list[Process]:
 def _copies_restored(facts: Facts, lost_at: float) -> tuple[int, float | None]:
     listed = {id for listing in facts.history.all(Listing) for id, _ in listing.candidates}
     copied = (id for id, of_id in acknowledgements(facts, leaders_too=True).items() if of_id[0].time < lost_at)
-    short = {bytes.fromhex(id)[:COPIED_ID_BYTES] for id in copied if id in listed}
+    short = {bytes.fromhex(id)[:COPIED_ID_BYTES] for id in copied if id in listed and facts.history.all(Copies)}
     entries, looks = len(short), defaultdict[float, Counter[bytes]](Counter)
     for time, _, ids in map(msgspec.structs.astuple, facts.history.all(Copies)):
         looks[time].update(ids[at : at + COPIED_ID_BYTES] for at in range(0, len(ids), COPIED_ID_BYTES))

@@ -90,6 +90,7 @@ def _falcon_targets(measures: Measures) -> tuple[dict[str, float], dict[str, flo
     p50_ms, p99_ms = (2 * trip_ms, 6 * trip_ms) if measures.scenario.startswith("falcon-far") else (20, 300)
     at_most = {
         **{f"{read}, {which}": ms for read in ("best", "top") for which, ms in (("p50", p50_ms), ("p99", p99_ms))},
+        "Archive copies restored, p99": 30,
         "Zone lost: copies restored": 30,
         "Zone lost: retired, after the order's time": 10,
         "Zone lost: the others' goodput falls": 3,
@@ -168,7 +169,7 @@ def _service(measures: Measures) -> Iterator[Row]:
 def _zone_loss(measures: Measures) -> Iterator[Row]:
     if loss := measures.zone_loss:
         note = f"{loss.peers:,} peers vanished; the last of {loss.entries:,} entries"
-        yield Row("Zone lost: copies restored", loss.copies_restored_s, "s", note=note, is_due=True)
+        yield Row("Zone lost: copies restored", loss.copies_restored_s, "s", note=note, is_due=loss.entries > 0)
         yield Row("Zone lost: retired, after the order's time", loss.retired_late_s, "s", is_due=True)
         yield from _dip("Zone lost", loss.dip)
 

@@ -11,8 +11,8 @@ from random import Random
 
 from evoring.host.folder import DATABASE
 from evoring.model.errors import InvalidInput
-from evoring.proving.history import Copies, Holdings
-from evoring.proving.holdings import read_copies, read_holdings
+from evoring.proving.history import Holdings
+from evoring.proving.holdings import read_holdings
 from evoring.proving.scenario import Scenario
 
 _BLOCK_BYTES = 256 * 1024
@@ -117,17 +117,6 @@ def holdings(data: Path, time: float, peer: int) -> Holdings:
     """Of a peer that is no longer running."""
     with contextlib.closing(sqlite3.connect(data / DATABASE)) as database:
         return read_holdings(database, time, peer)
-
-
-def copies(data: Path, time: float, peer: int) -> Copies:
-    """Of a peer that is running."""
-    try:
-        with contextlib.closing(
-            sqlite3.connect(f"{(data / DATABASE).resolve().as_uri()}?mode=ro", uri=True)
-        ) as database:
-            return read_copies(database, time, peer)
-    except sqlite3.Error:  # it has not made its database yet
-        return Copies(time, peer, b"")
 
 
 def used_bytes(data: Path) -> int:

@@ -210,7 +210,6 @@ class _Session:
             self._progress(f"faults and clients for {left_s:.0f} s, then {scenario.settle_s:g} s to settle")
             self._background(self._clients.load(left_s))
             self._background(self._gauges.keep_sampling(0.98 * left_s))
-            self._background(self._look_at_copies(zero))
         healing = [action for action in actions if action.at_s <= scenario.duration_s]
         for action in healing:
             await self._perform(action, zero)
@@ -220,14 +219,6 @@ class _Session:
         self._record(history.Mark(time.time(), "calm"))
         for action in actions[len(healing) :]:
             await self._perform(action, zero)
-
-    async def _look_at_copies(self, zero: float) -> None:
-        for at in (zero + at_s for at_s in describe.looks_at_copies_s(self._scenario, self._actions)):
-            if at > time.time():
-                await _until(at)
-                looks = (asyncio.to_thread(disks.copies, each.data, at, each.peer) for each in self._fleet.up())
-                for look in await asyncio.gather(*looks):
-                    self._record(look)
 
     async def _perform(self, action: Action, zero: float) -> None:
         await _until(zero + action.at_s)
