@@ -186,6 +186,11 @@ def _run_one(scenario: Scenario, detail: Detail) -> bool:
     messages = MessageLog(watched, detail.since, detail.until) if detail.messages else None
     began_s = time.monotonic()
     simulation = sim.simulate(scenario, tap=messages)
+    if detail.save:  # first, since judging a large run takes minutes
+        try:
+            simulation.history.save(detail.save)
+        except OSError as error:
+            raise InvalidInput(f"cannot write to {detail.save}: {error.strerror}") from None
     if detail.timeline or watched or not simulation.passed:
         say("\n".join(timeline(simulation, watched, messages, detail.since, detail.until)))
     if simulation.errors:
@@ -194,11 +199,6 @@ def _run_one(scenario: Scenario, detail: Detail) -> bool:
         Console().print(verdict_table(simulation.report))
         if detail.measures or scenario.name.startswith(("kestrel", "falcon")):
             Console().print(measure_table(measure(simulation.history)))
-    if detail.save:
-        try:
-            simulation.history.save(detail.save)
-        except OSError as error:
-            raise InvalidInput(f"cannot write to {detail.save}: {error.strerror}") from None
     say(
         f"{scenario.name}, seed {scenario.seed}: {'passed' if simulation.passed else 'FAILED'}. "
         f"{scenario.ring.peers} peers for {simulation.ended_s:.0f} simulated seconds took "

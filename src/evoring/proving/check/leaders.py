@@ -4,9 +4,9 @@ The truth is the fitness function's own log. A `top` must hold every kept result
 it calls exact, so ties may be broken in any way. And it must call as many ranks exact as the disks have room for.
 """
 
-from bisect import insort
+from bisect import bisect
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise, takewhile
 from math import inf
@@ -127,6 +127,18 @@ def _archived_after_the_finish(facts: Facts) -> Iterator[Breach]:
             return
 
 
+def _merged(ordered: list[Evaluation], new: list[Evaluation], key: Callable[[Evaluation], float]) -> list[Evaluation]:
+    """Inserting them one by one would move millions of others each time."""
+    if not new:
+        return ordered
+    merged, taken = list[Evaluation](), 0
+    for each in sorted(new, key=key):
+        until = bisect(ordered, key(each), taken, key=key)
+        merged += (*ordered[taken:until], each)
+        taken = until
+    return merged + ordered[taken:]
+
+
 class _Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
@@ -153,9 +165,10 @@ class _Truth:
         coming = sorted((e for e in facts.history.all(Evaluation) if e.fitness is not None), key=attrgetter("end"))
         coming.reverse()
         for call in facts.answered("top"):
-            while coming and coming[-1].end <= self._as_of(call):
-                insort(results, coming.pop(), key=lambda each: -facts.score(each))
-            yield call, results
+            as_of, new = self._as_of(call), []
+            while coming and coming[-1].end <= as_of:
+                new.append(coming.pop())
+            yield call, (results := _merged(results, new, lambda each: -facts.score(each)))
 
     def held_too_long(self, call: Call) -> list[Evaluation]:
         """Wild records that are old enough to be in it, but for their check. Best first."""
