@@ -169,7 +169,8 @@ def _service(measures: Measures) -> Iterator[Row]:
 def _zone_loss(measures: Measures) -> Iterator[Row]:
     if loss := measures.zone_loss:
         note = f"{loss.peers:,} peers vanished; the last of {loss.entries:,} entries"
-        yield Row("Zone lost: copies restored", loss.copies_restored_s, "s", note=note, is_due=loss.entries > 0)
+        if loss.entries:
+            yield Row("Zone lost: copies restored", loss.copies_restored_s, "s", note=note, is_due=True)
         yield Row("Zone lost: retired, after the order's time", loss.retired_late_s, "s", is_due=True)
         yield from _dip("Zone lost", loss.dip)
 
