@@ -15,7 +15,7 @@ This work was done by a model that had written neither the placement nor the sta
 | How fresh are adopted islands? | Demanding only that somebody adopts them, which a copy from the first second satisfies | The `adopted` event counts the evaluations that it holds, as `restart` does. The count is the peer's own, and is not checked against its islands |
 | What does churn elsewhere excuse? | Everything, as soon as any disk in another zone is lost. In `falcon` one always is | Only the islands that the lost disk should have held. At first any holder that ever left excused too, and 24 of 104 peers were judged; now 99 are |
 
-`tests/proving/check/test_planted_zones.py` plants five bugs, which between them fail each of the seven checks. The simulator keeps no history of evaluations, so only `blackbox` judges that part.
+`tests/proving/check/test_planted_zones.py` plants six bugs, which between them fail each of the seven checks. The simulator keeps no history of evaluations, so only `blackbox` judges that part.
 
 ## What it found
 

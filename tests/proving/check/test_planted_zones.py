@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from evoring.model.search import StopRules
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.change import lost_zones
+from evoring.peer.change import lost_zones, standing_order
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.members import Members
 from evoring.peer.saved.replicator import Replicator
@@ -34,7 +34,8 @@ HALVES = replace(
     ring=RingSettings(peers=6, sites=2, zones=True),
     faults=(Partition(at_s=2, victims="site"),),
 )
-bug = Bugs({"neighbours": NEIGHBOURS, "stopped-in-halves": HALVES})
+TWO_LOST = replace(CUT, duration_s=20, faults=(Leave(at_s=1, victims=(0, 1, 2, 3)),))
+bug = Bugs({"neighbours": NEIGHBOURS, "stopped-in-halves": HALVES, "two-lost": TWO_LOST})
 
 
 def ignoring_zones(patch):
@@ -97,6 +98,13 @@ def keeping_the_leaders_of_one_zone_at_home(patch):
 @bug("P9", "zones-cut-in-turn", "had already given up zone0")
 def forgetting_the_zone_that_was_retired(patch):
     patch(lost_zones, "after_retiring", lambda *_: None)
+
+
+@bug("P9", "two-lost", "as well as zone")
+def retiring_whoever_is_overdue(patch):
+    patch(
+        standing_order, "may_retire", lambda config, up, overdue, *_: overdue if len(overdue) == 4 else peerset.NOBODY
+    )
 
 
 @bug("P9", "stopped-in-halves", "had already finished")

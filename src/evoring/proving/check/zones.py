@@ -24,7 +24,7 @@ from evoring.proving.check.spread import REPAIR_S, has_room_outside, is_spread, 
 from evoring.proving.check.storage import holders_of_everything
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
-from evoring.proving.history import Holdings, Listing
+from evoring.proving.history import Call, Holdings, Listing
 
 NAME, TITLE = "P9", "the loss of one zone loses nothing"
 
@@ -172,12 +172,17 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
     """
     orders = [event for event in by_standing_order(facts) if event.time < broken_from(facts)]
     ordered = {event.fields["peer"] for event in orders}
-    for time, config, _ in facts.epochs.decided.values():
+    given_up: dict[str, float] = {}  # until when
+    for time, config, decider in facts.epochs.decided.values():
         before = facts.epochs.before(config)
         for zone, ids in _zones(facts, before, time).items() if ordered and before.everyone - config.everyone else ():
             if 2 * len(ordered.intersection(ids) - config.by_id.keys()) <= len(ids) or is_lone(before, ids):
                 continue
-            until = _replaced_at(facts, zone, before, time)
+            asked = {id for call in facts.calls("retire", "recover") if call.begin <= time for id in _named(call, ids)}
+            if not asked and time < broken_from(facts):  # its orders may be older than the first zone's loss
+                for first in (name for name, until in given_up.items() if name != zone and time < until):
+                    yield facts.breach(time, decider, f"removed {zone} by the standing order, as well as {first}")
+            given_up[zone] = until = _replaced_at(facts, zone, before, time)
             for event in (event for event in orders if time <= event.time < until):
                 id, heard = event.fields["peer"], in_reach_of(facts, event.peer, event.time)
                 for other, members in _zones(facts, then := facts.epochs.at(event.time - 0.001), event.time).items():
@@ -185,6 +190,11 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
                     if other != zone and id in members and 2 * away > len(members) and not is_lone(then, members):
                         message = f"was retired with {other} by the standing order, which had already given up {zone}"
                         yield facts.breach(event.time, facts.ids.place_of(id, event.time), message)
+
+
+def _named(call: Call, ids: list[int]) -> set[int]:
+    """Those of them that the operator may have given up."""
+    return set(ids).intersection(call.ids if call.operation == "retire" else ids)
 
 
 def _zones(facts: Facts, config: Config, time: float) -> dict[str, list[int]]:
