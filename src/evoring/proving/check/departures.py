@@ -1,6 +1,7 @@
 """Machines that are taken away: with notice they leave the ring, and without it the standing order retires them."""
 
 from collections.abc import Collection, Iterator, Set
+from functools import lru_cache
 from itertools import zip_longest
 from math import inf
 
@@ -135,6 +136,7 @@ def _overdue(facts: Facts) -> Iterator[Breach]:
     """Joins, restarts and changes of config may go on meanwhile. They do not stop its clock."""
     if not any(facts.values_of("members.retire_after_s", facts.setup.retire_after_s)):
         return
+    changes = list(dict.fromkeys(facts.changes))
     for lives in facts.machines.of_peer:
         for life, following in zip_longest(lives, lives[1:]):
             if life.id is None or life.end == inf or facts.machines.has_twin(life):
@@ -142,7 +144,7 @@ def _overdue(facts: Facts) -> Iterator[Breach]:
             back = min(following.begin if following else inf, facts.retired.get(life.id, inf), facts.ended)
             taken = (each for each, place in facts.stand_ins.items() if (place, each.id) == (life.peer, life.id))
             back = min([back, *(each.first("boot") for each in taken if each.first("boot") > life.begin)])
-            for begin in [life.end, *(time + BOOT_S for time in facts.changes if life.end < time + BOOT_S < back)]:
+            for begin in [life.end, *(time + BOOT_S for time in changes if life.end < time + BOOT_S < back)]:
                 after_s = _order_s(facts, facts.epochs.at(begin))
                 if (
                     after_s
@@ -154,6 +156,14 @@ def _overdue(facts: Facts) -> Iterator[Breach]:
                     break
 
 
+@lru_cache(256)
+def _members_up(facts: Facts, time: float) -> tuple[set[int], set[int]]:
+    """The ids that were serving, and those of them that had been for long enough to count as up."""
+    lives = (facts.serving(peer, time, time) for peer in facts.places(facts.epochs.at(time).everyone, time))
+    boots = {life.id: life.first("boot") for life in lives if life and life.id is not None}
+    return set(boots), {id for id, boot in boots.items() if boot <= time - BOOT_S}
+
+
 def _could_act(facts: Facts, id: int, begin: float, end: float) -> bool:
     configs = facts.epochs.during(begin, end)
     if (
@@ -163,11 +173,10 @@ def _could_act(facts: Facts, id: int, begin: float, end: float) -> bool:
     ):
         return False
     ever_up: set[int] = set()  # a zone is due only when most of it has been down for the whole time
-    for time in (begin, *(time + 0.001 for time in facts.changes if begin < time < end)):
+    for time in (begin, *dict.fromkeys(time + 0.001 for time in facts.changes if begin < time < end)):
         config = facts.epochs.at(time)
-        lives = [life for peer in facts.places(config.everyone, time) if (life := facts.serving(peer, time, time))]
-        up = {each.id for each in lives if each.id is not None and each.first("boot") <= time - BOOT_S}
-        ever_up |= {each.id for each in lives if each.id is not None}
+        serving, up = _members_up(facts, time)
+        ever_up |= serving
         voters = set(config.voters)
         if (zone := config.zone_of(id)) in (fallen := _fallen(config, config.by_id.keys() - up)):
             if fallen != [zone] or (config.lost_zone and config.lost_zone.name != zone):
