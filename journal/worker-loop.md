@@ -50,6 +50,10 @@ The quick case misses its aim by 2 µs, and a quarter of it is guards. The cold 
 calling `evaluate` and checking its result took 73 µs, the guards 100, the spool 44, parents 46, breeding 41, the ticket 28 and sealing 20.
 Orders cannot help there, since every evaluation empties the caches again.
 
+A real peer with three workers gains less than the benchmark does. At 50 ms burnt and 25 KB, its workers took 323 and 332 µs an evaluation, and those of 0.3.0 took 356 and 370.
+With 100 bytes of weights they took 329, so bytes are not the cost. Each of about twenty Python functions between two evaluations takes 5 to 50 µs when it is cold.
+A large gain there would need those steps in native code, which we did not try.
+
 ## The spool and a disk that hangs
 
 The thread exists so that a worker can stop waiting for a write. It costs two switches of thread, which was a third of a quick evaluation.
