@@ -159,18 +159,28 @@ def test_the_members_of_the_average_are_chosen_without_the_validation_or_test_fl
     assert splits == ["training"]
 
 
-def test_the_average_recovers_from_leaders_that_lack_inputs_and_reads_no_held_out_flight_to_do_so(tmp_path):
+def test_the_average_recovers_from_leaders_that_lack_inputs_and_reads_no_test_flight_to_do_so(tmp_path):
     """Selection that fits the validation flights drops the inputs that those flights can do without."""
     clean, poisoned = (PitchProblem(flights=6, cost_s=0.05) for _ in range(2))
-    for split in ("validation", "test"):
-        for first, end in poisoned.data.layout.stretches[split]:
-            poisoned.data.rows[first:end] *= -2
+    for first, end in poisoned.data.layout.stretches["test"]:
+        poisoned.data.rows[first:end] *= -2
     leaders = [evaluated(clean, SMALL | {"inputs": ["Pitch"], "seed": seed}) for seed in range(3)]
     averaged = clean.export_average(leaders, tmp_path / "clean")
     assert averaged.assessment["test_mse"] < 0.8 * min(clean.test_errors(each.weights).model for each in leaders)
     assert set(averaged.members) <= {each.id for each in leaders}
     assert averaged.metrics["retrained_members"] == len(averaged.members) == 13
     assert poisoned.export_average(leaders, tmp_path / "poisoned").weights_sha256 == averaged.weights_sha256
+
+
+def test_the_average_takes_no_retrained_network_that_is_good_only_on_the_training_flights(tmp_path):
+    problem = PitchProblem(flights=6, cost_s=0.05)
+    rows, (_, *others) = problem.data.rows, problem.data.layout.channels.values()
+    for first, end in problem.data.layout.stretches["training"]:  # there alone, every channel gives the answer away
+        answer = np.diff(rows[first:end, 0]) / problem.data.task.change_spread
+        rows[first : end - 1, 1:] = np.stack([each.mean + each.spread * answer for each in others], axis=1)
+    leaders = [evaluated(problem, SMALL | {"inputs": ["Pitch"], "seed": seed}) for seed in range(6)]
+    averaged = problem.export_average(leaders, tmp_path / "average")
+    assert averaged.assessment["test_mse"] < 1.02 * problem.test_errors(leaders[0].weights).model
 
 
 def test_the_average_keeps_leaders_that_have_learnt_more_than_one_training_can(tmp_path):

@@ -23,7 +23,7 @@ from evoring.pitch.net.inherit import inherit, initialise
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import Errors, descend, normal_equations, score, solve_readout
 from evoring.pitch.options import parse_options
-from evoring.pitch.selection import MOST_WINDOWS, choose_members, fresh_starts, shortlist
+from evoring.pitch.selection import LEAST_SKILL, MOST_WINDOWS, choose_members, fresh_starts, shortlist
 
 VERSION = "2"  # changes whenever the same weights would get another fitness
 _KEEP = 0.5
@@ -87,13 +87,15 @@ class PitchProblem:
         listed = shortlist(ranked)
         networks = [Network.decode(each.weights) for each in listed]
         pool = [(listed[at], networks[at]) for at in choose_members(networks, self.data)]
-        archived = len(pool)
-        for leader, genome in fresh_starts(tuple(pool), self._breeder):
-            pool.append((leader, self._train(msgspec.structs.replace(genome, effort_s=self._enough_s), None)))
-        members = choose_members([network for _, network in pool], self.data)
-        average = Average([pool[at][1] for at in members])
         validation = self.data.windows("validation", MOST_WINDOWS)
-        ours, best = (score(model, self.data, validation).model for model in (average, networks[0]))
+        best_errors, archived = score(networks[0], self.data, validation), len(pool)
+        for leader, genome in fresh_starts(tuple(pool), self._breeder):
+            network = self._train(msgspec.structs.replace(genome, effort_s=self._enough_s), None)
+            if score(network, self.data, validation).skill > LEAST_SKILL * best_errors.skill:
+                pool.append((leader, network))
+        members = choose_members([each for _, each in pool], self.data) if pool[archived:] else range(archived)
+        average = Average([pool[at][1] for at in members])
+        ours, best = score(average, self.data, validation).model, best_errors.model
         metrics = {"validation_mse": ours, "validation_mse_of_the_best": best}
         metrics["retrained_members"] = sum(at >= archived for at in members)
         digest = write_weights(folder, average.encode())

@@ -26,6 +26,9 @@ from evoring.pitch.net.training import residuals
 MOST_MEMBERS = 16
 MOST_WINDOWS = 1024
 RETRAINED = 24
+# A retrained network needs this share of the best one's validation skill. With few flights it may have learnt them by
+# heart, and they would favour it for that. The bar is low, since the best one's skill is flattered by selection.
+LEAST_SKILL = 0.5
 
 
 def shortlist(ranked: Sequence[Candidate]) -> list[Candidate]:
