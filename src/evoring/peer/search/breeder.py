@@ -313,8 +313,10 @@ class Breeder:
         self._on_granted(granted, self._allowance_for_children() - len(self._evaluating))
         if refused:
             self._on_progress()
-        # Otherwise the jobs go with the next batch, which saves waking for each.
-        if self._pace.runs_low(len(self._evaluating) - len(self._evaluating.unordered)):
+        # Otherwise the jobs go with the next batch, or with the rest of their claim, which saves waking for each.
+        queued = len(self._evaluating) - len(self._evaluating.unordered)
+        awaits_more = self._claimed > len(self._evaluating) and queued > self.slots + self._claimed / 4
+        if self._pace.runs_low(queued) and not awaits_more:
             self._wake.set()
 
     def _on_granted(self, ids: list[bytes], room: float) -> None:
