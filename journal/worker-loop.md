@@ -71,6 +71,11 @@ A worker that is stopped or starved looks the same in its shared words, so the s
 With a frozen file system under one peer of five, at 0.1 s an evaluation, that peer made 89 evaluations from 5 to 25 s after the freeze, against 195 on the others.
 The slot was waiting 10 s for the end of a process that could not end. It now waits 0.5 s for such a worker, and the peer made 182.
 
+## A worker that stays stopped
+
+Timeouts run only in user code. A worker that got SIGSTOP between two calls kept its job for ever, so a run stayed one evaluation short of its budget and called itself healthy.
+0.3.0 did the same. A worker that is stopped there for 10 s, with a job or a request, is now replaced, and nothing fails.
+
 ## What lost
 
 - **Waking one idle worker for each ticket,** with `EPOLLEXCLUSIVE` ("Wake one idle worker for each ticket"). We expected the herd of 192 to be dear.

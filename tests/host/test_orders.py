@@ -16,6 +16,7 @@ from evoring import Result
 from evoring.evaluate import pool as pool_module
 from evoring.evaluate import rows, slot
 from evoring.evaluate.margins import Margins
+from evoring.evaluate.protocol import Hash
 from evoring.evaluate.spool import Spool
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
@@ -198,6 +199,18 @@ async def test_a_worker_that_is_stopped_between_two_writes_is_kept_and_holds_up_
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
         assert await outcomes(pool, 1) == {1: 1} and pool.pids() == pids
+
+
+@on_uvloop
+async def test_a_worker_that_stays_stopped_outside_user_code_is_replaced_and_loses_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(slot, "STOPPED_S", 0.3)
+    stopped = f"{after_the_spool('os.kill(os.getpid(), 19)')} or Result(1)"
+    with a_pool(tmp_path) as pool:
+        pool.submit([order(0, [logged(tmp_path, n, stopped if n == 1 else None) for n in range(3)])])
+        assert await outcomes(pool, 3) == {0: 0, 1: 1, 2: 2}
+        os.kill(pool.first_pid, signal.SIGSTOP)
+        assert (await asyncio.wait_for(pool.first_worker.hash(Hash(())), 60)).hash
+    assert times_run(tmp_path) == {0: 1, 1: 1, 2: 1}
 
 
 @on_uvloop

@@ -179,9 +179,16 @@ class WorkerProcess:
     @property
     def waits_in_the_kernel(self) -> bool:
         """As opposed to running, waiting for a core, or being stopped."""
+        return self._state() in (b"D", b"S")
+
+    @property
+    def is_stopped(self) -> bool:
+        return self._state() == b"T"
+
+    def _state(self) -> bytes:
         with contextlib.suppress(OSError), open(f"/proc/{self.pid}/stat", "rb") as stat:
-            return stat.read().rpartition(b")")[2].split()[0] in (b"D", b"S")
-        return False
+            return stat.read().rpartition(b")")[2].split()[0]
+        return b""
 
     def has_ended(self) -> bool:
         """A fork of the worker may keep its descriptors open, so they do not always tell."""

@@ -76,6 +76,10 @@ class JobQueue:
                         del tickets[: os.write(self._pipes[priority][1], tickets[: select.PIPE_BUF])]
                 self._posted[priority] = self._evaluations if priority == EVALUATIONS else self._posted[priority] + 1
 
+    def is_open(self, order_number: int) -> bool:
+        """Whether any of its jobs lacks an outcome."""
+        return order_number in self._orders
+
     def order_of(self, job: int) -> Job | None:
         """Unless the job has had its outcome."""
         return posted.order if (posted := self.pending.get(job)) else None

@@ -37,6 +37,7 @@ RELOAD_AFTER_S = 10.0  # of an outage, in case the server holds something that h
 REAP_S = 10.0
 HUNG_S = 1.5 * STALLED_S  # a worker that waits this long for its spool has made the write itself
 HUNG_REAP_S = 0.5  # for such a worker, which may not end until the disk works again
+STOPPED_S = 10.0  # for a worker that is stopped outside user code, where no timeout runs
 STUCK = "is stuck in the kernel, as on a disk that hangs"
 
 
@@ -71,7 +72,7 @@ class Slot:
         self._awaits_room = False
         self._last_seen_job = self._last_handed_job = protocol.NO_JOB
         self._last_seen_order = 0
-        self._running_s = self._silent_s = self._order_s = self._handing_s = 0.0
+        self._running_s = self._silent_s = self._order_s = self._handing_s = self._stopped_s = 0.0
         self._reports = 0
         self._loop.add_reader(process.doorbell.fileno(), self._on_doorbell)
         self._send(*(request for request, _ in self.requests.asked))
@@ -96,7 +97,7 @@ class Slot:
             self._replace()
         elif running != protocol.NO_JOB and self._silent_s > timeout_s:
             self._replace(Failed(running, f"timed out after {timeout_s:g} s", "", self._running_s))
-        elif self._handing_s > HUNG_S and self._process.waits_in_the_kernel:
+        elif self._stopped_s > STOPPED_S or (self._handing_s > HUNG_S and self._process.waits_in_the_kernel):
             self._leaving = protocol.Leaving()
             self._replace()
         elif self._verdicts and (running == protocol.NO_JOB or isinstance(self._queue.order_of(running), Breed)):
@@ -112,6 +113,10 @@ class Slot:
         self._order_s = self._order_s + elapsed_s if order == self._last_seen_order else 0.0
         self._handing_s = self._handing_s + elapsed_s if handed == self._last_handed_job != protocol.NO_JOB else 0.0
         self._last_seen_order, self._last_handed_job = order, handed
+        is_awaited = self._process.running_job == protocol.NO_JOB and (
+            self._queue.is_open(order) or self.requests.asked
+        )
+        self._stopped_s = self._stopped_s + elapsed_s if is_awaited and self._process.is_stopped else 0.0
         if self._order_s > protocol.LONGEST_ORDER_S / 2:  # and it had begun before the first look
             self._queue.post_singly(self._queue.take_back(*self._process.cut_order()))
 
