@@ -14,10 +14,3 @@ def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds(
     run = simulate(replace(scenario, ring=ring, clients=clients, faults=(), duration_s=12, settle_s=1))
     assert not run.errors, run.errors[0]
     demand(run.passed, run.failure)
-
-
-@known("a peer idles on the smaller side of a partition that began in a bad network", strict=False)
-def test_a_smaller_side_goes_on_soon_after_a_bad_network():
-    run = simulate(generate(8830074))
-    assert not run.errors, run.errors[0]
-    demand(run.passed, run.failure)

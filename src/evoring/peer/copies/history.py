@@ -124,7 +124,8 @@ class HistoryCopies(Keeper[str, int]):
         """Whether this peer's latest rows are about to be 15 s late at a healthy holder."""
         ages = [(peer, now() - t) for (_, peer), t in self._new_rows_since.items() if peer not in self._failed_at]
         piles = Counter(peer for peer, age_s in ages if age_s > PILE[1])
-        return any(age_s > LATE_S or piles[peer] >= PILE[0] for peer, age_s in ages)
+        late = (peer for peer, age_s in ages if age_s > LATE_S or piles[peer] >= PILE[0])
+        return not all(map(self._ctx.health.is_mute, late))
 
     @property
     def left_behind(self) -> list[str]:

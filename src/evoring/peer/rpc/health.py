@@ -30,6 +30,7 @@ CROWDED_LAG_S = 0.02
 LAGS_KEPT = 8
 LONGEST_LAG_S = 0.12  # that counts in their mean, so that one pause is no load
 POOR_LINK_S = 0.25
+MUTE_S = 6.0
 QUICKEST_LASTS_S = 5.0
 LOSS_WEIGHT = 1 / 32
 LOSS_LASTS_S = 3
@@ -132,6 +133,10 @@ class Health:
 
     def has_answered(self, peer: int, since: float) -> bool:
         return self._answered_at.get(peer, -math.inf) > since
+
+    def is_mute(self, peer: int) -> bool:
+        """It has answered nothing for a while. After a bad network, calls take far longer than that to give up."""
+        return not self.has_answered(peer, now() - MUTE_S)
 
     def note_lag(self, lag_s: float) -> None:
         self._lags_s = (*self._lags_s[1:], lag_s)

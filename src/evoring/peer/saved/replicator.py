@@ -157,11 +157,12 @@ class Replicator:
         return self._ctx.members.is_alive(holder) and holder not in self._ailing
 
     def _is_falling_behind(self, holder: int) -> bool:
+        """One that is mute may be cut off, and would gain nothing if this peer paused (P7)."""
         confirmed = self._confirmed.get(holder)
         if confirmed and confirmed.batches == self._batches:
             return False
         since = confirmed.taken_at if confirmed else self._sending[holder][0].time
-        return now() - since > FALLING_BEHIND_S and self._is_healthy(holder)
+        return now() - since > FALLING_BEHIND_S and self._is_healthy(holder) and not self._ctx.health.is_mute(holder)
 
     async def until(self, condition: Callable[[], bool]) -> None:
         """For a condition that a save makes true."""

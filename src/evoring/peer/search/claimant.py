@@ -44,6 +44,7 @@ class Claimant:
         self._evaluations = evaluations
         self._unrefused: dict[bytes, tuple[int, float]] = {}  # by id: the claim's number, and when it was sent
         self._unsent: dict[int, list[tuple[int, list[bytes]]]] = {}  # by owner
+        self._asked: dict[tuple[int, bytes], tuple[list[bytes], float]] = {}  # by number and first id, oldest first
         self._answers_due = ANSWERS_PER_REFUSAL
         self._began = now()
         self._loss_seen_at = -math.inf
@@ -60,6 +61,7 @@ class Claimant:
                 self._unsent.setdefault(owner, []).append((number, part))
             else:
                 self._answers_due = max(0, self._answers_due - (owner != ctx.me))
+                self._asked[number, part[0]] = part, now()
                 then = partial(self._settle, number, part, owner)
                 ctx.rpc.ask(owner, self._claim(number, part), CLAIM_S, then, tries)
 
@@ -81,11 +83,20 @@ class Claimant:
     def collect(self, at_once: bool = False) -> list[bytes]:
         """The ids that silence has granted."""
         if not self._unrefused:
-            return []
+            return self._overdue()
         sent_by = now() - (0.0 if at_once else SILENCE_S + self._ctx.health.slack_s)
         granted = [id for id, (_, sent) in self._unrefused.items() if sent <= sent_by]
         for id in granted:
             del self._unrefused[id]
+        return granted + self._overdue()
+
+    def _overdue(self) -> list[bytes]:
+        """After a bad network every try waits for seconds, and an evaluator would idle through them all (P7)."""
+        granted: list[bytes] = []
+        while self._asked and self._asked[oldest := next(iter(self._asked))][1] < now() - CLAIM_WAIT_S:
+            if not self._is_idle():
+                break
+            granted += self._asked.pop(oldest)[0]
         return granted
 
     def _claim(self, number: int, ids: list[bytes]) -> Claim:
@@ -96,6 +107,7 @@ class Claimant:
             if ids := [id for id in refused if id in self._unrefused and self._unrefused[id][0] == number]:
                 for id in ids:
                     del self._unrefused[id]
+                self._asked[number, ids[0]] = ids, now()
                 self._settle(number, ids, sender, {id: refused[id] for id in ids})
 
     def _settle(self, number: int, ids: list[bytes], owner: int, refused: Refused | None) -> None:
@@ -107,15 +119,21 @@ class Claimant:
             unheard = {owner} if refused is None else set()
             self._ctx.spawn(self._ask_around(number, ids, owner if is_late else None, unheard))
         else:
-            self._conclude(ids, refused)
+            self._conclude(number, ids, refused)
 
-    def _conclude(self, ids: list[bytes], refused: Refused) -> None:
-        self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
+    def _is_open(self, number: int, ids: list[bytes]) -> bool:
+        """A claim that was overdue may have been put off since, and made again."""
+        return self._asked.get((number, ids[0]), [None])[0] is ids
+
+    def _conclude(self, number: int, ids: list[bytes], refused: Refused) -> None:
+        if self._is_open(number, ids):
+            del self._asked[number, ids[0]]
+            self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
 
     async def _ask_around(self, number: int, ids: list[bytes], silent: int | None, unheard: set[int]) -> None:
         """An unheard peer may have granted it, and would take a dropped child for done. So it gives way to no grant."""
         began = now()
-        while True:
+        while self._is_open(number, ids):
             for peer in replicas(self._ctx, self._ctx.members.position_of(ids[0])):
                 # The next replica may not have the owner's latest grants, so a lost packet should not lead to it.
                 tries = 2 if peer == silent and now() - self._loss_seen_at < LOSS_LASTS_S else 1
@@ -127,7 +145,9 @@ class Claimant:
                 elif Verdict.ASK_ANOTHER not in refused.values():
                     if unheard - {peer}:
                         refused = {id: verdict for id, verdict in refused.items() if verdict == Verdict.KNOWN}
-                    return self._conclude(ids, refused)
+                    self._conclude(number, ids, refused)
+                    return
             if now() - began > (2 * CLAIM_S if self._is_idle() else CLAIM_WAIT_S):
-                return self._conclude(ids, {})
+                self._conclude(number, ids, {})
+                return
             await asyncio.sleep(CLAIM_S / 2)

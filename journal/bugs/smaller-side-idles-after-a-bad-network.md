@@ -1,0 +1,22 @@
+# A smaller side idled after a bad network
+
+**Found by** seed 8830074: a peer finished no evaluation for 14 s, where P7 allows 10. The seed passed again once timing had shifted, so we staged its kind: 15% loss and delays of up to 5 s, and then a partition. That failed on 4 of 8 seeds.
+
+**Cause.** Such a network teaches a peer to try each call more often, and to add up to 4 s to each try. It then takes over 20 s to give up on a peer that is cut off. Two things waited for that:
+
+- A peer pauses while a healthy holder's copy of its islands or history falls behind. A holder counted as healthy until an offer to it had failed.
+- A claim was granted by doubt only after all its tries at every replica.
+
+Our first guesses were the budget's shares and a full outbox. A probe also cleared the copies, wrongly: it read the simulator's clock, and not the peer's.
+
+**Fix.** A holder that has answered nothing for 6 s causes no pause. A claim that is 5 s old is granted if an evaluator is idle.
+
+| Code | Seeds that breach P7 | Longest pause, from 11 s after the cut |
+|---|---|---|
+| Before | 4 of 8 | 14.2 s |
+| Mute holders only | 2 of 12 | 8.2 s |
+| Both | 0 of 18 | 4.2 s |
+
+All are simulated. A holder on the peer's own side that answers, and is behind because of the bad network, still makes it pause. That keeps P2.
+
+**Test.** `tests/peer/test_cut_in_a_bad_network.py`.
