@@ -36,6 +36,7 @@ class SavedStateStore:
         self._ctx = ctx
         self._refs: dict[int, set[bytes]] = {}
         self._without_extras: set[int] = set()  # owners with one manifest, and exactly its candidates
+        self._damaged: dict[int, set[bytes]] = {}  # by owner: rows that are to be deleted, unless they come again
         self._damage_seen = 0
 
     async def load(self) -> None:
@@ -70,6 +71,7 @@ class SavedStateStore:
         records, unread = (await self._ctx.store.read(work) if refs else None) or ([], [])
         if damaged := self._refs.get(owner, set()).intersection(held, unread):
             self._refs[owner] -= damaged
+            self._damaged.setdefault(owner, set()).update(damaged)
             self._without_extras.discard(owner)
             self._damage_seen += 1
         return records
@@ -116,7 +118,7 @@ class SavedStateStore:
 
     def _plan_in_full(self, owner: int, new: Manifest | None, kept: list[Manifest]) -> Plan:
         here, needed = self._refs.get(owner, set()), new.refs() if new else set()
-        unwanted = here.difference(needed, *(each.refs() for each in kept))
+        unwanted = here.union(self._damaged.get(owner, ())).difference(needed, *(each.refs() for each in kept))
         return Plan(owner, new, kept, needed - here, unwanted, self._damage_seen)
 
     async def save(self, plan: Plan, records: Sequence[Record], commit_delay_s: float = 0.0) -> bool:
@@ -143,6 +145,8 @@ class SavedStateStore:
         refs = self._refs.setdefault(owner, set())
         refs -= unwanted
         refs.update(record.ref for record in records)
+        if damaged := self._damaged.pop(owner, set()) - unwanted - refs:
+            self._damaged[owner] = damaged
         self.manifests[owner] = after
         if new and not kept and lacking <= refs and plan.damage_seen == self._damage_seen:
             self._without_extras.add(owner)
