@@ -31,6 +31,8 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | **The best fell after a power cut with five old disks and one late machine of ten**; also after a repeated `start`, and with retired peers voting | Independent, on real peers | [Sure peers](sure-peers.md) |
 | A life that began alone from a disk over 16 restarts old counted as absorbed, and its work was deleted | Independent reading | The lineage's horizon has a time as well as a boot id |
 | That fix lost the newest life of a peer whose clock had been set back | A review of the fix | A life's time is never before its ancestors' |
+| [A fork called ranks exact below an unreadable entry](bugs/fork-is-exact-below-an-unindexed-entry.md) | A shift of random numbers | It expects all that the old disks hold |
+| [`status` counted a lineage twice](bugs/lineage-counted-twice.md) | A shift of random numbers | Rows name every head |
 | Queued structures of 64 KB could swell a manifest past the largest message | Independent reading | The queue is bounded in bytes |
 
 ## The run stops, or does not end

@@ -25,7 +25,7 @@ All 21 are traced. These are mended, each with a scripted test. Each seed but 42
 | 42524312 | P8 | [Copies waited for an overload that was over](bugs/copies-wait-for-an-overload-that-is-over.md) |
 | 42000639, 42006716, 42009284, 42022121, 42507189 | None | [The checker or the simulated operator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
-One is open:
+One stayed open until results came [in batches](orders.md). It now passes, and so do four seeds of its harder form, with 64 evaluators:
 
 | Seed | What |
 |---|---|

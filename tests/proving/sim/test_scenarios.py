@@ -229,6 +229,12 @@ def test_half_of_a_ring_that_shares_one_core_drains_within_the_targets_of_the_la
     assert not accused(run) and not events(run, "token_replaced")
 
 
+def test_a_ring_whose_start_fills_its_one_core_has_exact_ranks_after_10_seconds():
+    scenario = generate(42512890)
+    ring, clients = replace(scenario.ring, evaluators=64), replace(scenario.clients, per_second=4, top=1.0)
+    passing(replace(scenario, ring=ring, clients=clients, faults=(), duration_s=12, settle_s=1))
+
+
 def test_every_expectation_has_its_scenario():
     assert set(EXPECTED) <= set(NAMED)
 
