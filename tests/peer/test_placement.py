@@ -104,6 +104,13 @@ def test_a_list_of_holders_names_every_live_peer_once_and_begins_with_the_usual_
             assert len(hosts(holders[:2])) == min(2, len(hosts(live)))
 
 
+@pytest.mark.parametrize(("machines", "each"), [(3, 2), (4, 4), (6, 8), (3, 32)])
+def test_three_copies_are_on_three_machines_of_equal_size(machines, each):
+    hosts = [peer // each for peer in range(machines * each)]
+    members = view_of(hosts)
+    assert {len({hosts[peer] for peer in islice(members.holders(at), 3)}) for at in range(len(hosts))} == {3}
+
+
 def check_spread(hosts):
     """`hosts` has each peer's. Two hosts are demanded unless one has over five sixths of the peers."""
     members = view_of(hosts)

@@ -26,6 +26,7 @@ ALWAYS_ROOM_FOR = 6  # sets: enough for a fifth of the peers to hold the second 
 ISLAND_COPIES = 3  # beside the owner's
 LEAST_COLUMNS = 3  # claims have so many replicas, however few copies the archive has
 NEARBY = 4  # places, among which a set that spans two domains looks for a third
+FARTHER = 2  # more places in a ring without zones, since a nearer peer of a third machine is often full
 SLACK = 1.5  # a limit that is only just enough would make each join shift the holders of a long arc
 ROUNDING = 1 + 1e-9
 
@@ -181,7 +182,8 @@ class _Deal:
     def _offer_nearby(self, avoided: dict[int, frozenset[int]], domains: list[int], limits: list[float]) -> None:
         """As `_sweep`, but only a few places far."""
         sizes, loads = self._sizes, self._loads
-        for step in range(1, NEARBY + 1):
+        has_zones = any(level.is_zones for level in self._placement.levels)
+        for step in range(1, NEARBY + (0 if has_zones else FARTHER) + 1):
             for at, others in list(avoided.items()):
                 peer = (at + step) % len(sizes)
                 if domains[peer] not in others and peer != at and loads[peer] + sizes[at] <= limits[peer] * ROUNDING:
