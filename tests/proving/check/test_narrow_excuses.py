@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.peer.membership.config import Leaving
+from evoring.peer.membership.holders import Holders, Rule
 from evoring.peer.termination.finish import EXHAUSTED
 from evoring.proving import history as h
 from evoring.proving.check.extent import early_exhaustion
@@ -112,3 +113,13 @@ def test_the_standing_order_may_retire_a_running_peer_only_if_no_address_leads_t
         story.report(others_move_at + 1, peer, "resumed")
     story.event(30, 0, "retired", peer=6, by="standing order")
     assert ("but was up at" in story.evidence("departures")) == bool(way)
+
+
+@pytest.mark.parametrize("named", [[], [0], [1, 1, 1], [0, 6, 6]])
+@pytest.mark.parametrize("owner", [None, 0])
+def test_a_placement_that_names_too_few_holders_excuses_no_copy(monkeypatch, named, owner):
+    monkeypatch.setattr(Holders, "in_order", lambda *_: iter(named))
+    story = Story()
+    story.kill(10, 6)
+    holders = Facts(story.history).sure_holders(0, Rule(0, 3, by_capacity=owner is not None, owner=owner), 30, 40)
+    assert len(set(holders) - {owner, 6}) == len(holders) == 3

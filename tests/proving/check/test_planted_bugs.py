@@ -610,6 +610,17 @@ def walking_the_whole_ring_for_another_machine(patch):
     patch(placement, "FAIR_SHARES", 100)
 
 
+@bug("storage", "uneven-machines", "its share is")
+def giving_one_peer_most_of_the_keys(patch):
+    of_members = Config.of_members
+
+    def crowded(members, next_id):
+        config = of_members(members, next_id)
+        return replace(config, members=tuple(replace(each, first_key=each.first_key // 4) for each in config.members))
+
+    patch(Config, "of_members", crowded)
+
+
 @bug("storage", "two-machines", "on one machine only")
 def ignoring_machines(patch):
     patch(placement, "of", placement.Placement)

@@ -113,6 +113,11 @@ def letting_a_zone_with_half_of_the_peers_retire_the_other(patch):
     patch(Members, "margin", property(lambda _: 0))
 
 
+@bug("departures", "stopped-in-halves", "with only peers")
+def following_the_standing_order_with_half_of_the_peers(patch):
+    letting_a_zone_with_half_of_the_peers_retire_the_other(patch)
+
+
 @pytest.mark.parametrize("name", bug.planted)
 def test_planted_bug_is_caught(name, monkeypatch):
     bug.assert_caught(name, monkeypatch.setattr)

@@ -116,10 +116,11 @@ def _too_soon(facts: Facts, event: Event) -> Iterator[Breach]:
     if not (after_s := min(filter(None, (_order_s(facts, config) for config in configs)), default=0.0)):
         yield facts.breach(time, peer, "was retired by a standing order that nobody had given")
     voters = [facts.places(config.voters, time) for config in configs]
-    for config in configs:  # one zone that has fallen need not be counted
+    for config in configs:  # a majority need not count one zone that has fallen, unless another is already lost
         absent = {member for member in config.by_id if facts.ids.place_of(member, time) not in heard}
-        for zone in _fallen(config, absent):
-            voters.append(facts.places([each for each in config.voters if config.zone_of(each) != zone], time))
+        for zone in _fallen(config, absent) if facts.is_majority(heard, time, [config.voters]) else ():
+            if not config.lost_zone or config.lost_zone.name == zone:
+                voters.append(facts.places([each for each in config.voters if config.zone_of(each) != zone], time))
     if all(len(heard.intersection(each)) < WIDE_MARGIN * len(each) for each in voters):
         yield facts.breach(time, peer, f"was retired by the standing order with only peers {sorted(heard)} in reach")
     for life in (each for each in facts.machines.of_peer[peer] if each.id == id):

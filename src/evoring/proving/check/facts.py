@@ -4,7 +4,7 @@ from bisect import bisect, bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import cache, cached_property
-from itertools import islice
+from itertools import chain
 from math import inf
 from operator import attrgetter
 
@@ -324,7 +324,10 @@ class Facts:
         return bool(self.serving(peer, since, end)) and self.conditions.clear(asker, peer, since, end)
 
     def holders(self, rule: Rule, time: float, is_up: Callable[[int], object]) -> list[int]:
-        """The places that should hold a set, if those places are up."""
+        """The places that should hold a set, if those places are up.
+
+        The ring's own placement says only which come first. So a bug in it cannot lower the number that are owed.
+        """
         config = self.epochs.at(time)
 
         def is_live(id: int) -> bool:
@@ -332,7 +335,13 @@ class Facts:
 
         if config.version not in self._placements:
             self._placements[config.version] = config.placement(max(self.setup.copies, 2))
-        ids = islice(Holders(self._placements[config.version], _Those(is_live)).in_order(rule), rule.copies)
+        named = Holders(self._placements[config.version], _Those(is_live)).in_order(rule)
+        ids: list[int] = []
+        for id in chain(named, (member.id for member in config.members)):
+            if id not in ids and id != rule.owner and is_live(id):
+                ids.append(id)
+            if len(ids) == rule.copies:
+                break
         return [self.ids.place_of(id, time, config) for id in ids]
 
     def islands_rule(self, process: Process, time: float, copies: int) -> Rule:

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from evoring.peer.membership.config import KEYS
 from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.restarts import STATE_COPIES
@@ -85,7 +86,9 @@ def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     segments = {id: facts.segment(id, disk.time) for disk in disks for id in disk.ids}
     # The first results all become entries, and come from the segments whose owners were first to grant claims.
     entries = Counter(segments.values())
-    mean_entries, share = len(segments) / len(disks), len(segments) * facts.setup.copies / len(disks)
+    spans = facts.epochs.at(disks[0].time).spans
+    expected = {at: len(segments) * ((end - begin) % KEYS or KEYS) / KEYS for (begin, end), at in spans.items()}
+    share = len(segments) * facts.setup.copies / len(disks)
     setup = facts.setup
     largest = Counter(setup.zones[disk.peer] for disk in disks if setup.zones).most_common(1)
     mean_slots = sum(setup.slots_of(disk.peer) for disk in disks) / len(disks)
@@ -93,10 +96,10 @@ def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
         is_needed = any(setup.zones[disk.peer] != zone and size > 3 / 4 * len(disks) for zone, size in largest)
         most = MOST_SHARES_FOR_A_ZONE if is_needed else MOST_SHARES
         # A count strays from its mean by about its square root.
-        held = sum(mean_entries / entries[segments[id]] for id in disk.ids)
+        held = sum(expected[segments[id]] / entries[segments[id]] for id in disk.ids)
         if held > most * share + 3 * math.sqrt(most * share):
             yield facts.breach(
-                disk.time, disk.peer, f"holds {held:.0f} entries, if segments were even; its share is {share:.0f}"
+                disk.time, disk.peer, f"holds {held:.0f} entries, if ids were even; its share is {share:.0f}"
             )
         states = STATE_COPIES * max(1.0, setup.slots_of(disk.peer) / mean_slots)
         if (others := len(set(disk.states) - {facts.ids.at(disk.peer, disk.time)})) > most * states:
