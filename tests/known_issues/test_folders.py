@@ -7,7 +7,7 @@ import pytest
 
 from tests.host.support import on_uvloop
 from tests.host.test_other_data import put
-from tests.host.test_private_folders import a_pool, kept, scores
+from tests.host.test_private_folders import ALONE, a_pool, kept, scores
 from tests.host.test_snapshot import edit_from_afar, score_after_an_edit_among_many_files
 from tests.known_issues.verdict import demand, known
 
@@ -64,3 +64,12 @@ async def test_native_code_renames_a_draft_into_an_output_on_another_file_system
         with a_pool(home, outputs=("out/",)) as pool:
             (status,) = await scores(pool, "shell('touch x'), __import__('ctypes').CDLL(None).rename(b'x', b'out/x')")
     demand(status == 0, "the rename failed")
+
+
+@known("no event tells of a program that looked for a cleared file, so only a new worker is safe")
+@pytest.mark.parametrize("command", ["touch out run_{}.txt", "mkdir {0}; touch {0}/out", "mktemp -p ."])
+@on_uvloop
+async def test_a_programs_files_with_new_names_cost_no_worker(home, command):
+    with a_pool(home, ALONE) as pool:
+        pids = await scores(pool, *(f"shell('{command.format(x)}'), os.getpid()" for x in range(4)))
+    demand(len(set(pids)) == 1, f"it took the workers {pids}")

@@ -60,6 +60,7 @@ def test_grants_beyond_the_limit_are_forgotten_and_not_taken_for_results(monkeyp
             table.settle()
             assert not table.known.recent_among(ids) and table.known.forgetting
             verdicts.extend(table._decide((1, boot, 2**61), [id], set()) for id in ids[:8])
+            verdicts.extend(table._decide((1, boot, 2**60 + n), [ids[n]], set()) for n in (8, 9))  # the latest
 
     watch(calm(peers=3, duration_s=8), look)
     assert verdicts and not any(verdicts)

@@ -140,7 +140,7 @@ def test_a_peer_that_has_lost_its_addresses_gives_the_others_time_to_find_it(mon
 
     monkeypatch.setattr(Gossip, "load", load_no_table)
     faults = Leave(at_s=5, victims=(0, 2, 3, 4)), Partition(at_s=5, for_s=12 + late_s, victims=(1,))
-    times = {"warm_up": 0, "duration_s": 40 + late_s, "settle_s": 1, "finish_within_s": 1}
+    times = {"warm_up": 0, "duration_s": 30 + late_s, "settle_s": 1, "finish_within_s": 1}
     assert play(calm(5, faults=faults, **times), script, False)[1].given_up == [2, 3, 4]
 
 

@@ -257,6 +257,11 @@ def test_random_scenario_with_zones(seed):
     passing(with_zones(generate(seed, 4, 9)))
 
 
+@pytest.mark.parametrize("seed", [133001346, 135002202])
+def test_random_scenario_that_once_failed(seed):
+    passing(generate_elastic(seed))
+
+
 @pytest.mark.parametrize("file", REGRESSIONS, ids=lambda file: file.stem)
 def test_scenario_that_once_failed(file):
     passing(load(file))

@@ -1,0 +1,50 @@
+# Changed tests, checked by a second reader
+
+Zones, batched orders, clean folders, the history in blocks and the native kernel together removed or changed about 700 lines of the tests, the checker and `blackbox/`. A model that had written none of it read each such hunk since `a3dc237`, and asked whether it was as strict as before. Where in doubt, it ran the old form.
+
+## What had been loosened
+
+| Where | What could pass | Now |
+|---|---|---|
+| `test_placement.py` no longer demanded a third machine | The product had lost it: see below | Mended, and demanded |
+| `storage` weighed every segment alike | One peer with three quarters of the keys | A segment counts by its width. That bug is planted |
+| `departures` left any fallen zone out of the count | Half of a ring retiring the other half, and a second zone left out after a first | It takes a majority, and no other lost zone. The first bug is planted |
+| `sure_holders` and the time to repair took the holders from the ring's own placement | A placement that names too few peers, one twice, a dead one or the owner | The placement gives only the order. The checker counts for itself |
+| `test_recover.py` ran for 40 s, not 30 | Nothing that is known | 30 s again |
+| `test_known_ids.py` asked again for 8 ids of 10 | A refusal of a grant that is still held | All 10 |
+| Two mended seeds of `--elastic` ran nowhere | Their return | Both run |
+| A named file that a program rewrites cost no checkpoints | It costs them once, as the price of [noticing changed data](bugs/undeclared-data-goes-unnoticed.md) | The old test is a known issue |
+| A program's file with a new name cost no worker | It costs one, as the price of [a right score](clean-folders.md) | The old cases are a known issue |
+
+## The third machine
+
+The share of segments whose three copies are on three machines, in a roster with each machine's ids in a block:
+
+| Machines × peers | On `a3dc237` | The sweep, 4 places far | 6 places | 8 places |
+|---|---|---|---|---|
+| 3 × 2 | 100% | 50% | 100% | 100% |
+| 3 × 8 | 75% | 50% | 75% | 88% |
+| 4 × 4 | 100% | 75% | 100% | 100% |
+| 6 × 8 | 100% | 88% | 100% | 100% |
+| 3 × 32 | 62% | 22% | 100% | 100% |
+| Holders that a join changes, of 288, when 3 × 32 peers joined in random order (mean of 20 orders) | | 38 | 52 | 61 |
+
+The old walk also looked 4 places far, but had no limit on a peer's load. The sweep often finds the one peer of a third machine full. Only two machines are promised, so no check of a run noticed.
+
+A ring without zones now looks 6 places far, which is the least that gives back the old shares here. With ids in random order, some layouts gain on the old walk and some stay behind it: 4 × 4 has 81% for 88%, and 16 + 4 + 4 has 29% for 42%.
+Looking 8 places far for racks and hosts in every ring was tried first. A join of a ring with three zones then changed 94 holders in place of under 10, probably since a first rack label makes the racks a second level of zones.
+
+## What was as strict
+
+- After a fork, P8 wants no exact rank below the old run's tenth best. The old run's archive holds exactly 10, so it had dropped the rest, and `fork` now objects to an exact list that lacks one.
+- The history's piece is cut by 12 bytes, not 5, since 5 take only the trailer and leave every row. The spool's bound is still two files and two entries, but an entry has grown.
+- The old test of a library's cache had the user's own code open it, which makes it data.
+- `RecentDifferences` is bounded, and `test_differences.py` tests that.
+- The kernel's gradient is held to the reference's, and that to finite differences.
+- The ported planted bugs, `test_uncounted_losses.py`, `test_merges.py`, `test_clean_up.py` and the tests of batched orders demand what they did, or more.
+
+## What the checker still takes from the ring
+
+- Which peers hold a set. That they span machines and zones is checked apart from that, by the scenario's own labels.
+- The config's `worn` and `lost_zone`, when it judges whether the standing order was early or late. `test_lost_zones.py` tests those.
+- How many evaluations an adoption says that it took, up to the number that were made.
