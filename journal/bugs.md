@@ -53,6 +53,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | A token that arrived while a lower one was being held was dropped with it; two peers did that in step, every 5 s | 1306869 | The holder lets go only of the one that it held |
 | An entry damaged on all three holders was not fetched from a spare copy until its audit, 5 minutes later | 1301869 | The fetch also polls the ring |
 | `max()` of nothing when no owner of a copy was up | 4121 | |
+| [A wave of notice on starved cores](bugs/wave-on-starved-cores.md) takes the majority with it | `falcon`, on 48 real peers | Open |
 
 ## Waste
 

@@ -75,7 +75,7 @@ One run of each, with seed 0. Bold figures miss their target. Reads are timed ov
 - **Reads across far zones.** The median is two round trips of 61.5 ms and the client's own hop. Of the 173 reads of `best` that took over 360 ms, 129 fell into the 4 s before the lost zone was found down.
   The others are nearly 1% by themselves. `top` also took up to 1.9 s just after some single crashes, probably while it waited for a fresh poll.
 - **A wave on full cores.** With 48 peers on 3 cores, 16 of 18 leavers were still handing over after their 7 s. They exited as members, and so took the majority with them. Nothing acknowledged was lost, but the run could not finish without `recover`.
-  With 36 peers none of 11 left: ten had given up waiting for their hand-over at 5 s, and asked only to lose their votes. Whether the cores, the disk or the protocol is the limit needs a quiet machine.
+  With 36 peers none of 11 left: ten had given up waiting for their hand-over at 5 s, and asked only to lose their votes. The simulator [shows the same from a lack of CPU alone](bugs/wave-on-starved-cores.md).
 - **2,000 peers.** The wave cost the others 8.3 points, in repeats and not in idling: they took 9% of the time from 10 to 15 s after the notice. Probably the new owners lacked the leavers' claims.
   All 69 reads of `best` that took over 300 ms began within 7 s of the zone's loss. Bytes and messages were not compared with those at 600 and 4,000 peers.
 - **`falcon-fast` at a tenth** was given up. It took 41 s of CPU for each simulated second.

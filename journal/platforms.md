@@ -26,7 +26,7 @@ Before Kubernetes 1.35 a pod cannot see its node's labels without a cluster-wide
 
 The first setting followed our own rule of 5 s below the notice, and so used 7 s of the 15. Those 5 s are for a launcher to see its peer die, which a pod does not need. The runs with 14 also had a core more, but their last leavers needed over 7 s.
 The ring agreed within 0.8 s that the peers were leaving. The rest is copying, and where that was named, islands were the last to be done. A peer that runs out of time now says what it has not handed over.
-So peers that are starved of CPU can still miss the notice. They give up their votes and stay members, for the standing order to retire.
+So peers that are starved of CPU can still miss the notice. They give up their votes and stay members, for the standing order to retire. If they are half of the members, [it cannot](bugs/wave-on-starved-cores.md).
 Two things might shorten it, and neither was tried. A leaver passes on its copies of islands whose owners are up and do that themselves. And it adopts the islands of those that left just before it, and has to hand them over again.
 
 The drill found one difference from the simulator. A real peer closed its HTTP port at SIGTERM, and so refused clients for all of its notice: 87% of reads of the best were answered in a run of 24 peers. It now answers until it has left, and all were, in runs of 8 and 24.
