@@ -34,6 +34,8 @@ A third rule was [too lax](bugs/backup-passes-for-whole.md).
 
 A fourth [waited for a member that no longer existed](bugs/backup-waits-for-a-member-that-died-with-its-peer.md).
 
+A live backup also [read its history too late](bugs/restored-top-lacks-counted-results.md).
+
 **Old losses.** While a member is unread, every lost disk and retired member counts with it. At first they counted for ever, so after two of them any member that was down made every backup incomplete.
 
 | Evidence that repair has run since | Verdict |

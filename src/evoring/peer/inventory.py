@@ -4,6 +4,7 @@ An inventory is a function of the database alone, so a running peer and a stoppe
 Results are named by their refs. A ref names the content, so any disk that lists one can supply the record.
 """
 
+import asyncio
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
@@ -22,11 +23,15 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.saved.manifest import Manifest
+from evoring.peer.saved.replicator import Replicator
 from evoring.peer.saved.store import read_everything
+from evoring.peer.search.state import State
 from evoring.peer.storage import archive, blobs, leaders, meta
 from evoring.peer.storage.archive import Retention
+from evoring.peer.waiting import within
 
 BATCH_BYTES = 4_000_000
+COMMIT_S = 2.0
 
 
 class Held(NamedTuple):
@@ -45,6 +50,7 @@ class Inventory(Message, frozen=True):
     states: Sequence[tuple[int, Manifest]] = ()  # each version of a peer's islands, with that peer
     is_sound: bool = True  # False if it is damaged or catching up, so that it may lack some of what it once held
     healed: healing.Healed = healing.Healed()
+    unsaved: Sequence[leaders.Rank] = ()  # the outbox of a live peer that could not commit it first
 
 
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
@@ -95,9 +101,11 @@ class AskRecords(Request[bytes], frozen=True):
 class Inventories:
     """Serves backups. A client may reach only some of the peers, so each also fetches for it from the others."""
 
-    def __init__(self, ctx: Context, register: Register) -> None:
+    def __init__(self, ctx: Context, register: Register, state: State, replicator: Replicator) -> None:
         self._ctx = ctx
         self._register = register
+        self._state = state
+        self._replicator = replicator
         ctx.rpc.serve(AskInventory, lambda request, _: self._answer(request))
         ctx.rpc.serve(AskRecords, lambda request, _: self._answer(request))
 
@@ -112,10 +120,12 @@ class Inventories:
     async def _answer(self, request: AskInventory | AskRecords) -> bytes:
         """The disk's thread encodes the answer too, so the peer's loop only passes bytes on."""
         me, is_sound = self._ctx.me, self._register.caught_up
+        unsaved = await self._commit() if isinstance(request, AskInventory) else []
 
         def work(connection: sqlite3.Connection) -> bytes:
             if isinstance(request, AskInventory):
-                return msgspec.msgpack.encode(msgspec.structs.replace(take(connection, me), is_sound=is_sound))
+                inventory = msgspec.structs.replace(take(connection, me), is_sound=is_sound, unsaved=unsaved)
+                return msgspec.msgpack.encode(inventory)
             batch, room_bytes = [], BATCH_BYTES
             for record in read_records(connection, request.refs):
                 batch.append(record)
@@ -126,3 +136,11 @@ class Inventories:
         if (answer := await self._ctx.store.read(work)) is None:
             raise Unsure(f"the disk of peer {me} has taken no write yet")
         return answer
+
+    async def _commit(self) -> list[leaders.Rank]:
+        """A result is counted up to a second before it is committed. Gives those that the disk may still lack."""
+        outbox = self._state.outbox
+        waiting = outbox.saved()
+        if self._replicator.is_running and await within(COMMIT_S, asyncio.shield(self._replicator.commit())):
+            return []
+        return list(map(outbox.rank, waiting))

@@ -122,7 +122,7 @@ class Node:
         self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._cells_held_by)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
-        self.inventories = Inventories(ctx, self.register)
+        self.inventories = Inventories(ctx, self.register, self.state, self.replicator)
 
         self.import_obstacle: Callable[[], Obstacle] | None = None  # of a fork's importer, once that has begun
         self.loaded = False

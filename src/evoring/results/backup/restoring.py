@@ -45,7 +45,7 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
             with writing(folder.path / RESTORED, old) as writer:
                 writer.add(backup.records([ref for ref in backup.seal.results if ref not in writer]))
                 writer.add_history(catalogue(backup.history()))
-                seal = _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer], faults)
+                seal = _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer])
                 backup.seal = writer.commit(seal, []).seal
             with suppress(*(InvalidInput,) * partial):  # the peers then name the files that they lack
                 store(run, folder.path)
@@ -81,11 +81,8 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
     )
 
 
-def _without_the_lost(seal: Seal, held: list[bytes], faults: list[str]) -> Seal:
-    """The restored ring calls no rank exact at or below a leader that is lost.
-
-    A whole backup may name leaders that were found while it was taken. The run goes on from before those.
-    """
-    lost = [each[:2] for each in seal.unheld(seal.scores(held)) if faults and each >= seal.board.floor]
+def _without_the_lost(seal: Seal, held: list[bytes]) -> Seal:
+    """The restored ring calls no rank exact at or below a leader that is lost."""
+    lost = [each[:2] for each in seal.unheld(seal.scores(held)) if each >= seal.board.floor]
     board = replace(seal.board, gap=max([seal.board.gap, *lost]))
     return replace(seal, board=board, is_half_imported=False)

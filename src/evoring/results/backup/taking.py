@@ -10,6 +10,9 @@ that the backup lacks from whoever listed them. The ring never waits for a backu
 
 The backup is whole once it has the archive, and every leader and member that the last two rounds both listed. One that
 only the last round has listed came after the backup began.
+
+The counts and the history are read between two rounds, and `cut.py` keeps the seal true to them. If leaders were
+displaced before they were fetched, a few more rounds fetch those that took their places.
 """
 
 import itertools
@@ -34,6 +37,8 @@ from evoring.model.search import Run
 from evoring.peer.inventory import BATCH_BYTES, Inventory
 from evoring.peer.membership.totals import Totals
 from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.leaders import Rank
+from evoring.results.backup.cut import Cut
 from evoring.results.backup.writer import Writer
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.seal import Progress, Seal, Sealed
@@ -44,6 +49,7 @@ BATCH_RECORDS = 2000  # whose refs fit the body of a request
 OTHER_WAYS = 3  # peers that are asked to fetch from one that the client cannot reach itself
 ANSWER_S = 5.0  # for a frozen peer; one that answers on the side gets eight times as long
 PAUSE_S = 1.0
+MORE_ROUNDS = 3
 STALE_COUNTS_S = 60.0  # a killed peer's saved counts may be a third of this old
 NAMED = 12
 
@@ -60,34 +66,47 @@ def from_ring(
 ) -> tuple[Seal, list[str]]:
     """It tries for `patience_s` to get what it lacks. Raises Unsure if no peer answers at first."""
     ring, merge, deadline, told = _Ring(client), Merge(client.run), None, list[str]()
-    listed, heard = set[bytes](), set[int]()
+    listed, heard, cut = set[bytes](), set[int](), None
     for turn in itertools.count():
         with ExitStack() as held, ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
             peers = [held.enter_context(each) for each in ring.peers()]
-            offers = {}
+            if is_cutting := turn > 0 and cut is None:
+                progress = ring.progress  # older than the history, so that each evaluation which is counted has its row
+                stores = {peer: peer.history_files() for peer in peers}
+                files = writer.add_history(found := catalogue(stores.values()))
+            offers, unsaved = {}, list[Rank]()
             for peer, inventory in zip(peers, threads.map(_Peer.inventory, peers), strict=True):
                 if inventory:
                     merge.add(f"peer {peer.id}", inventory)
                     offers[peer] = [each.ref for each in inventory.held if each.ref not in writer]
+                    unsaved += inventory.unsaved
             merge.pass_over(heard - (answering := {peer.id for peer in offers}), writer)
             heard |= answering
             seal = _with_earlier(merge.seal(), writer)
             list(threads.map(_Fetch(seal, writer).all_from, offers, offers.values()))
-            ring.look(offers)  # before the history is read, so that each evaluation which is counted has its row
-            files = writer.add_history(found := catalogue([peer.history_files() for peer in offers]))
-            if turn:
-                seal = replace(seal, progress=ring.progress)
-                lacks = list(_lacks(seal, writer, listed, [*files, *found.silent]))
-                kept = (each for ref, each in seal.results.items() if ref not in merge.held and ref in writer)
-                if (lost := ring.lost_entries - sum(each.retention != Retention.LEADER for each in kept)) > 0:
-                    lacks.append(f"the ring has lost every copy of {lost:,} acknowledged entries")
-                deadline = deadline or time.monotonic() + patience_s
-                if not lacks or time.monotonic() >= deadline:
-                    unread = set(seal.members).difference(answering).union(seal.unread)
-                    return replace(seal, unread=sorted(unread)), lacks
+            ring.look(offers)
+        if is_cutting:
+            files += [stores[peer].label for peer in offers if stores[peer].label in found.silent]
+            cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())])
+        if cut:
+            unread = set(seal.members).difference(answering).union(seal.unread)
+            seal = replace(seal, progress=cut.progress)
+            lacks = list(_lacks(seal, writer, listed, cut.unread_files))
+            kept = (each for ref, each in seal.results.items() if ref not in merge.held and ref in writer)
+            if (lost := ring.lost_entries - sum(each.retention != Retention.LEADER for each in kept)) > 0:
+                lacks.append(f"the ring has lost every copy of {lost:,} acknowledged entries")
+            deadline = deadline or time.monotonic() + patience_s
+            if not lacks:
+                whole = cut.without_the_unfetched(seal, writer)
+                if turn >= cut.turn + MORE_ROUNDS or _exact_to(whole) >= _exact_to(seal):
+                    return replace(whole, unread=sorted(unread)), []
+            elif time.monotonic() >= deadline:
+                return replace(cut.with_its_gap(seal, writer), unread=sorted(unread)), lacks
+            else:
                 if told != (told := lacks):
                     report(f"still trying: {'; '.join(lacks)}")
                 time.sleep(PAUSE_S)
+                cut = None
         listed = {*seal.members_of_islands(), *(each.id for each in seal.board.leaders)}
     raise AssertionError("the rounds do not end")
 
@@ -194,6 +213,11 @@ def _progress(status: views.Status, ring: views.Ring) -> Progress:
         list(status.failure_causes),
         ring.history,
     )
+
+
+def _exact_to(seal: Seal) -> int:
+    """For a reader who has every leader that it names."""
+    return seal.exact_to({each.id: each.score for each in seal.ranking()})
 
 
 def _with_earlier(seal: Seal, writer: Writer) -> Seal:

@@ -1,0 +1,41 @@
+"""Keeps a backup of a live ring true to its own counts and history (P8).
+
+Those are read first, and each peer commits its results before it gives its next inventory. So a result that they
+include is a leader in those inventories, or is outdone by a whole leaderboard there. If the backup has all of those
+leaders, it has the best of its history. If one was displaced before it was fetched, no rank from there down is exact.
+A leader that came later is in neither the counts nor the history, so the backup may do without it.
+"""
+
+import math
+from collections.abc import Container
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from evoring.peer.storage.leaders import Rank
+from evoring.results.seal.seal import Progress, Seal
+
+
+class Cut(NamedTuple):
+    turn: int  # of the first round after it
+    progress: Progress
+    unread_files: list[str]  # of the history
+    leaders: list[Rank]  # that this round has listed
+
+    def with_its_gap(self, seal: Seal, fetched: Container[bytes]) -> Seal:
+        held, board = _held(seal, fetched), seal.board
+        missed = (rank for rank in self.leaders if rank >= board.floor and held.get(rank[1], -math.inf) < rank[0])
+        return replace(seal, board=replace(board, gap=max([board.gap, *missed])))
+
+    def without_the_unfetched(self, seal: Seal, fetched: Container[bytes]) -> Seal:
+        """For a whole backup, which names no leader that it does not hold."""
+        held, board = _held(seal, fetched), self.with_its_gap(seal, fetched).board
+        dropped = sum(each >= board.floor for each in seal.unheld(held))
+        leaders = [each for each in board.leaders if held.get(each.id, -math.inf) >= each.score]
+        results = {ref: each for ref, each in seal.results.items() if ref in fetched}
+        board = replace(board, leaders=leaders, indexed=max(0, board.indexed - dropped))
+        return replace(seal, results=results, board=board)
+
+
+def _held(seal: Seal, fetched: Container[bytes]) -> dict[bytes, float]:
+    return seal.scores(ref for ref in seal.entries() if ref in fetched)
