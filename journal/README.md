@@ -89,7 +89,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Groups](groups.md) | Two thirds of a large ring search as small rings; an average chosen on the training flights |
 | | [Search quality](search-quality.md) | The policy's rules, and every target for the search with its result |
 | | [Migration](migration.md) | The first policy: selection, draws and sheltered islands |
-| | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, and a charge for each input |
+| | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, a charge for each input, and an average that is trained afresh |
 | | [Pitch's kernel](pitch-kernel.md) | One small module in C, with the same bits on every processor |
 | | [Pitch's training](pitch-training.md) | Effort grows with each generation; an average whose errors cancel |
 | | [Reading logs](csv-library.md), [clocks](clocks.md) | polars; a name nominates a clock, and its values decide |

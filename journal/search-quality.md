@@ -12,6 +12,8 @@
 
 ## Pitch on real flights
 
+These rings ran the trainer in numpy. [Overfitting](overfitting.md#a-faster-trainer-overfits-sooner) has the figures of the native kernel.
+
 The target is a test error below that of tuned gradient boosting, on 8 cores in 180 s. **It is met at 1 row ahead, and missed by 2% at 10.**
 It takes the [average](../src/evoring/pitch/README.md#the-average) to get there. A quarter of the CPU time is enough to beat 0.2.0.
 

@@ -10,7 +10,7 @@ from evoring.pitch.net.design import Design
 
 MOST_S = 2.0
 # A usual network gains nothing after about 50 passes over the training flights (journal/overfitting.md).
-_ENOUGH_S_A_ROW, _LEAST_ENOUGH_S = 16e-6, 0.32
+_ENOUGH_S_A_ROW, _LEAST_ENOUGH_S = 16e-6, 0.05
 _STEPS_FOR_READOUT = 300
 _STEP_S = 5e-6
 _WEIGHT_STEP_S = 30e-9
