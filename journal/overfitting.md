@@ -156,6 +156,6 @@ Each cell is the average's test error in one run, with flight a, b or c as the t
 | A floor of 0.05 s, 8 s | 0.0465 | 0.0630 | 0.141 | 0.613 | 0.779 | 1.64 |
 | **A floor of 0.05 s, 80 s** | 0.0459 | 0.0617 | 0.141 | 0.596 | 0.808 | 1.54 |
 
-So with one training flight the search is about level with 0.3.0, and beats boosting in two cases of six. Ten times the CPU time is worse in one.
+So with one training flight the search is about level with 0.3.0, and beats boosting in three cases of six. Ten times the CPU time is worse in one.
 
 The next step is a fitness for new runs that is harder to fit, such as one from several folds. These searches had at most 1,450 evaluations, and no real ring was measured.
