@@ -63,6 +63,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | The first peers of a starting ring copied their archives to each other: 933 MB on one disk | `kestrel-aged` on real machines | Repair to stand-ins waits 15 s while a quarter of the ring is missing |
 | A peer that was alone kept a grant for every evaluation | Independent reading | The bound is on all segments together |
 | Before the first bar, a peer's results beyond its share were never archived | 202340 | They get a second look |
+| After a kill, an infeasible or pruned child in the spool was counted, and then evaluated and counted again: 147 of a budget of 12,000 in three kills | Independent, on real peers | Such an outcome ends its child (`tests/peer/test_salvage.py`) |
 
 ## What we learned about the testing
 

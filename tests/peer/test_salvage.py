@@ -11,7 +11,7 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.orders import Spooled
+from evoring.peer.orders import Failed, Spooled
 from evoring.peer.ports import History
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Head, Manifest, Waiting
@@ -102,3 +102,13 @@ def test_no_list_is_exact_below_a_salvaged_loser_that_is_above_the_floor():
         return after.evaluations, after.outbox.best_overdue()
 
     assert asyncio.run(overdue()) == (1, (7.0, b"loser"))
+
+
+@pytest.mark.parametrize("is_infeasible", [False, True])
+def test_a_salvaged_failure_is_tried_again_unless_it_is_infeasible(is_infeasible):
+    before, after = state_of(1), state_of(2)
+    before.add_child(Waiting(0, bytes(16), b"1", (), 0), ()).job = job = before.new_number()
+    after.merge(snapshot := before.snapshot(()))
+    after.take_salvaged(snapshot.manifest, [Spooled(0, job, b"", Failed(job, "no", "", 0.0, is_infeasible))])
+    assert (after.evaluations, after.infeasible) == (1, is_infeasible)
+    assert len(after.children) == len(after.inherited) == 1 - is_infeasible

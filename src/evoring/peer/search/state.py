@@ -195,7 +195,8 @@ class State:
         It is all or none, so that a session's count always means its first so many. False if some are lost.
         """
         head = manifest.head
-        under_way = {*head.submitted, *(child.number for child in head.waiting)}
+        saved_ids = {child.number: child.id for child in head.waiting}
+        under_way = {*head.submitted, *saved_ids}
 
         def is_unsaved(job: int) -> bool:
             return job in under_way or 0 < job - head.last_job < 1 << head.job_bits
@@ -206,8 +207,12 @@ class State:
         before_them = self._tally
         made = [each for each in unsaved.values() if not isinstance(each.outcome, Failed) or each.outcome.began]
         for each in made:
-            if isinstance(each.outcome, Failed):  # its child, if that was saved, is evaluated again
+            if isinstance(each.outcome, Failed):  # a saved child is evaluated again, unless its outcome is final
                 self._tally_failure(each.outcome)
+                if each.outcome.infeasible and (id := saved_ids.get(each.job)):
+                    self.children.pop(id, None)
+                    self.note_finished([id])
+                    self.to_retry.pop(id)
                 continue
             child = self.children.pop(each.id, None)
             self.note_finished([each.id])
