@@ -63,3 +63,7 @@ class Context:
     def _note_revision(self, last: Config, config: Config) -> None:
         if (config.commands, config.phase) != (last.commands, last.phase):
             self.revised_at = self._monotonic()
+
+    def is_remote(self, peer: int) -> bool:
+        """Whether it is in another zone."""
+        return self.config.zone_of(peer) != self.config.zone_of(self.me)

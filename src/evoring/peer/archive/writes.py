@@ -174,7 +174,7 @@ class Writer:
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
         """A large record goes without its body, which the receiver pulls within its credit."""
         rpc, record, timeout_s = self._ctx.rpc, request.record, self._timeout_s(request.record)
-        if len(record.body) <= self._transfer.uplink.unasked_bytes or peer == self._ctx.me:
+        if len(record.body) <= self._transfer.uplink.unasked_bytes(peer) or peer == self._ctx.me:
             return rpc.call(peer, request, timeout_s)
         self._lent.append(request)
         headed = replace(request, record=replace(record, body=b""))

@@ -10,16 +10,20 @@ each receiver apart, since the narrow link may be that receiver's own.
 
 A new result or change that the link carries in a moment is sent without credit, which saves a round trip. Anything
 larger would overtake more urgent copies, and make their slots shrink.
+
+The link to other zones, which many peers share, has further rules (`crossing.py`).
 """
 
 import asyncio
 import contextlib
 import enum
+import functools
 import math
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from dataclasses import dataclass
 
+from evoring.peer.copies.crossing import Crossing
 from evoring.peer.waiting import now
 
 BATCH_BYTES = 1_000_000  # the largest slot
@@ -28,6 +32,7 @@ UNASKED_S = 0.1
 LEAST_BATCH_BYTES = 32_000
 SLOTS_PER_PEER = 2  # so that one peer that has stalled cannot take them all
 YIELDING_SHARE = 16
+TOKEN_BYTES = LEAST_BATCH_BYTES // YIELDING_SHARE
 FIRST_COPY_SHARE = 2  # it has a deadline of its own, and admission keeps it small
 FULL_LINK_S = 0.3  # a batch that takes longer has waited for the link
 FULL_FOR_S = 3.0
@@ -52,7 +57,8 @@ class Priority(enum.IntEnum):
     HISTORY = 7
 
 
-OF_ISLANDS = Priority.LATE_FIRST_COPY, Priority.FIRST_COPY, Priority.LATE_COPIES, Priority.FURTHER_COPIES
+FIRST_COPIES = Priority.LATE_FIRST_COPY, Priority.FIRST_COPY
+OF_ISLANDS = *FIRST_COPIES, Priority.LATE_COPIES, Priority.FURTHER_COPIES
 
 
 class Credit:
@@ -87,7 +93,8 @@ class Path:
 class Uplink:
     """Sizes the batches that this peer sends."""
 
-    def __init__(self, paths: dict[int, Path]) -> None:
+    def __init__(self, paths: dict[int, Path], crossing: Crossing) -> None:
+        self.crossing = crossing
         self._paths = paths  # by receiver
         self._active: Counter[Priority] = Counter()
         self._active_until = dict.fromkeys(Priority, -math.inf)
@@ -100,14 +107,15 @@ class Uplink:
         """What the copies of islands have got lately, to all receivers together, while any was on its way."""
         return self._carried[0] / self._carried[1]
 
-    @property
-    def unasked_bytes(self) -> float:
+    def unasked_bytes(self, receiver: int) -> float:
+        if self.crossing.is_remote(receiver):  # that link may have narrowed just now, and credit bounds the harm
+            return LEAST_BATCH_BYTES
         return min(max(UNASKED_S * self.bytes_per_s, LEAST_BATCH_BYTES), UNASKED_BYTES)
 
     def room_bytes(self, priority: Priority, receiver: int) -> int:
         room_bytes = self._room_bytes(priority, path := self._path_to(receiver))
         is_a_guess = path.measured_at == -math.inf and priority >= Priority.LEADERS  # which must not block the link
-        return min(room_bytes, int(self.unasked_bytes)) if is_a_guess else room_bytes
+        return min(room_bytes, int(self.unasked_bytes(receiver))) if is_a_guess else room_bytes
 
     def _path_to(self, receiver: int) -> Path:
         if (path := self._paths.get(receiver)) and now() - path.measured_at < MEASURED_FOR_S:
@@ -121,10 +129,20 @@ class Uplink:
         return QUEUE_S * size_bytes / self._room_bytes(priority, path) if now() < path.full_until else 0.0
 
     def _room_bytes(self, priority: Priority, path: Path) -> int:
-        more_urgent = (each for each in Priority if each < priority)
-        yields = now() < path.full_until and any(self._active[p] or now() < self._active_until[p] for p in more_urgent)
-        share = FIRST_COPY_SHARE if priority in (Priority.LATE_FIRST_COPY, Priority.FIRST_COPY) else YIELDING_SHARE
+        yields = now() < path.full_until and self._is_outranked(priority, Priority)
+        share = FIRST_COPY_SHARE if priority in FIRST_COPIES else YIELDING_SHARE
         return path.slot_bytes // (share if yields else 1)
+
+    def _is_outranked(self, priority: Priority, by: Iterable[Priority]) -> bool:
+        return any(self._active[each] or now() < self._active_until[each] for each in by if each < priority)
+
+    def turn(self, priority: Priority, receiver: int) -> contextlib.AbstractAsyncContextManager[bool]:
+        """The history does not wait, as its rows are small and have the same deadline as a first copy."""
+        if priority in (Priority.LAST_COPY, *FIRST_COPIES, Priority.HISTORY):
+            return contextlib.nullcontext(True)
+        one_at_a_time = priority >= Priority.LEADERS  # clients or evaluations wait for the others
+        must_yield = functools.partial(self._is_outranked, priority, [Priority.LATE_FIRST_COPY])
+        return self.crossing.turn(receiver, one_at_a_time, must_yield)
 
     @contextlib.contextmanager
     def used_by(self, priority: Priority) -> Iterator[None]:
@@ -135,7 +153,8 @@ class Uplink:
 
     def note_batch(self, receiver: int, size_bytes: int, took_s: float, priority: Priority) -> None:
         """Takes the time from sending a batch until its receiver reported it. A small batch says little of the link."""
-        if priority in OF_ISLANDS:
+        is_telling = self.crossing.is_remote(receiver) or not self.crossing.is_congested  # of the narrowest link
+        if priority in OF_ISLANDS and is_telling:
             used_s, self._carried_at = max(min(took_s, now() - self._carried_at), 1e-6), now()
             kept = 0.5 ** (size_bytes / HALF_LIFE_BYTES + used_s / HALF_LIFE_S)
             self._carried = kept * self._carried[0] + size_bytes, kept * self._carried[1] + used_s

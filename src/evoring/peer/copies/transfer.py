@@ -14,6 +14,7 @@ few round trips. The sender knows it by its number, and sends a large batch only
 import asyncio
 import contextlib
 import itertools
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
@@ -21,7 +22,8 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.peer.context import Context
-from evoring.peer.copies.credit import BATCH_BYTES, Credit, Priority, Uplink
+from evoring.peer.copies.credit import BATCH_BYTES, TOKEN_BYTES, Credit, Priority, Uplink
+from evoring.peer.copies.crossing import Crossing
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 from evoring.peer.rpc.calls import ANYONE, Message, Request, transfer_timeout_s
 from evoring.peer.waiting import now, resolve
@@ -32,6 +34,7 @@ READS_AT_ONCE = 4  # for each kind of set, so that a disk that hangs holds up no
 FIRST_NAMES = 4  # more are asked for as they prove to fit, so that other senders can take the rest
 MOST_NAMES = 2048
 PULL_S = transfer_timeout_s(BATCH_BYTES)
+PATIENT_PULL_S = 4 * PULL_S
 REPEAT_S = 0.1
 LONGEST_REPEAT_S = 1.0
 REPORT_TRIES = 8
@@ -65,6 +68,11 @@ class Pull(Request[Batch], frozen=True):
     offset: int  # in the first of those
     room_bytes: int
     attempt: int = 0
+    is_patient: bool = False
+
+    @property
+    def timeout_s(self) -> float:
+        return PATIENT_PULL_S if self.is_patient else PULL_S
 
 
 class Received(Request[bool], frozen=True):
@@ -100,7 +108,9 @@ class Transfer:
         self.listeners: list[Callable[[Pull, int], None]] = []  # told of each pull that is served, and for whom
         self._ctx = ctx
         self._in, self._out = Credit(SLOTS_IN), Credit(SLOTS_OUT)
-        self.uplink = Uplink(ctx.members.by_peer())
+        # By kind of set, so that a pull which waits at a sender in another zone holds up no more urgent one.
+        self._in_across: defaultdict[str, Credit] = defaultdict(lambda: Credit(SLOTS_IN))
+        self.uplink = Uplink(ctx.members.by_peer(), Crossing(ctx))
         self._numbers = itertools.count(ctx.session)
         self._sources: dict[str, _Source] = {}
         self._serving: dict[int, tuple[int, asyncio.Future[None]]] = {}  # by pull: the attempt, and its report
@@ -113,18 +123,24 @@ class Transfer:
         self._sources[kind] = _Source(read, priority, asyncio.Semaphore(READS_AT_ONCE), [])
 
     async def pull(
-        self, sender: int, set: SetName, names: Iterable[bytes], keep: Callable[[list[Blob]], Awaitable[bool]]
+        self,
+        sender: int,
+        set: SetName,
+        names: Iterable[bytes],
+        keep: Callable[[list[Blob]], Awaitable[bool]],
+        is_patient: bool = False,
     ) -> bool:
         """Hands `keep` the blobs that each batch completes. Those that the sender lacks are left out.
 
         Names are drawn only as they are asked for. False if the sender fails, or `keep` gives False.
+        A patient pull is for a sender whose delay can only be the link's, where giving up would just add traffic.
         """
         cursor = iter(names)
         asked = list(itertools.islice(cursor, FIRST_NAMES))
         chunks: list[Blob] = []  # of the first blob that is asked for
         while asked:
             chunks = chunks or self._broken_off.pop((set, asked[0]), ([], 0.0))[0]
-            batch = await self._ask(sender, set, asked, sum(len(each.content) for each in chunks))
+            batch = await self._ask(sender, set, asked, sum(len(each.content) for each in chunks), is_patient)
             if batch is None:
                 break
             blobs = batch.blobs
@@ -144,9 +160,9 @@ class Transfer:
             _remember(self._broken_off, (set, asked[0]), chunks)
         return False
 
-    async def _ask(self, sender: int, set: SetName, names: list[bytes], offset: int) -> Batch | None:
-        async with self._in.slot(sender):
-            pull = Pull(next(self._numbers), set, names, offset, BATCH_BYTES)
+    async def _ask(self, sender: int, set: SetName, names: list[bytes], offset: int, is_patient: bool) -> Batch | None:
+        async with (self._in_across[set[0]] if self._ctx.is_remote(sender) else self._in).slot(sender):
+            pull = Pull(next(self._numbers), set, names, offset, BATCH_BYTES, is_patient=is_patient)
             batch = await self._repeat_until_answered(sender, pull)
         if batch is None or _size_of(batch) > SMALL_BATCH_BYTES:
             self._ctx.rpc.call(sender, Received(pull.number), 2 * REPEAT_S, REPORT_TRIES)
@@ -156,14 +172,14 @@ class Transfer:
         """Each repeat is a call of its own, since the batch may answer any of them."""
         rpc, wait_s = self._ctx.rpc, REPEAT_S
         may_be_lost = sum(map(len, pull.names)) <= DATAGRAM_PAYLOAD_BYTES
-        calls = [rpc.call(sender, pull, PULL_S)]
+        calls = [rpc.call(sender, pull, pull.timeout_s)]
         try:
             while calls:
                 timeout_s = wait_s + self._ctx.health.slack_s if may_be_lost else None
                 await asyncio.wait(calls, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
                 if not (ended := [call for call in calls if call.done()]):
                     pull, wait_s = replace(pull, attempt=pull.attempt + 1), min(1.2 * wait_s, LONGEST_REPEAT_S)
-                    calls.append(rpc.call(sender, pull, PULL_S))
+                    calls.append(rpc.call(sender, pull, pull.timeout_s))
                 for call in ended:
                     if (batch := call.result()) is None or not batch.is_coming:
                         return batch
@@ -198,6 +214,8 @@ class Transfer:
         priority, reported = source.priority(wanted), self._serving[pull.number][1]
         async with contextlib.AsyncExitStack() as held:
             held.enter_context(self.uplink.used_by(priority))
+            if not await held.enter_async_context(self.uplink.turn(priority, receiver)):
+                pull = replace(pull, room_bytes=TOKEN_BYTES)
             async with source.reads:
                 batch = Batch([], has_failed=True)
                 source.reading_since.append(began := now())
@@ -207,7 +225,8 @@ class Transfer:
                 await held.enter_async_context(self._out.slot(receiver))
             resolve(reply, batch)
             if is_large := _size_of(batch) > SMALL_BATCH_BYTES:
-                await self._until_reported(reported, receiver, _size_of(batch), priority)
+                held.enter_context(self.uplink.crossing.carrying(receiver))
+                await self._until_reported(reported, receiver, _size_of(batch), priority, pull.timeout_s)
         if is_large:
             del batch, reply
             await asyncio.sleep(LONGEST_REPEAT_S)  # a repeat of the pull may still be on its way
@@ -228,10 +247,10 @@ class Transfer:
         return Batch(chunks)
 
     async def _until_reported(
-        self, reported: asyncio.Future[None], receiver: int, size_bytes: int, priority: Priority
+        self, reported: asyncio.Future[None], receiver: int, size_bytes: int, priority: Priority, timeout_s: float
     ) -> None:
         sent = now()
-        while not (await asyncio.wait([reported], timeout=LONGEST_REPEAT_S / 2))[0] and now() < sent + PULL_S:
+        while not (await asyncio.wait([reported], timeout=LONGEST_REPEAT_S / 2))[0] and now() < sent + timeout_s:
             if receiver != ANYONE and not self._ctx.members.is_alive(receiver):
                 return
         self.uplink.note_batch(receiver, size_bytes, now() - sent, priority)

@@ -45,15 +45,17 @@ class Admission:
     def room(self, admitted: int, copies: dict[int, Manifest]) -> float:
         """`copies` has the version of each holder that must keep up."""
         bytes_per_s, each_bytes = self._uplink.bytes_per_s, len(copies) * self._result_bytes / max(self._results, 1)
-        coming = admitted - (self._latest.manifest.version.evaluations if self._latest else 0)
         carried = (now() - self._asked_at) * bytes_per_s / each_bytes if each_bytes else 0.0
         filled = self._in_the_bucket + admitted - self._admitted - carried
-        self._in_the_bucket = min(max(filled, 0.0), coming)
+        self._in_the_bucket = min(max(filled, 0.0), self.coming(admitted))
         self._admitted, self._asked_at = admitted, now()
         if not each_bytes:
             return math.inf
         backlog_bytes = sum(map(self._lacking_bytes, copies.values())) + self._in_the_bucket * each_bytes
         return (max(BACKLOG_S * bytes_per_s, LEAST_BACKLOG_BYTES) - backlog_bytes) // each_bytes + 1
+
+    def coming(self, admitted: int) -> int:
+        return admitted - (self._latest.manifest.version.evaluations if self._latest else 0)
 
     def _lacking_bytes(self, copy: Manifest) -> int:
         lacking_bytes, copied = 0, copy.version.step

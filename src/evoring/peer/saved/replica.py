@@ -242,7 +242,8 @@ class SavedStateReplica(PassedOn):
             await stage(UNSYNCED_BYTES)
             return not self._ctx.store.has_just_failed and not self._is_restoring()  # this peer's own state comes first
 
-        is_served = await self._transfer.pull(sender, (ISLANDS, owner), sorted(lacking), keep)
+        is_patient = sender == owner and self._ctx.is_remote(sender)  # an owner serves from memory
+        is_served = await self._transfer.pull(sender, (ISLANDS, owner), sorted(lacking), keep, is_patient)
         # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
         is_complete = is_served and (not lacking or (sender != owner and not self._snapshots.of(owner)))
         if not is_complete:

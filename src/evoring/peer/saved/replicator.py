@@ -19,6 +19,8 @@ It also begins no more evaluations than the link can copy in time (`admission.py
 history is about to be 15 s behind. That lasts for as long as the holder is healthy: up, answering, and with a disk that
 is neither failing nor very slow. A side without a majority waits only for the first copy, and a peer that is cut off
 for none (P7).
+
+While the link to the other zones is congested, it begins none if those lack results that are 2 s old (P9).
 """
 
 import asyncio
@@ -61,6 +63,7 @@ UNSAVED_S = 10.0
 FALLING_BEHIND_S = 10.0
 OUTDATED_S = 5.0
 FIRST_COPY_S = 3.5
+CROSSING_S = 2.0
 
 
 class _Taken(NamedTuple):
@@ -145,6 +148,8 @@ class Replicator:
         awaited = healthy if self._ctx.members.margin >= 0 else healthy[-1:]
         room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited})
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
+        if self._ctx.members.margin >= 0 and self._is_outrunning_the_other_zones():
+            room = min(room, -self._admission.coming(admitted))  # so what has not begun is withdrawn
         self._last_room = admitted, min(room, 0) if is_behind and self._ctx.members.margin >= 0 else room
         return self._last_room[1]
 
@@ -163,6 +168,17 @@ class Replicator:
             return False
         since = confirmed.taken_at if confirmed else self._sending[holder][0].time
         return now() - since > FALLING_BEHIND_S and self._is_healthy(holder) and not self._ctx.health.is_mute(holder)
+
+    def _is_outrunning_the_other_zones(self) -> bool:
+        """It goes by age, since the speed of a shared link is known only once too much has been made."""
+        if not self._uplink.crossing.is_congested or not self._awaits_another_zone():
+            return False
+        remote = (each for peer, each in self._confirmed.items() if self._ctx.is_remote(peer))
+        return not any(each.batches == self._batches or now() - each.taken_at < CROSSING_S for each in remote)
+
+    def _awaits_another_zone(self) -> bool:
+        holders = self._tried.snapshot.manifest.head.stamp.holders if self._tried else ()
+        return any(self._ctx.is_remote(peer) and self._is_healthy(peer) for peer in holders)
 
     async def until(self, condition: Callable[[], bool]) -> None:
         """For a condition that a save makes true."""
@@ -210,10 +226,14 @@ class Replicator:
     def priority_of(self, holder: int) -> Priority:
         """The first copy of a change, be it only a migrant, goes to the healthy remote holder that lacks the least."""
         taken_at = {peer: each.taken_at for peer, each in self._confirmed.items()}
-        newest = max(taken_at.values(), default=float("-inf"))
+        is_crossing = self._awaits_another_zone()  # a copy in this zone then does not count as the first
+        counted = (time for peer, time in taken_at.items() if self._ctx.is_remote(peer) or not is_crossing)
+        newest = max(counted, default=float("-inf"))
         uncopied = (peer for peer, (taken, _) in self._sending.items() if taken.time > newest)
         healthy = filter(self._is_healthy, uncopied)
-        first = max(healthy, key=lambda peer: (self._is_remote(peer), taken_at.get(peer, float("-inf"))), default=None)
+        first = max(
+            healthy, key=lambda peer: (self._ctx.is_remote(peer), taken_at.get(peer, float("-inf"))), default=None
+        )
         if holder == first:
             return Priority.LATE_FIRST_COPY if taken_at and now() - newest > FIRST_COPY_S else Priority.FIRST_COPY
         return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
@@ -279,10 +299,7 @@ class Replicator:
     def _unresponsive(self) -> set[int]:
         """The holders in other zones that are no longer waited for, so that another there must stand in (P9)."""
         ailing = (peer for peer in self._ailing if peer not in self._confirmed or self._is_lagging(peer))
-        return set(filter(self._is_remote, ailing))
-
-    def _is_remote(self, peer: int) -> bool:
-        return self._ctx.config.zone_of(peer) != self._ctx.config.zone_of(self._ctx.me)
+        return set(filter(self._ctx.is_remote, ailing))
 
     def _take(self, holders: list[int]) -> _Taken:
         self._admission.note_version(snapshot := self._take_snapshot(tuple(holders)))
@@ -348,8 +365,8 @@ class Replicator:
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
         turns = min(max(len(holders), LEAST_COPIES), COPIES)
         due = [peer for place, peer in enumerate(holders) if turn is None or (turn - place) % turns == 0]
-        if not any(map(self._is_remote, due)):  # no change is first copied within this zone alone
-            due += itertools.islice(filter(self._is_remote, holders), 1)
+        if not any(map(self._ctx.is_remote, due)):  # no change is first copied within this zone alone
+            due += itertools.islice(filter(self._ctx.is_remote, holders), 1)
         for peer in holders:
             is_late = peer not in self._confirmed or now() - self._confirmed[peer].sent_at > (turns + 0.5) * DELTA_S
             if peer not in self._sending and (is_late or peer in due):
@@ -391,23 +408,30 @@ class Replicator:
 
     async def _offer_delta(self, holder: int, delta: Delta, note: Callable[[Stored], None]) -> Stored | None:
         ctx, size_bytes, once_within_s = self._ctx, sum(len(record.body) for record in delta.records), 0.0
-        if is_pulled := size_bytes > self._uplink.unasked_bytes or holder in self._overdue or ctx.health.loss_s:
+        if is_pulled := size_bytes > self._uplink.unasked_bytes(holder) or holder in self._overdue or ctx.health.loss_s:
             delta = replace(delta, records=[])
         elif size_bytes:
             once_within_s = transfer_timeout_s(size_bytes)
+        began = now()
         doubt = asyncio.get_running_loop().call_later(REPLY_S + ctx.health.slack_s, ctx.rpc.doubt, holder)
 
         def on_news(news: Stored) -> None:
             doubt.cancel()
+            unanswered.close()
             note(news)
 
         # Less urgent transfers yield from the offer on, or the holder's first pull would wait behind them.
-        with self._uplink.used_by(self.priority_of(holder)) if is_pulled and size_bytes else contextlib.nullcontext():
+        with contextlib.ExitStack() as offered, contextlib.ExitStack() as unanswered:
+            if once_within_s:
+                unanswered.enter_context(self._uplink.crossing.carrying(holder))
+            if size_bytes and (is_pulled or self._ctx.is_remote(holder)):
+                offered.enter_context(self._uplink.used_by(self.priority_of(holder)))
             stored = await self._offers.make(holder, delta, on_news, once_within_s)
         doubt.cancel()
         if stored is None and size_bytes:
             self._overdue[holder] = None
-        return stored
+        is_on_its_way = once_within_s and self._ctx.is_remote(holder) and ctx.health.has_answered(holder, began)
+        return Stored.NOT_YET if stored is None and is_on_its_way else stored  # so it is still waited for
 
 
 def _delta(base: Manifest, snapshot: SavedState) -> Delta:

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.known_issues.verdict import demand, known
 from tests.peer.shared_link import narrow_the_link
 from tests.peer.watched import calm, evolving, watch
 
@@ -37,8 +36,12 @@ def ages_and_evaluations(monkeypatch, mb_s, weights_bytes):
     return ages, [late.count(peer) for peer in range(7)]
 
 
-@known("a holder behind a congested link is not waited for")
 @pytest.mark.parametrize(("mb_s", "weights_bytes"), [(5, 1_000_000), (0.5, 100_000)])
 def test_the_other_zone_is_waited_for_and_every_peer_goes_on(monkeypatch, mb_s, weights_bytes):
     ages, made = ages_and_evaluations(monkeypatch, mb_s, weights_bytes)
-    demand(max(ages) < 15 and min(made) >= 3, (ages, made))
+    assert max(ages) < 15 and min(made) >= 3
+
+
+def test_a_holder_is_not_given_up_though_the_first_batches_take_over_ten_seconds(monkeypatch):
+    ages, _ = ages_and_evaluations(monkeypatch, 0.35, 100_000)
+    assert max(ages[-20:]) < 15

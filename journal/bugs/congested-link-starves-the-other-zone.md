@@ -1,0 +1,45 @@
+# A congested link starved the other zone of islands
+
+**Found by** a model that narrowed the link between two zones of real peers in mid-run, to 40 Mbit/s with results of 1 MB, or 4 Mbit/s with 100 KB. No peer was down.
+
+**How it showed.** For a minute and more, no version of the islands reached the other zone. When a zone was then lost, its peers recovered states that were 18 to 121 s old, in 6 runs of 6. A link that was narrow from the start did no harm.
+
+**Causes.** Every rule for narrow links had been made for a peer's own uplink.
+
+1. A version stopped being a first copy once a holder in the same zone had it, which took milliseconds. It then ranked with the further copies.
+2. A receiver has two slots for each sender, in the order of asking. The pull of the islands queued behind every leader.
+3. Admission used a speed that came mostly from holders in the same zone.
+4. Changes and leaders of up to 500 KB went without credit, timed out, and were sent again.
+5. A holder whose change or pull timed out counted as ailing. It was no longer waited for, and a stand-in was sent a whole copy over the same link.
+
+**Fix.** `peer/copies/crossing.py` calls the link congested once a payload has been on it for a second. While it is:
+
+- A peer begins nothing, and withdraws what has not begun, if the other zones lack results that are 2 s old. A side without a majority does not (P7).
+- Less urgent batches wait for a late first copy, and leaders cross one batch at a time. After 2 s of waiting a batch of 2 KB goes, so nothing times out.
+- Only batches to other zones count in the speed.
+
+At all times, the first copy is the first in another zone, each kind of set has its own slots for remote senders, and at most 32 KB cross without credit.
+A remote holder waits 40 s for a batch from the owner, and one that answers other calls is not ailing because a change is late.
+
+**Steps.** Simulated: zones of 3 and 4 peers, 2.5 results a second each, and 47 s on the narrow link. The figure is the greatest age, in seconds, of a result that the other zone lacked.
+
+| Step | 1 MB at 40 Mbit/s | 100 KB at 4 Mbit/s |
+|---|---|---|
+| Before | 47 | 47 |
+| Stop by age, rank the remote copy first, and let other batches wait | 47 | 47 |
+| Withdraw what has not begun; leaders one at a time | 47 | 43 |
+| Slots by kind | 12, but three peers stood idle | 17 |
+| Late further copies do not queue with leaders | 14 | 18 |
+| At most 32 KB without credit | 21 | 13 |
+| Speed from remote batches alone | 13 | 13 |
+
+The wrong guess was that the sender alone decides the order. A batch that waited at the sender held one of the receiver's slots, and so held up the very copy that it made way for.
+
+**Test.** `tests/peer/test_shared_link.py`.
+
+**Cost.** A write of 32 to 500 KB to another zone takes one more round trip. On the narrow link the simulated peers made about a tenth of their usual evaluations with 1 MB, and a sixth with 100 KB, since leaders and further copies cross it too. Their shares are uneven.
+
+## What is left
+
+What is made before the congestion shows must still cross, behind the batches that were already under way. That took 13 s above, where the link carries half of the larger zone's new results. It took 22 s at 2.8 Mbit/s with 100 KB, and 39 s at 1.6 Mbit/s.
+Evaluation waits meanwhile, so a zone that is lost just then loses about 2 s of work.

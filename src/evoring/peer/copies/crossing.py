@@ -1,0 +1,64 @@
+"""Tells whether the link to the other zones is congested, and then leaves it to the first copies of islands (P9).
+
+All the peers of a zone share that link, so a speed that one of them has measured may be wrong a second later. It counts
+as congested as soon as anything has been on it for too long, without waiting for that to arrive.
+
+The link is shared out by connection, and knows no priorities. Smaller batches would not do, since a peer has many
+connections for leaders and one for its first copy. So less urgent batches wait while a first copy is late, and leaders
+cross one batch at a time.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import AsyncIterator, Callable, Iterator
+
+from evoring.peer.context import Context
+from evoring.peer.waiting import now
+
+OVERDUE_S = 1.0
+STILL_FULL_S = 0.3  # a payload that takes longer shows that the congestion is not over
+CONGESTED_FOR_S = 10.0
+LONGEST_WAIT_S = 2.0  # of one batch, so that nothing starves or times out
+LOOK_S = 0.1
+
+
+class Crossing:
+    def __init__(self, ctx: Context) -> None:
+        self.is_remote = ctx.is_remote
+        self._members = ctx.members
+        self._sent_at: list[float] = []  # of the payloads that are on the link, oldest first
+        self._turns = 0  # batches under way that are not urgent
+        self._congested_until = -math.inf
+
+    @property
+    def is_congested(self) -> bool:
+        return now() < self._congested_until or bool(self._sent_at and now() - self._sent_at[0] > OVERDUE_S)
+
+    @contextlib.contextmanager
+    def carrying(self, receiver: int) -> Iterator[None]:
+        """From when a large payload is sent until its receiver has answered. One that is down says nothing of the link."""
+        if not self.is_remote(receiver):
+            yield
+            return
+        self._sent_at.append(sent_at := now())
+        yield
+        if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
+            self._congested_until = now() + CONGESTED_FOR_S
+        self._sent_at.remove(sent_at)
+
+    @contextlib.asynccontextmanager
+    async def turn(self, receiver: int, one_at_a_time: bool, must_yield: Callable[[], bool]) -> AsyncIterator[bool]:
+        """For a batch that is not urgent. Gives False if its turn did not come, and it may only be a token."""
+        ends = now() + LONGEST_WAIT_S
+
+        def may_go() -> bool:
+            is_contested = self.is_congested and self.is_remote(receiver)
+            return not is_contested or not (must_yield() or (one_at_a_time and self._turns))
+
+        while not may_go() and now() < ends:
+            await asyncio.sleep(LOOK_S)
+        is_counted = (has_turn := may_go()) and self.is_remote(receiver)
+        self._turns += is_counted
+        yield has_turn
+        self._turns -= is_counted
