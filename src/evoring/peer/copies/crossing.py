@@ -37,7 +37,7 @@ class Crossing:
 
     @contextlib.contextmanager
     def carrying(self, receiver: int) -> Iterator[None]:
-        """From when a large payload is sent until its receiver has answered. One that is down says nothing of the link."""
+        """From when a large payload is sent until its receiver has answered, or is found to be down."""
         if not self.is_remote(receiver):
             yield
             return
