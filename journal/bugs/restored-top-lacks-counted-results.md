@@ -18,7 +18,8 @@ At 1,000 results a second, `export` of a whole backup also said that it lacked 4
 - Checking the leaders against the history's rows would need every row decoded at each backup.
 - Calling no rank exact would be true, and of no use.
 
-**Result.** The same script lacks nothing, with `exact_to` 200 and no complaint from `export`: with slept evaluations of 20 ms and of 3 ms, and with random and with ever rising fitness, one run each.
+**Result.** The same script lacks nothing, with `exact_to` 200, in 13 runs of 13: slept evaluations of 20 ms and 3 ms, random and ever rising fitness, weights of 2 kB and 100 kB. Three runs with the old order lacked 3, 159 and 678.
+The complaint of `export` came in none of those three, so only a test with a planted leader shows that fix.
 
 **Test.** `tests/ring/test_backup_cut.py`.
 
