@@ -60,6 +60,9 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 | `26adadc` | 0 of 511 | 0 of 695 |
 | `813f0a3`, 397 of them with at most 7 peers | 0 of 504 | 1 of 1,007 |
 | `37ffce5`, 64 of them with 33 to 70 peers | 1 of 315 | 0 of 681 |
+| Shortly before `61fc9586` | None run | 1 of 365 |
+| `0466cf78`, with `--zones` | None run | 0 of 263 |
+| `dc4d5df8` | 0 of 106 | None run |
 
 | Seeds | Cause |
 |---|---|
@@ -78,6 +81,7 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 | 131010426 | [A damaged column type made a peer's copies unreadable](bugs/damaged-column-type-goes-unnoticed.md) |
 | 7200000221 | [`recover` gave up a live member whose address was lost](bugs/recover-gives-up-a-member-whose-address-is-lost.md) |
 | 7100001252 | [A stale copy of the token went round beside the real one](bugs/stale-token-runs-in-front-of-the-real-one.md) |
+| 77100133 | [A call to a newcomer went nowhere](bugs/call-to-a-newcomer-goes-nowhere.md) |
 | 111001159, 113000150, 11 on `7334a86` and 4 on `0493294` | [The checker or the audit was wrong](bugs/false-alarms-after-lost-disks.md) |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
