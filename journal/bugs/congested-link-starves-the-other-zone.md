@@ -35,7 +35,7 @@ A remote holder waits 40 s for a batch from the owner, and one that answers othe
 
 The wrong guess was that the sender alone decides the order. A batch that waited at the sender held one of the receiver's slots, and so held up the very copy that it made way for.
 
-**Test.** `tests/peer/test_shared_link.py`.
+**Test.** `tests/peer/test_shared_link.py`. On real peers (slept, one run for each link, 60 s on the narrow link) the recovered states were at most 2 s old.
 
 **Cost.** A write of 32 to 500 KB to another zone takes one more round trip. On the narrow link the simulated peers made about a tenth of their usual evaluations with 1 MB, and a sixth with 100 KB, since leaders and further copies cross it too. Their shares are uneven.
 
