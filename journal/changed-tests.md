@@ -40,6 +40,9 @@ Looking 8 places far for racks and hosts in every ring was tried first. A join o
 - The history's piece is cut by 12 bytes, not 5, since 5 take only the trailer and leave every row. The spool's bound is still two files and two entries, but an entry has grown.
 - The old test of a library's cache had the user's own code open it, which makes it data.
 - `RecentDifferences` is bounded, and `test_differences.py` tests that.
+- `storage` allows 5 shares only outside a zone with over three quarters of the peers, as P9 does. A ring without zones still has 3.
+- P9's exemption for a peer that is alone in its zone is the ring's own rule, which the manual had left out. Any other zone of one, or a ring of under four, is still judged.
+- The average now reads the validation flights on purpose, so its test spoils only the test flights.
 - The kernel's gradient is held to the reference's, and that to finite differences.
 - The ported planted bugs, `test_uncounted_losses.py`, `test_merges.py`, `test_clean_up.py` and the tests of batched orders demand what they did, or more.
 
@@ -47,4 +50,4 @@ Looking 8 places far for racks and hosts in every ring was tried first. A join o
 
 - Which peers hold a set. That they span machines and zones is checked apart from that, by the scenario's own labels.
 - The config's `worn` and `lost_zone`, when it judges whether the standing order was early or late. `test_lost_zones.py` tests those.
-- How many evaluations an adoption says that it took, up to the number that were made.
+- How many evaluations an adoption says that it took, up to the number that were made. A restart's count is compared with its islands, and this one is not. It replaces the assumption that the last 3 s were lost, so it can add up to 3 s of goodput for each adopted peer, or take some away.
