@@ -462,3 +462,13 @@ def test_only_differing_keys_are_named():
 def test_an_option_beyond_64_bits_is_refused_in_words():
     with pytest.raises(InvalidInput, match="does not fit 64 bits"):
         WorkerProcess(settings(seed=2**127), {})
+
+
+@on_uvloop
+async def test_a_spooled_failure_names_its_structure(tmp_path):
+    order = job(1, "1 / 0")
+    with a_pool(tmp_path) as pool:
+        pool.submit([order])
+        await collect(pool, 1)
+    with a_pool(tmp_path) as pool:
+        assert [each.id for each in await pool.salvage()] == list(order.ids)

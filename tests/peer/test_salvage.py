@@ -11,7 +11,7 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.orders import Failed, Spooled
+from evoring.peer.orders import WITHDRAWN, Failed, Spooled
 from evoring.peer.ports import History
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Head, Manifest, Waiting
@@ -112,3 +112,20 @@ def test_a_salvaged_failure_is_tried_again_unless_it_is_infeasible(is_infeasible
     after.take_salvaged(snapshot.manifest, [Spooled(0, job, b"", Failed(job, "no", "", 0.0, is_infeasible))])
     assert (after.evaluations, after.infeasible) == (1, is_infeasible)
     assert len(after.children) == len(after.inherited) == 1 - is_infeasible
+
+
+@pytest.mark.parametrize(
+    ("failure", "counts", "waits"),
+    [
+        (Failed(0, "Infeasible", "", 0.0, infeasible=True), (1, 0, 1), False),
+        (Failed(0, "ValueError", "", 0.0), (1, 1, 0), True),  # the crash may have caused it
+        (Failed(0, WITHDRAWN, "", 0.0), (0, 0, 0), True),
+    ],
+)
+def test_a_child_that_was_found_infeasible_waits_no_longer(failure, counts, waits):
+    before, after = state_of(1), state_of(2)
+    child = before.add_child(Waiting(0, bytes(16), b"1", (), 0), ())
+    after.merge(snapshot := before.snapshot(()))
+    after.take_salvaged(snapshot.manifest, [Spooled(0, before.new_number(), child.id, failure)])
+    assert (after.evaluations, after.failures, after.infeasible) == counts
+    assert bool(after.children) == bool(after.inherited) == waits

@@ -244,6 +244,7 @@ class Raised(Message, frozen=True):
     is_interrupted: bool = False
     blames_machine: bool = False  # like the last, no outcome of the structure
     may_be_at_fault: bool = False  # the structure, although the machine is blamed
+    id: bytes = b""  # of the structure, if it was being evaluated
 
 
 Request = Start | Amend | Leave | Reproduce | Invent | Hash | Resume

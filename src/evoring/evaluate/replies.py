@@ -23,7 +23,7 @@ def evaluated(rows: Sequence[Scored], snapshot: str, code: str) -> Evaluated:
 
 def spooled(entry: Scored | Raised) -> Spooled:
     if isinstance(entry, Raised):
-        return Spooled(entry.previous, entry.job, b"", failure_of(entry))
+        return Spooled(entry.previous, entry.job, entry.id, failure_of(entry))
     if (record := entry.record) is None:
         return Spooled(entry.previous, entry.job, entry.id, entry.fitness)
     return Spooled(entry.previous, entry.job, record.id, record.fitness if entry.is_loser else record)

@@ -257,6 +257,7 @@ class Worker:
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or blame.is_a_disk_fault(error)
                 raised = blame.judge(error, self._raised(job, trials.fail(error, keep), began, self._previous))
+                raised = msgspec.structs.replace(raised, id=id)
             trials.subject = None
             self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()

@@ -157,7 +157,7 @@ def _claimed(folder: RingFolder) -> Iterator[None]:
 
 def _search(folder: RingFolder, run: Run, request: Request) -> None:
     stop, peers = request.search.stop, list(range(run.peers))
-    evaluations, _ = outcome.counts(folder.all_data())
+    evaluations, _ = outcome.counts(folder)
     _send(Opened(str(folder.path), evaluations))
     if _has_finished(folder, run, request):
         return
@@ -276,7 +276,7 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
 
 def _is_spent(folder: RingFolder, run: Run, request: Request) -> bool:
     budget = request.search.stop.evaluations
-    return _has_finished(folder, run, request) or bool(budget and budget <= outcome.counts(folder.all_data())[0])
+    return _has_finished(folder, run, request) or bool(budget and budget <= outcome.counts(folder)[0])
 
 
 def _ignore(_text: str) -> None:

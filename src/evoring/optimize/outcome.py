@@ -1,7 +1,6 @@
 """The results of a local search, read from its folder."""
 
 import os
-import sqlite3
 import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -11,8 +10,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
-from evoring.host.folder import DATABASE, id_in
-from evoring.host.stopped import untouched
+from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
 from evoring.model.candidate import Candidate, Metrics, Structure
@@ -23,12 +21,10 @@ from evoring.model.search import configured
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
-from evoring.peer.storage import meta
-from evoring.peer.termination import progress
-from evoring.peer.termination.rows import Row
 from evoring.results.collect import from_disks
 from evoring.results.held import weights_of, with_held_records
 from evoring.results.history import COLUMNS, history_of_disks
+from evoring.results.seal.folders import Folders
 
 if TYPE_CHECKING:
     import pandas
@@ -179,19 +175,17 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
         warnings.warn(note, stacklevel=2)
     if not ranked:
         raise NotFound(f"no evaluation has succeeded in {dir}")
-    evaluations, failures = counts(disks)
+    evaluations, failures = counts(folder)
     reevaluated = saved.leaders if (saved := saved_ranking(folder, evaluations)) else []
     return SearchResult(ranked[0], evaluations, failures, folder.path, ranked[: run.archive.size], reevaluated)
 
 
-def counts(disks: list[Path]) -> tuple[int, int]:
-    """Of evaluations and failures, from each peer's own row."""
-    rows: list[Row] = []
-    for data in disks:
-        with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
-            if sheet := meta.get(connection, progress.KEY, progress.ProgressSnapshot):
-                rows += [row for row in sheet.rows if row.peer == id_in(data)]
-    return sum(row.evaluations for row in rows), sum(row.failures for row in rows)
+def counts(folder: RingFolder) -> tuple[int, int]:
+    """Of evaluations and failures."""
+    if not any((data / DATABASE).is_file() for data in folder.all_data()):
+        return 0, 0
+    with Folders(folder.load_run(), folder.all_data()) as source:
+        return source.seal.progress.totals.evaluations, source.seal.progress.totals.failures
 
 
 def _frame(rows: Iterable[dict[str, object]], otherwise: str) -> "pandas.DataFrame":

@@ -119,7 +119,7 @@ def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> list[Sampl
 
 def _has_ended(folder: RingFolder, request: Request) -> bool:
     """With no success, `FinishedRing` cannot tell."""
-    return outcome.counts(folder.all_data())[0] >= (request.search.stop.evaluations or 0)
+    return outcome.counts(folder)[0] >= (request.search.stop.evaluations or 0)
 
 
 def _mended(run: Run, failed: Evaluation) -> str | None:

@@ -13,7 +13,7 @@ from evoring.peer.membership.config import Config
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
 from evoring.results.collect import Collected, agreed_on, saved_records
-from evoring.results.seal.folders import held_records
+from evoring.results.seal.spools import held_records, trusted_outcomes
 
 
 def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
@@ -42,6 +42,8 @@ def weights_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) ->
     """Of each id with its fitness. Empty if no disk has them."""
     databases, connections = [folder / DATABASE for folder in folders], []
     unsent = [*held_records(folders), *(each for path in databases for each in saved_records(path, "outbox"))]
+    spooled = (each.outcome for folder in folders for each in trusted_outcomes(folder))
+    unsent += [each for each in spooled if isinstance(each, Record)]
     with ExitStack() as held:
         for database in databases:
             with suppress(OSError, sqlite3.Error):

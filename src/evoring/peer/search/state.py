@@ -29,7 +29,8 @@ from evoring.peer.search.child import Child
 from evoring.peer.search.idset import IdSet
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.peer.search.retries import Retries
-from evoring.peer.search.tallies import Tallies, Tally
+from evoring.peer.search.tallies import Tallies, Tally, tally_of
+from evoring.peer.search.unsaved import counting, made_since
 from evoring.peer.storage.leaders import Rank
 
 JOB_BITS = 28  # for the numbers that a session uses between two commits
@@ -105,9 +106,10 @@ class State:
         self.finished.append((self.made, b"".join(ids)))
 
     def _tally_failure(self, failure: Failed) -> None:
-        self.infeasible += failure.infeasible
-        self.pruned += failure.pruned is not None
-        self.failures += not failure.infeasible
+        failed, infeasible, pruned = tally_of(failure)
+        self.failures += failed
+        self.infeasible += infeasible
+        self.pruned += pruned
 
     def snapshot(self, holders: tuple[int, ...]) -> SavedState:
         self._step += 1
@@ -192,41 +194,30 @@ class State:
     def take_salvaged(self, manifest: Manifest, spool: list[Spooled]) -> bool:
         """Results that the last session's workers finished after its last commit count as that session's.
 
-        It is all or none, so that a session's count always means its first so many. False if some are lost.
+        False if some are lost.
         """
-        head = manifest.head
-        saved_ids = {child.number: child.id for child in head.waiting}
-        under_way = {*head.submitted, *saved_ids}
-
-        def is_unsaved(job: int) -> bool:
-            return job in under_way or 0 < job - head.last_job < 1 << head.job_bits
-
-        unsaved = {each.job: each for each in spool if is_unsaved(each.job)}
-        if any(each.job in unsaved and is_unsaved(each.previous) and each.previous not in unsaved for each in spool):
+        if (made := made_since(manifest.head, spool)) is None:
             return False
         before_them = self._tally
-        made = [each for each in unsaved.values() if not isinstance(each.outcome, Failed) or each.outcome.began]
         for each in made:
-            if isinstance(each.outcome, Failed):  # a saved child is evaluated again, unless its outcome is final
+            if isinstance(each.outcome, Failed):
                 self._tally_failure(each.outcome)
-                if each.outcome.infeasible and (id := saved_ids.get(each.job)):
-                    self.children.pop(id, None)
-                    self.note_finished([id])
-                    self.to_retry.pop(id)
-                continue
+                if not (each.outcome.infeasible and each.id):
+                    continue  # the crash may have caused it, so its child, if that was saved, is evaluated again
             child = self.children.pop(each.id, None)
             self.note_finished([each.id])
             self.to_retry.pop(each.id)
-            if isinstance(record := each.outcome, float):
+            if isinstance(record := each.outcome, Failed):
+                if child and child.parents:
+                    self.islands.note_attempts(child.island)
+            elif isinstance(record, float):
                 self.outbox.note_dropped((record * self._ctx.sign + 0.0, each.id), waited_s=math.inf)
             else:
                 self.islands.add_result(child.island if child else OPEN, record, child.parents if child else ())
                 self.outbox.post(record, late=True)
         self.inherited = [child for child in self.inherited if child.id in self.children]
-        last = manifest.version
-        self._tallies.credit(last.session, before_them, self._tally)
-        later = msgspec.structs.replace(last, step=last.step + bool(made), evaluations=last.evaluations + len(made))
-        self._descend_from(msgspec.structs.replace(manifest.head.stamp.vector, current=later))
+        self._tallies.credit(manifest.version.session, before_them, self._tally)
+        self._descend_from(counting(manifest.head, made).stamp.vector)
         return True
 
     def record_descent(self, undone: Iterable[Session] = ()) -> None:

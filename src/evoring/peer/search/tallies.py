@@ -5,8 +5,12 @@ more of each session. A stored version may have only the totals.
 """
 
 import functools
+from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from evoring.peer.membership.totals import Account, Part, Totals
+from evoring.peer.orders import Failed
 from evoring.peer.saved.manifest import Head, VersionVector
 
 Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations
@@ -39,6 +43,20 @@ class Tallies:
         """The total has grown by work of an earlier session."""
         self._earlier[session] = _plus(self._earlier.get(session, NONE), _minus(after, before))
         self._inherited = _plus(self._inherited, _minus(after, before))
+
+
+def tally_of(failure: Failed) -> Tally:
+    return int(not failure.infeasible), int(failure.infeasible), int(failure.pruned is not None)
+
+
+def with_failures(head: Head, more: Sequence[Failed]) -> Head:
+    """They are of its current session."""
+    if not more:
+        return head
+    added, session = functools.reduce(_plus, map(tally_of, more)), head.stamp.vector.current.session
+    failures, infeasible, pruned = _plus(added, (head.failures, head.infeasible, head.pruned))
+    tallies = head.tallies | {session: _plus(added, head.tallies.get(session, NONE))}
+    return replace(head, failures=failures, infeasible=infeasible, pruned=pruned, tallies=tallies)
 
 
 def account_in(head: Head) -> Account:

@@ -3,17 +3,13 @@
 import functools
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Self, TypeVar
 
 from msgspec.structs import replace
 
-from evoring.evaluate.check import Passes, Standing
-from evoring.evaluate.memory import recall
-from evoring.evaluate.protocol import Scored
-from evoring.evaluate.spool import Spool
-from evoring.host.folder import DATABASE, SPOOL, id_in
+from evoring.host.folder import DATABASE, id_in
 from evoring.host.history.folder import HISTORY, find, sizes
 from evoring.host.stopped import untouched
 from evoring.model.errors import InvalidInput, NotFound, Unsure
@@ -22,12 +18,14 @@ from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer import inventory
 from evoring.peer.ports import DiskDamaged
+from evoring.peer.search.unsaved import counting
 from evoring.peer.storage import meta, schema
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.termination import progress
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.progress import progress_of
+from evoring.results.seal.spools import held_records, with_unsaved
 
 T = TypeVar("T")
 
@@ -47,10 +45,15 @@ class Folders:
         self._open: dict[Path, tuple[ExitStack, sqlite3.Connection]] = {}
         self._damaged: set[Path] = set()
         tables = [table for database in databases_in(run, folders) for table in self._reading(database, self._add)]
-        self._doubted = {record.ref: record for record in held_records(folders)}
-        for record in self._doubted.values():
+        self._spooled = {record.ref: record for record in held_records(folders)}
+        for record in self._spooled.values():
             self.merge.add_doubted(record)
-        made = progress_of(self.merge.config, tables, run.problem.sign)
+        heads = []
+        for owner, head, unsaved in with_unsaved(self.merge.versions(), folders):
+            self.merge.add_unsaved(unsaved)
+            self._spooled |= {each.outcome.ref: each.outcome for each in unsaved if isinstance(each.outcome, Record)}
+            heads.append((owner, counting(head, unsaved)))
+        made = progress_of(self.merge.config, tables, heads, run.problem.sign)
         self.seal = seal = replace(self.merge.seal(), progress=made, history=catalogue(self.history()).sizes)
         if seal.read < (peers := len(seal.members)):
             self.notes.append(f"the disks of {seal.read} of {peers} peers were read; what only others hold is missing")
@@ -60,8 +63,8 @@ class Folders:
 
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
         wanted = set(refs)
-        yield from (self._doubted[ref] for ref in wanted & self._doubted.keys())
-        wanted -= self._doubted.keys()
+        yield from (self._spooled[ref] for ref in wanted & self._spooled.keys())
+        wanted -= self._spooled.keys()
 
         def read(database: Path, connection: sqlite3.Connection) -> Iterator[Record]:
             for record in inventory.read_records(connection, sorted(wanted & self._refs[database])):
@@ -134,17 +137,6 @@ def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:
     if databases := [folder / DATABASE for folder in folders if (folder / DATABASE).is_file()]:
         return databases
     raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
-
-
-def held_records(folders: Sequence[Path]) -> Iterator[Record]:
-    """Wild records whose check was cut short. They are only in a spool, until their peer starts again."""
-    for folder in folders:
-        if recall(folder, Passes).standing == Standing.IN_DOUBT:
-            with suppress(OSError):
-                latest = {each.job: each for each in Spool(folder / SPOOL).salvage()}
-                yield from filter(
-                    None, (each.record for each in latest.values() if isinstance(each, Scored) and each.inputs)
-                )
 
 
 def history_in(folder: Path) -> Store:

@@ -13,10 +13,11 @@ from msgspec.structs import replace
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
-from evoring.peer.archive.store import Label
+from evoring.peer.archive.store import Label, Rank
 from evoring.peer.inventory import Inventory
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Version
+from evoring.peer.orders import Spooled
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Session, Stamp, Trace
@@ -36,6 +37,8 @@ class Merge:
         self._agreed: dict[Version | None, RunState] = {}  # the floor and the retired members, under each config
         self._coverage, self._imports = Coverage(), Imports()
         self._leaders: set[Label] = set()
+        self._spooled: set[bytes] = set()  # refs
+        self._losers: list[Rank] = []  # spooled without their weights
 
     @property
     def config(self) -> Config:
@@ -86,6 +89,15 @@ class Merge:
     def add_doubted(self, record: Record) -> None:
         self.held.setdefault(record.ref, Listed(record.fitness, len(record.body), is_doubted=True))
 
+    def add_unsaved(self, made: Iterable[Spooled]) -> None:
+        """Their results count as those of an outbox."""
+        for each in made:
+            if isinstance(record := each.outcome, Record):
+                self.held.setdefault(record.ref, Listed(record.fitness, len(record.body)))
+                self._spooled.add(record.ref)
+            elif isinstance(record, float):
+                self._losers.append((record * self._run.problem.sign + 0.0, each.id))
+
     def own_stamps(self) -> list[Stamp]:
         """Of the islands of each disk's own peer."""
         return [stamp for disk in self._disks.values() for stamp in _own_stamps(disk)]
@@ -113,14 +125,15 @@ class Merge:
         members = [each.id for each in config.members if each.id not in retired]
         line = (at for at in self._agreed if at is None or config.descends_from(self._configs[at]) is not False)
         floor = max((self._floor_under(version, config, run) for version in line), default=Floor())
-        versions = self._versions()
+        versions = self.versions()
         islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
         leaders = sorted(each for each in self._leaders if each >= floor.rank or each.is_archived)
         read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
         missing = len(unread) - sum(disk.peer is None and disk.is_sound for disk in self._disks.values())
+        unsent = self._spooled.union(*(each.head.outbox for _, each in versions))
         seal = Seal(
             run.problem.sign,
-            self._results(islands, leaders, floor, (ref for _, each in versions for ref in each.head.outbox)),
+            self._results(islands, leaders, floor, unsent),
             islands,
             Board(leaders, floor.rank, floor.indexed, self._coverage.gap, run.archive.size),
             config.epoch,
@@ -134,14 +147,16 @@ class Merge:
             len(config.origins),
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
         )
-        return replace(seal, board=replace(seal.board, gap=self._coverage.settled(seal.ranking()).gap))
+        dropped = (each for each in self._losers if each[0] > floor.rank[0])
+        gap = max([self._coverage.settled(seal.ranking()).gap, *dropped])
+        return replace(seal, board=replace(seal.board, gap=gap))
 
     def _floor_under(self, version: Version | None, config: Config, run: Run) -> Floor:
         """A disk from before the leaderboard was given more room has too high a floor."""
         floor = self._agreed[version].floor
         return floor.under(run.archive) if version and self._configs[version].settings != config.settings else floor
 
-    def _versions(self) -> list[tuple[int, Manifest]]:
+    def versions(self) -> list[tuple[int, Manifest]]:
         """Those that no other covers, each with its owner."""
         found: dict[int, list[Manifest]] = defaultdict(list)
         for name, disk in self._disks.items():

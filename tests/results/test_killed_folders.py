@@ -1,0 +1,73 @@
+"""The readers of a killed peer's folder find all that a resume would."""
+
+import os
+
+import msgspec
+import pytest
+
+from evoring.evaluate.check import Passes, Standing
+from evoring.evaluate.memory import Memory
+from evoring.evaluate.protocol import Raised, Scored
+from evoring.evaluate.spool import Spool, SpoolWriter
+from evoring.launch.folder import RingFolder
+from evoring.model.gaps import Count
+from evoring.optimize.outcome import stored
+from evoring.peer.membership.totals import Totals
+from evoring.peer.saved.manifest import Head, Session, Stamp, VersionVector
+from evoring.peer.storage import meta
+from evoring.results.backup.folder import Backup
+from evoring.results.held import weights_of
+from evoring.results.seal.folders import Folders
+from tests.results import test_backup
+from tests.results.test_export import hill_ring, record
+from tests.results.test_incomplete import ENTRIES, disk, read
+
+BEST, SESSION, LAST_JOB = ENTRIES[0], 7, 1000
+
+
+def killed(tmp_path, *spooled):
+    """It has committed 40 evaluations, 3 of which failed, and has saved no progress table yet."""
+    run, folder = hill_ring(tmp_path, [ENTRIES[1:]]), tmp_path / "ring" / "peer-0"
+    (folder / f"evoring-v4.peer-0.run-{run.run_id}").touch()
+    stamp = Stamp(VersionVector(Session(SESSION, 1, 5, 40)), 0.0, ())
+    with disk(tmp_path) as connection:
+        meta.put(connection, f"head/0/{SESSION}", Head(stamp, 3, (), (), (), LAST_JOB, tallies={SESSION: (3, 0, 0)}))
+        meta.put(connection, f"slots/0/{SESSION}", b"")
+    writer = SpoolWriter(os.fsencode(Spool(folder / "spool").new_stem()))
+    for entry in spooled:
+        writer.append(msgspec.msgpack.encode(entry))
+    return run, folder
+
+
+def test_the_count_is_that_of_the_last_commit(tmp_path):
+    run, folder = killed(tmp_path)
+    with Folders(run, [folder]) as source:
+        assert source.seal.progress.totals == Totals(40, 3)
+        assert source.seal.progress.counts == {0: Count(40, SESSION, 40)}
+    result = stored(RingFolder(folder.parent))
+    assert (result.evaluations, result.failures) == (40, 3)
+
+
+def test_a_backup_has_the_outcomes_that_are_only_in_the_spool(tmp_path):
+    saved = Scored(LAST_JOB, record(ENTRIES[1]), 0.0)
+    run, folder = killed(
+        tmp_path, saved, Scored(LAST_JOB + 1, record(BEST), 0.0), Raised(LAST_JOB + 2, "", "", 0, True)
+    )
+    test_backup.back_up(run, tmp_path)
+    assert read(run, tmp_path).candidates == test_backup.read(run, tmp_path).candidates == ENTRIES
+    assert Backup.open(tmp_path / "backup").seal.progress.totals == Totals(42, 3, 1)
+    assert list(weights_of([folder], [(BEST.id, BEST.fitness)])) == [BEST.weights]
+
+
+def test_no_rank_is_exact_below_a_spooled_result_without_weights(tmp_path):
+    fitness = (ENTRIES[2].fitness + ENTRIES[3].fitness) / 2
+    run, _ = killed(tmp_path, Scored(LAST_JOB + 1, None, 0.0, is_loser=True, id=bytes(16), fitness=fitness))
+    assert read(run, tmp_path).exact_to == 2
+
+
+@pytest.mark.parametrize("standing", [Standing.IN_DOUBT, Standing.REFUSED])
+def test_the_spool_of_a_machine_that_has_not_passed_its_check_is_left_out(tmp_path, standing):
+    run, folder = killed(tmp_path, Scored(LAST_JOB + 1, record(BEST), 0.0))
+    (memory := Memory(folder)).keep(Passes(standing=standing))
+    memory.close()
+    assert read(run, tmp_path).candidates == ENTRIES[1:]
