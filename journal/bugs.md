@@ -34,7 +34,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | [A fork called ranks exact below an unreadable entry](bugs/fork-is-exact-below-an-unindexed-entry.md) | A shift of random numbers | It expects all that the old disks hold |
 | [`status` counted a lineage twice](bugs/lineage-counted-twice.md) | A shift of random numbers | Rows name every head |
 | [A killed ring's folders gave an old count, and lacked the last results](bugs/killed-folders-are-read-short.md) | Independent, on real peers | Readers count from states and spools, as a resume does |
-| [Infeasible structures were counted twice after a kill](bugs/infeasible-is-counted-twice.md) | Independent, on real peers | A spooled failure names its structure |
+| [Infeasible children whose jobs began after the last commit were counted twice](bugs/infeasible-is-counted-twice.md) | Independent, on real peers | A spooled failure names its structure |
 | Queued structures of 64 KB could swell a manifest past the largest message | Independent reading | The queue is bounded in bytes |
 
 ## The run stops, or does not end

@@ -116,7 +116,7 @@ class Spooled(msgspec.Struct, frozen=True, gc=False):
 
     previous: int  # the job that the same worker had evaluated before
     job: int
-    id: bytes  # a failure that an earlier release wrote down has none
+    id: bytes  # a failure may have none
     outcome: Record | Failed | float  # of a loser, the fitness
 
 
