@@ -1,0 +1,38 @@
+# What batches gained over 0.3.0, on a machine that ran nothing else
+
+The figures of [orders](orders.md) come from a shared machine. These check them. The machine had 32 virtual AMD EPYC cores. Two commits ran in turns, three times each, with the cases side by side on cores of their own.
+Each case is a ring of three pinned peers without faults, measured for 10 s after a warm-up, with a problem that meters itself. *Wide* has 6, 1 and 1 evaluators, and *narrow* 1, 1 and 1. Costs are burnt.
+Weights are 25 KB at 50 ms and more, and otherwise 100 bytes. The harness is not part of this repository yet.
+
+## The last series
+
+The host took 3 to 7% of the cores' time in these runs, from both commits alike. So their goodput at 50 ms and 0.8 s says nothing, and the table gives the ring's CPU there.
+
+| Case | 0.3.0 | `70a6c388` | Target |
+|---|---|---|---|
+| Wide, no cost: evaluations a second | 5,620, 5,838, 5,279 | 18,326, 17,958, 18,638 | 120,000 |
+| Wide, 1 ms: goodput, % | 38.9, 40.6, 38.7 | 78.4, 79.4, 78.5 | 93 |
+| Wide, 50 ms: the ring's CPU an evaluation, µs | 902, 895, 837 | 866, 933, 878 | a third of 0.3.0's |
+| Narrow, 50 ms: the same | 1,255, 1,109, 1,055 | 1,198, 1,206, 1,179 | half of 0.3.0's |
+| Narrow, 0.8 s: the same | 6,399, 6,108, 6,314 | 7,260, 7,485, 6,712 | half of 0.3.0's |
+| 192 evaluators of 5 ms, slept, on 28 cores: busy, % | 6, 6, 7 | 25, 23, 28 | 90 |
+
+So cheap evaluations are 3.3 times as fast, 50 ms gained nothing, and **at 0.8 s the ring costs 15% more than 0.3.0**, probably for the census, the catalogue and admission.
+
+## Each step
+
+Two earlier series lost almost nothing to the host. The first compared the first two rows, and the second the last two.
+
+| Commit | Wide, no cost, a second | Wide, 1 ms, % |
+|---|---|---|
+| 0.3.0 | 6,745, 6,662, 7,015 | 51.7, 51.8, 51.6 |
+| `32ef2030`: orders, packed claims, the history in blocks | 9,007, 8,976, 12,599; and later 12,740, 6,116, 8,411 | 76.7, 77.8, 79.3 |
+| `62818f86`: own results raise the bars, leaders go in rounds, more children ahead | 18,449, 19,185, 19,983 | 79.6, 78.2, 78.6 |
+
+## What we got wrong
+
+We kept selection in the peer because we reckoned that bulk operations would cost it 8 µs a child. We had added up the costs of warm loops, and left out all that a real peer does beside: leaders, commits and reads of known ids.
+We also tuned on a machine whose load was twice its cores, where a profile shows who waits for a core more than who uses one.
+
+At 50 ms the cost was never for each child. It is the messages, commits and wake-ups of each second, which batches do not touch. The next designs to try are therefore selection in the workers, for cheap evaluations, and one
+message and one commit a tick for everything, for dear ones.
