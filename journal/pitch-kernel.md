@@ -36,6 +36,9 @@ The shapes of 32 units or more were all GRUs or LSTMs. An Elman layer of 40, whi
 The three builds give the same bits, and so do GCC's builds, and Python 3.14 with numpy 2.6. A C program that trains, predicts and solves gave the same bits when it was built for ARM and run under QEMU.
 ARM's speed was not measured.
 
+A second check ran `4deb2801` against 0.3.0 on an AMD EPYC machine that ran nothing else, with AVX2 and 24 new shapes from three seeds. A whole `evaluate` was 8.0, 8.1 and 8.6 times as fast
+in the median, and 4.9 times at least. The medians were 55 to 58% of the core's peak, and the least was 44%. Forcing AVX-512 ended the study there with an illegal instruction, so it now offers only the sets that the processor has.
+
 ## What each choice gains
 
 Each row changes one thing, on six leaders of real searches with AVX-512. The builds took turns 25 times, and two copies of one build differ by 0.2%. A first try without

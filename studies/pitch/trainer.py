@@ -104,7 +104,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("python", help="of the other install")
     parser.add_argument("--logs", help="generated flights without them")
-    parser.add_argument("--instruction-set", choices=HELD, default=calls.instruction_sets()[-1])
+    parser.add_argument("--instruction-set", choices=calls.instruction_sets(), default=calls.instruction_sets()[-1])
     parser.add_argument("--shapes", type=int, default=12)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--repeats", type=int, default=3)
