@@ -287,3 +287,14 @@ def test_loading_imports_no_heavy_library():
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert "numpy" in loaded
     assert not {"polars", "onnx", "onnxruntime", "matplotlib"} & set(loaded)
+
+
+def test_the_average_trains_no_network_that_a_subclass_may_forbid(tmp_path, monkeypatch):
+    class Narrow(PitchProblem):
+        def breed(self, parents, rng):
+            return super().breed(parents, rng) | {"inputs": ["Pitch"]}
+
+    problem = Narrow(flights=6, cost_s=0.05)
+    leaders = [evaluated(problem, SMALL | {"inputs": ["Pitch"], "seed": seed}) for seed in range(3)]
+    monkeypatch.setattr(problem, "_train", lambda *_: pytest.fail("a network was trained"))
+    assert problem.export_average(leaders, tmp_path / "average").metrics["retrained_members"] == 0

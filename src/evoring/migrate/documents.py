@@ -22,9 +22,14 @@ def upgrade_run(document: Document) -> None:
         for guess in ("unread", "all_files", "nearby"):  # 0.3.0 guessed these from the problem's source
             reference.pop(guess, None)
     match document:
-        case {"problem": {"factory": "evoring.pitch:PitchProblem", "options": dict(options)}} if options.get("data"):
-            if document.get("format", 1) in (1, 2, 3):
-                options["reader"] = 1  # its scores rest on logs that were read by those rules
+        case {"problem": {"factory": factory, "options": dict(options)}}:
+            upgrade_options(factory, options, document.get("format", 1))
+
+
+def upgrade_options(factory: object, options: Document, format: object) -> None:
+    """A problem's options, as a run file or an export of this format has them."""
+    if factory == "evoring.pitch:PitchProblem" and options.get("data") and format in (1, 2, 3):
+        options["reader"] = 1  # its scores rest on logs that were read by those rules
 
 
 def clamp_settings(document: Document) -> None:

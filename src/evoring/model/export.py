@@ -16,11 +16,12 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from evoring.migrate.documents import upgrade_options
 from evoring.model.candidate import Candidate, Metrics, Origin, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 
-FORMAT = 3
+FORMAT = 4
 MANIFEST = "export.json"
 WEIGHTS = "weights.bin"
 AVERAGE = "average"
@@ -152,6 +153,7 @@ def read_manifest(export: Path) -> Manifest:
         manifest = msgspec.json.decode(content, type=Manifest)
         if manifest.options_toml:
             manifest.problem = replace(manifest.problem, options=tomllib.loads(manifest.options_toml))
+        upgrade_options(manifest.problem.factory, manifest.problem.options, found)
         return manifest
     except (msgspec.DecodeError, RecursionError, UnicodeError, tomllib.TOMLDecodeError) as error:
         raise InvalidInput(f"{path} is damaged: {error}") from None

@@ -89,7 +89,11 @@ class PitchProblem:
         pool = [(listed[at], networks[at]) for at in choose_members(networks, self.data)]
         validation = self.data.windows("validation", MOST_WINDOWS)
         best_errors, archived = score(networks[0], self.data, validation), len(pool)
-        for leader, genome in fresh_starts(tuple(pool), self._breeder):
+        # A subclass that makes or scores networks in its own way may forbid those that would be trained here.
+        is_plain = all(
+            getattr(type(self), name) is getattr(PitchProblem, name) for name in ("random", "breed", "evaluate")
+        )
+        for leader, genome in fresh_starts(tuple(pool), self._breeder) if is_plain else ():
             network = self._train(msgspec.structs.replace(genome, effort_s=self._enough_s), None)
             if score(network, self.data, validation).skill > LEAST_SKILL * best_errors.skill:
                 pool.append((leader, network))
