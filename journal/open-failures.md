@@ -98,6 +98,18 @@ The first two fail on `7334a86`, the third on `0493294`, the fourth on `3dac19c`
 | 8830074 | A partition begins while the network loses a tenth of its packets and delays others by 5 s. The smaller side takes 24 s to find the rest down, and one of its peers evaluates nothing for 13 s, where P7 allows 10. Of 50 other seeds of that scenario, 2 failed so on `e28a5a8d`, and none on a later commit. Mended: [it waited for peers that were cut off](bugs/smaller-side-idles-after-a-bad-network.md) |
 | 77420032, with evaluations of 8 ms | Open. Long after a bad network, `top` counts one peer as unreachable though all are up. It showed once children came [in batches](orders.md#testing) |
 
+## The outside check after orders
+
+On `dbca46a7`, with 32 cores at a load of about 10, `python -m blackbox` passed 113 scenarios, failed 8 and skipped `upgrade-and-grow`. It reported no lost entry and no best that fell.
+`crowded-reads` and `crowded-rejoin` were known. The others are not traced, and it is not known which change brought them.
+
+| Scenario | Breach |
+|---|---|
+| `poor-submits`, `notice-while-others-are-down`, `readers-at-56-peers` | P8: in a calm ring, `top` called as few as 4, 28 and 0 ranks exact |
+| `uneven-split` | P7: a peer on a smaller side idled for 10.4 s |
+| `crowd-at-one-peer` | With 1,200 readers, the answers fell under 100 a second |
+| `join-at-the-finish` | A calm ring refused 14 of 578 requests, such as one to a peer that was still starting |
+
 ## A dashboard that misses the last best
 
 `test_a_reload_keeps_the_candidate_and_the_page_sees_evoring_run_finish` failed once on `62818f86`, at a load of 70 on 32 cores. The page said that the best could not be read, which is no wrong answer.
