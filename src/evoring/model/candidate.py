@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+import os
 from collections.abc import Mapping, Sequence
 from random import Random
 from typing import Any, Protocol, TypeAlias
@@ -38,6 +39,9 @@ class Result(msgspec.Struct, frozen=True):
     fitness: float
     weights: bytes = b""
     metrics: Mapping[str, float | str | None] = {}
+    files: str | os.PathLike[str] | None = None  # weights as a folder
+    violation: float = 0.0  # by how much it breaks a constraint
+    niche: tuple[int, ...] = ()
 
 
 class Origin(msgspec.Struct, frozen=True, omit_defaults=True):

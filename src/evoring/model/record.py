@@ -22,12 +22,30 @@ FINGERPRINT_BYTES = 8  # of one input of an evaluator: half names it, and half i
 SETUP = bytes(FINGERPRINT_BYTES // 2)  # names the input that is the machine and all that was loaded
 
 
+class Traits(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What decides whether a result is kept, beside its fitness."""
+
+    objectives: tuple[float, ...] = ()  # as the problem gave them; the first is the fitness
+    niche: tuple[int, ...] = ()
+    violation: float = 0.0
+
+
+class Bundle(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Large weights, which are plain files beside the database. A record only names them."""
+
+    name: bytes  # a strong hash of all its paths and contents
+    size: int  # in bytes
+    is_folder: bool  # from `Result.files`, and not from `Result.weights`
+
+
 class Body(msgspec.Struct, array_like=True, frozen=True):
     structure: bytes  # JSON
     metrics: Metrics
     parents: tuple[bytes, ...]
     weights: bytes
     origin: Origin | None = None
+    traits: Traits | None = None
+    bundle: Bundle | None = None
 
 
 class _Descent(msgspec.Struct, array_like=True, gc=False):
@@ -38,6 +56,8 @@ class _Descent(msgspec.Struct, array_like=True, gc=False):
     parents: msgspec.Raw
     weights: msgspec.Raw
     origin: Origin | None = None
+    traits: Traits | None = None
+    bundle: Bundle | None = None
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -64,6 +84,14 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         origin = _decode_descent(self.body).origin
         return origin.snapshot if origin else ""
 
+    @property
+    def traits(self) -> Traits | None:
+        return _decode_descent(self.body).traits
+
+    @property
+    def bundle(self) -> Bundle | None:
+        return _decode_descent(self.body).bundle
+
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self.id, self.fitness, self.body, self.digest)
 
@@ -78,9 +106,15 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 def seal(
-    id: bytes, structure: bytes, parents: tuple[bytes, ...], result: Result, origin: Origin | None = None
+    id: bytes,
+    structure: bytes,
+    parents: tuple[bytes, ...],
+    result: Result,
+    origin: Origin | None = None,
+    traits: Traits | None = None,
+    bundle: Bundle | None = None,
 ) -> Record:
-    body = msgspec.msgpack.encode(Body(structure, dict(result.metrics), parents, result.weights, origin))
+    body = msgspec.msgpack.encode(Body(structure, dict(result.metrics), parents, result.weights, origin, traits, bundle))
     fitness = float(result.fitness) + 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
     hashed = hashlib.sha256(id + struct.pack("<d", fitness))
     hashed.update(body)
