@@ -114,7 +114,9 @@ def seal(
     traits: Traits | None = None,
     bundle: Bundle | None = None,
 ) -> Record:
-    body = msgspec.msgpack.encode(Body(structure, dict(result.metrics), parents, result.weights, origin, traits, bundle))
+    body = msgspec.msgpack.encode(
+        Body(structure, dict(result.metrics), parents, result.weights, origin, traits, bundle)
+    )
     fitness = float(result.fitness) + 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
     hashed = hashlib.sha256(id + struct.pack("<d", fitness))
     hashed.update(body)

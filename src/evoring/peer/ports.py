@@ -13,6 +13,7 @@ from typing import Any, Protocol, TypeVar
 
 from evoring.model.errors import EvoringError
 from evoring.model.gaps import NO_SESSION, Descent
+from evoring.model.record import Bundle
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
 from evoring.peer.orders import Evaluate, Evaluated, Failed, Job, Output, Spooled
@@ -182,6 +183,50 @@ class History:
         """What the disk has not taken so far becomes files in memory, so that it can be handed over."""
 
 
+class Bundles:
+    """Large weights, as files on this peer's disk whose bytes never pass the event loop. This one keeps none.
+
+    It serves what it has to any peer of the run that fetches it, without asking the protocol.
+    """
+
+    def attach(self, lost: Callable[[bytes], None]) -> None:
+        """Set who hears of a bundle that is no longer had, since some reader found it damaged or missing."""
+
+    def has(self, name: bytes) -> bool:
+        """Whether it is whole and synced here. It asks no disk, and is right from the start of the process."""
+        return False
+
+    async def names(self) -> dict[bytes, int]:
+        """The bytes that each takes here. It lists partial ones too, and what earlier processes' workers left.
+
+        What a worker of this process wrote is not listed until `adopt` is called for it.
+        """
+        return {}
+
+    async def adopt(self, bundle: Bundle) -> bool:
+        """Sync what a worker wrote, perhaps under an earlier process. Gives `has`. Raises DiskError."""
+        return False
+
+    async def fetch(self, bundle: Bundle, address: str, progress: Callable[[int], None]) -> bool:
+        """Get it from that peer, going on from whatever came before from any. Gives `has`. Raises DiskError.
+
+        `progress` is given each further count of bytes that arrived. There is no timeout: the caller cancels a fetch
+        that stalls, and never has two of one name under way.
+        """
+        return False
+
+    async def verify(self, bundle: Bundle) -> bool:
+        """Read it all. Gives `has`."""
+        return False
+
+    def discard(self, names: Collection[bytes]) -> None:
+        """They are at once no longer had, and may be fetched or adopted anew. Open readers finish."""
+
+    async def free_bytes(self) -> int:
+        """What the disk still takes."""
+        return 0
+
+
 class PeerStopped(EvoringError):
     """The peer cannot go on: a duplicate outranks it, every evaluation fails, or its fitness is not the run's."""
 
@@ -214,3 +259,4 @@ class Ports:
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
     unnamed_seat: str = ""  # the seat that it would have if its machine had not been given a name
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
+    bundles: Bundles = field(default_factory=Bundles)
