@@ -20,6 +20,7 @@ from evoring.evaluate.memory import Memory, recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
 from evoring.host import oom
+from evoring.host.bundles.port import FileBundles
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
@@ -46,6 +47,7 @@ from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
 from evoring.system.background import watch_threads
+from evoring.system.bundles.format import BUNDLES
 from evoring.web import late
 from evoring.web.scrapes import Scrapes
 
@@ -102,7 +104,8 @@ class Lifetime:
                 owned(folder, self._run),
             )
             held.push_async_callback(disk.close)
-            await _first_of(self._refuse_if_locked(disk), self._told_to_exit.wait())
+            bundles = FileBundles(folder.path / BUNDLES, network)
+            await _first_of(self._open_storage(disk, bundles), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
                 return False
             check, pool, culprits = await self._open_evaluators(network, held)
@@ -123,6 +126,7 @@ class Lifetime:
                 is_local=self._options.is_local,
                 zone=self._options.zone,
                 history=history,
+                bundles=bundles,
                 http=served_at,
                 in_flight=pool.in_flight,
                 unnamed_seat=unnamed if unnamed != seat else "",
@@ -180,10 +184,11 @@ class Lifetime:
         for worker in self._setup.workers:
             check_identity(worker.wait_until_loaded(), self._run.identity)
 
-    async def _refuse_if_locked(self, disk: ThreadedDisk) -> None:
+    async def _open_storage(self, disk: ThreadedDisk, bundles: FileBundles) -> None:
         if await disk.is_locked_by_another():
             path = self._setup.folder.path / DATABASE
             raise Unsure(f"another process has {path} open, here or on another machine")
+        await bundles.open()
 
     def _claim_storage(self) -> None:
         """A wrong path is refused. A disk that is full or failing is not: the peer keeps trying."""

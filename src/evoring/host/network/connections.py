@@ -3,6 +3,7 @@
 A connection opens with a hello, an envelope that holds its key, and the listener never writes. The dialer keeps an idle
 connection for IDLE_S and the listener forever, so a connection that ends from the far side means that the process there
 has gone. Nothing here queues or repeats a frame: whatever a connection loses, `sender` sends again.
+A *stream* opens with another kind of hello, and is then handed to `host.bundles` at both ends.
 
 Deadlines are counted in sweeps, not in seconds, so that a paused process does not wake up and drop everyone.
 """
@@ -14,7 +15,7 @@ import socket
 import struct
 from collections import OrderedDict
 from collections.abc import Callable
-from typing import cast
+from typing import TypeAlias, cast
 
 from evoring.host.network.envelope import OVERHEAD_BYTES, Kind, Postmaster, StreamCipher
 from evoring.host.network.pieces import FRAME_BYTES
@@ -41,6 +42,8 @@ HELLO_BYTES = OVERHEAD_BYTES + StreamCipher.KEY_BYTES
 _IP_BIND_ADDRESS_NO_PORT = 24  # Python 3.11 has no name for it
 _TCP_NOTSENT_LOWAT = 25  # conda-forge's Python has no name for it
 _TCP_INFO = struct.Struct("=2xB21xI16xI20xI")  # tcpi_retransmits, tcpi_unacked, tcpi_last_data_sent and tcpi_rtt
+
+Dialed: TypeAlias = tuple[socket.socket, bytes] | OSError  # a stream and its key
 
 
 class Dialer:
@@ -72,6 +75,24 @@ class Dialer:
             if len(self.links) >= DIALED:
                 next(iter(self.links.values())).drop()
             self.links[address] = Link(self, address, target)
+
+    def dial_stream(self, address: str, within_s: float, take: Callable[[Dialed], None]) -> None:
+        dialing = spawn(self._open_stream(address, within_s))
+        dialing.add_done_callback(lambda _: take(ConnectionAbortedError() if dialing.cancelled() else dialing.result()))
+
+    async def _open_stream(self, address: str, within_s: float) -> Dialed:
+        try:
+            with contextlib.ExitStack() as opened:
+                async with asyncio.timeout(within_s):
+                    while (target := self._resolver.known(address)) is None:
+                        await asyncio.sleep(within_s / 50)
+                    connection = opened.enter_context(await _connect(self.local_ip, target))
+                key = os.urandom(StreamCipher.KEY_BYTES)
+                connection.send(self.postmaster.seal(address, key, Kind.STREAM))
+                opened.pop_all()
+                return connection, key
+        except OSError as error:
+            return error
 
     def sweep(self) -> None:
         for link in list(self.links.values()):
@@ -156,13 +177,8 @@ class Link(asyncio.Protocol):
     async def _connect(self, target: Target) -> None:
         loop = asyncio.get_running_loop()
         try:
-            with contextlib.ExitStack() as opened:
-                family = socket.AF_INET6 if ":" in target[0] else socket.AF_INET
-                connection = opened.enter_context(socket.socket(family))
-                _prepare_to_dial(connection, self._dialer.local_ip)
-                async with asyncio.timeout(CONNECT_S):
-                    await loop.sock_connect(connection, target)
-                opened.pop_all()
+            async with asyncio.timeout(CONNECT_S):
+                connection = await _connect(self._dialer.local_ip, target)
             self._is_dialing = False
             await loop.create_connection(lambda: self, sock=connection)
         except OSError as error:
@@ -175,6 +191,15 @@ class Link(asyncio.Protocol):
         if self._transport is not None:
             self._transport.abort()  # what the kernel has taken is still delivered
         self._dialer.ended(self._address, isinstance(cause, ConnectionError))
+
+
+async def _connect(local_ip: str, target: Target) -> socket.socket:
+    with contextlib.ExitStack() as opened:
+        connection = opened.enter_context(socket.socket(socket.AF_INET6 if ":" in target[0] else socket.AF_INET))
+        _prepare_to_dial(connection, local_ip)
+        await asyncio.get_running_loop().sock_connect(connection, target)
+        opened.pop_all()
+    return connection
 
 
 def _prepare_to_dial(connection: socket.socket, local_ip: str) -> None:
@@ -194,6 +219,7 @@ class Listener:
     def __init__(self, postmaster: Postmaster, receive: Callable[[bytes], None]) -> None:
         self.postmaster = postmaster
         self.receive = receive
+        self.on_stream: Callable[[socket.socket, bytes], None] = lambda connection, key: connection.close()
         self.strangers: dict[_Intake, None] = {}
         self.accepted: dict[_Intake, None] = {}
 
@@ -230,6 +256,10 @@ class _Intake(asyncio.Protocol):
             if len(self._hello) < HELLO_BYTES:
                 return
             if (key := self._listener.postmaster.open(self._hello, Kind.HELLO)) is None:
+                if (key := self._listener.postmaster.open(self._hello, Kind.STREAM)) is not None:
+                    with contextlib.suppress(OSError):  # its dialer sends no more until it is answered
+                        descriptor = os.dup(self._transport.get_extra_info("socket").fileno())
+                        self._listener.on_stream(socket.socket(fileno=descriptor), key)
                 self.drop()
                 return
             self._cipher = StreamCipher(key)

@@ -46,9 +46,16 @@ class Kind(enum.IntEnum):
     SEED_HELLO = 7
     RELIABLE = 8
     SEED_RELIABLE = 9
+    STREAM = 10
+    SEED_STREAM = 11
 
 
-_UNBOUND = {Kind.DATAGRAM: Kind.SEED_DATAGRAM, Kind.HELLO: Kind.SEED_HELLO, Kind.RELIABLE: Kind.SEED_RELIABLE}
+_UNBOUND = {
+    Kind.DATAGRAM: Kind.SEED_DATAGRAM,
+    Kind.HELLO: Kind.SEED_HELLO,
+    Kind.RELIABLE: Kind.SEED_RELIABLE,
+    Kind.STREAM: Kind.SEED_STREAM,
+}
 
 
 def derive(key: bytes, purpose: bytes, salt: bytes | None = None) -> bytes:

@@ -21,6 +21,7 @@ from evoring.model import limits
 from evoring.model.search import Run
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, until_tick
 
+BUNDLE_MARK = b"\xc1\xc1bundle"  # begins no MessagePack value, even behind the mark of `evaluate.samples`
 DETOURS_PER_SWEEP = 10_000
 ROOM_TO_GROW = 1000  # peers; a larger ring works too, but derives keys again more often
 
@@ -45,6 +46,8 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._resolver = Resolver(self._family)
         local_ip = endpoint.listener.getsockname()[0]
         self._dialer = Dialer(local_ip, self._postmaster, self._resolver, self._on_writable, self._on_disconnect)
+        self.dial_stream = self._dialer.dial_stream
+        self.on_bundle_message: Callable[[memoryview], None] = lambda message: None
         self.sender, self.receiver = Sender(self.address, self._dialer, self._send_small), Receiver()
         self.listener = Listener(self._postmaster, self._hear)
         others = [seed for seed in endpoint.seeds if seed != self.address]
@@ -87,7 +90,10 @@ class SocketNetwork(asyncio.DatagramProtocol):
     def _deliver(self, payload: bytes) -> None:
         """Reports a handler's bug as this protocol's, even if a stream brought the message."""
         try:
-            self._receive(payload)
+            if payload.startswith(BUNDLE_MARK):
+                self.on_bundle_message(memoryview(payload)[len(BUNDLE_MARK) :])
+            else:
+                self._receive(payload)
         except Exception as error:
             self._loop.call_exception_handler(
                 {"message": "a message handler failed", "exception": error, "protocol": self}

@@ -1,0 +1,177 @@
+"""The Bundles port. The loop knows only which names are whole. All work on files is done by threads.
+
+Work on one name takes turns in the order of the calls, whether or not its callers still wait. Its outcomes reach the
+loop in that order too, so a deletion undoes all that was asked for before it and nothing that was asked for after.
+The threads are daemons, since a disk that hangs must not keep the process from exiting.
+"""
+
+import asyncio
+import contextlib
+import shutil
+import threading
+from collections import Counter
+from collections.abc import Callable, Collection
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from evoring.host.bundles.shelf import Shelf
+from evoring.host.bundles.transfer import Carrier, Doubt, Download, Interrupted
+from evoring.host.network.transport import SocketNetwork
+from evoring.model.record import Bundle
+from evoring.peer.ports import Bundles, DiskError
+from evoring.system.background import spawn
+from evoring.system.bundles.format import DRAFT, BundleDamaged, path_of
+
+T = TypeVar("T")
+Turn = asyncio.Task[DiskError | None]
+
+DISK_THREADS = 16  # beside those of fetches, which the protocol bounds
+
+
+class FileBundles(Bundles):
+    """Await `open` first."""
+
+    def __init__(self, folder: Path, network: SocketNetwork) -> None:
+        self.folder = folder
+        self._shelf = Shelf(folder)
+        self._carrier = Carrier(network, folder, self.has, self.doubt)
+        self._lost: Callable[[bytes], None] = lambda name: None
+        self._whole: set[bytes] = set()
+        self._left: set[bytes] | None = None  # the drafts of earlier processes, once the folder has been read
+        self._offered: set[bytes] = set()  # to `adopt`, which has not succeeded
+        self._doubted: set[bytes] = set()
+        self._deleting = Counter[bytes]()
+        self._turns: dict[bytes, Turn] = {}  # the last for each name
+        self._downloads: dict[bytes, Download] = {}
+        self._threads = asyncio.Semaphore(DISK_THREADS)
+
+    async def open(self) -> None:
+        """If the disk fails now, `names` tries again."""
+        with contextlib.suppress(DiskError):
+            found = await self._on_thread(self._shelf.recover)
+            self._left = {name for name, suffix, _ in found if suffix == DRAFT}
+            self._whole |= {name for name, suffix, _ in found if not suffix and name not in self._turns}
+
+    def attach(self, lost: Callable[[bytes], None]) -> None:
+        self._lost = lost
+
+    def has(self, name: bytes) -> bool:
+        return name in self._whole
+
+    async def names(self) -> dict[bytes, int]:
+        if self._left is None:
+            await self.open()
+        sizes = Counter[bytes]()
+        with contextlib.suppress(DiskError):
+            for name, suffix, size in await self._on_thread(self._shelf.survey):
+                if suffix != DRAFT or name in self._offered or name in (self._left or ()):
+                    sizes[name] += size
+            for name in self._whole - sizes.keys():
+                self._in_turn([name], path_of(self.folder, name).exists)
+        return {name: size for name, size in sizes.items() if name not in self._deleting}
+
+    async def adopt(self, bundle: Bundle) -> bool:
+        if self.has(bundle.name):
+            return True
+        self._offered.add(bundle.name)
+        may_be_torn = self._left is None or bundle.name in self._left
+        if await self._outcome(bundle, partial(self._shelf.adopt, bundle, may_be_torn)):
+            self._offered.discard(bundle.name)
+        return self.has(bundle.name)
+
+    async def fetch(self, bundle: Bundle, address: str, progress: Callable[[int], None]) -> bool:
+        def receive() -> bool | None:
+            try:
+                with contextlib.closing(download):
+                    if not self.has(bundle.name):
+                        self._shelf.receive(bundle, download.stream_from, download.note)
+                return True
+            except BundleDamaged:
+                self._carrier.tell(address, Doubt(bundle))
+            except Interrupted:
+                pass
+            return None
+
+        download = self._downloads[bundle.name] = Download(self._carrier, address, bundle.name, progress)
+        try:
+            return self.has(bundle.name) or await self._outcome(bundle, receive, is_fetch=True)
+        finally:
+            download.is_wanted = False
+            self._downloads.pop(bundle.name, None)
+
+    async def verify(self, bundle: Bundle) -> bool:
+        if self.has(bundle.name):
+            await asyncio.shield(self._in_turn([bundle.name], partial(self._shelf.verify, bundle)))
+        return self.has(bundle.name)
+
+    def doubt(self, bundle: Bundle) -> None:
+        """Some reader could not use it. Only this peer's own reading decides whether it is lost."""
+        if self.has(bundle.name) and bundle.name not in self._doubted:
+            self._doubted.add(bundle.name)
+            spawn(self.verify(bundle)).add_done_callback(lambda _: self._doubted.discard(bundle.name))
+
+    def discard(self, names: Collection[bytes]) -> None:
+        if not (gone := set(names)):
+            return
+        for known in (self._whole, self._offered, self._left or set()):
+            known -= gone
+        for name in gone & self._downloads.keys():
+            self._downloads[name].is_wanted = False
+
+        def end(turn: Turn) -> None:
+            self._deleting -= Counter(gone)
+
+        self._deleting.update(gone)
+        self._in_turn(gone, partial(self._shelf.delete, gone)).add_done_callback(end)
+
+    async def free_bytes(self) -> int:
+        with contextlib.suppress(DiskError):
+            return (await self._on_thread(partial(shutil.disk_usage, self.folder.parent))).free
+        return 0
+
+    async def _outcome(self, bundle: Bundle, work: Callable[[], bool | None], is_fetch: bool = False) -> bool:
+        if error := await asyncio.shield(self._in_turn([bundle.name], work, is_fetch)):
+            raise error
+        return self.has(bundle.name)
+
+    def _in_turn(self, names: Collection[bytes], work: Callable[[], bool | None], is_fetch: bool = False) -> Turn:
+        """`work` gives whether the bundle is whole, or None if it has not found out."""
+        earlier = {self._turns[name] for name in names if name in self._turns}
+
+        async def take_turn() -> DiskError | None:
+            if earlier:
+                await asyncio.wait(earlier)
+            try:
+                async with contextlib.nullcontext() if is_fetch else self._threads:
+                    is_whole = await self._on_thread(work)
+            except DiskError as error:
+                return error
+            finally:
+                for name in names:
+                    if self._turns.get(name) is turn:
+                        del self._turns[name]
+            for name in names:
+                if is_whole and name not in self._deleting:
+                    self._whole.add(name)
+                elif is_whole is False and name in self._whole:
+                    self._whole.remove(name)
+                    self._lost(name)
+            return None
+
+        turn = spawn(take_turn())
+        self._turns.update(dict.fromkeys(names, turn))
+        return turn
+
+    async def _on_thread(self, work: Callable[[], T]) -> T:
+        done: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+
+        def run() -> None:
+            try:
+                end = partial(done.set_result, work())
+            except OSError as error:
+                end = partial(done.set_exception, DiskError(str(error)))
+            self._carrier.call(lambda: done.cancelled() or end())
+
+        threading.Thread(target=run, name="bundles", daemon=True).start()
+        return await done

@@ -1,0 +1,116 @@
+"""A peer's folder of bundles. Every call blocks, and may raise OSError. No two at once concern the same name."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import re
+from collections import deque
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from evoring.model.record import Bundle
+from evoring.model.syncing import sync
+from evoring.system.bundles import format
+from evoring.system.bundles.format import DRAFT, PARTIAL, WRITING, BundleDamaged, Stream, path_of
+
+_FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
+_LOST = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # any other error says nothing about the file
+
+
+class Shelf:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+
+    def survey(self) -> list[tuple[bytes, str, int]]:
+        """Each file's name, suffix and size. It deletes what writers left as they died."""
+        found = []
+        with contextlib.suppress(FileNotFoundError), os.scandir(self.folder) as entries:
+            for entry in entries:
+                with contextlib.suppress(FileNotFoundError):
+                    if match := _FILE.fullmatch(entry.name):
+                        found.append((bytes.fromhex(match[1]), match[2], entry.stat().st_size))
+                    elif entry.name.endswith(WRITING) and entry.stat().st_size:  # an empty one may not be locked yet
+                        with contextlib.suppress(OSError), open(entry, "r+b") as file:
+                            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                            os.unlink(entry)
+        return found
+
+    def recover(self) -> list[tuple[bytes, str, int]]:
+        """The first survey. The last process may have died between a rename and its sync."""
+        if found := self.survey():
+            sync(self.folder)
+            sync(self.folder.parent)
+        return found
+
+    def adopt(self, bundle: Bundle, may_be_torn: bool) -> bool:
+        draft = path_of(self.folder, bundle.name, DRAFT)
+        if not (_is_sound(draft, bundle) if may_be_torn else draft.exists()):
+            return self.verify(bundle)
+        _settle(draft)
+        return True
+
+    def verify(self, bundle: Bundle) -> bool:
+        """A damaged one becomes partial, so that a fetch goes on from its first wrong chunk."""
+        if _is_sound(path := path_of(self.folder, bundle.name), bundle):
+            sync(self.folder)
+            return True
+        with contextlib.suppress(OSError):
+            path.rename(path.with_suffix(PARTIAL))
+        return False
+
+    def receive(self, bundle: Bundle, stream_from: Callable[[int], Stream], on_kept: Callable[[], None]) -> None:
+        """Goes on behind the chunks that are here and right, for each of which it calls `on_kept`."""
+        self.folder.mkdir(0o700, exist_ok=True)
+        path = path_of(self.folder, bundle.name, PARTIAL)
+        head, count, offset = None, 0, 0
+        with contextlib.suppress(BundleDamaged, OSError), path.open("rb") as earlier:
+            head = format.read_head(earlier, bundle)
+            offset = len(head.encoded)
+            for chunk in head.chunks(earlier):
+                count, offset = count + 1, offset + len(chunk)
+                on_kept()
+        format.require_room(self.folder, bundle.size - offset)
+        stream = stream_from(offset)
+        head = head or format.read_head(stream, bundle)
+        with path.open("r+b" if offset else "wb") as file:
+            if offset:
+                file.truncate(file.seek(offset))
+            else:
+                file.write(head.encoded)
+            for chunk in head.chunks(stream, count):
+                format.append(file, chunk)
+        _settle(path)
+
+    def delete(self, names: Iterable[bytes]) -> None:
+        """What cannot be deleted now is in the next survey."""
+        for name in names:
+            for suffix in ("", DRAFT, PARTIAL):
+                with contextlib.suppress(OSError):
+                    path_of(self.folder, name, suffix).unlink()
+
+
+def _settle(path: Path) -> None:
+    """After a failed sync the cache shows bytes that the disk lacks, and a second sync succeeds. So the file goes."""
+    try:
+        sync(path)
+    except OSError as error:
+        if error.filename is None:  # it was opened
+            path.unlink()
+        raise
+    path.rename(path.with_suffix(""))
+    sync(path.parent)
+    sync(path.parent.parent)
+
+
+def _is_sound(path: Path, bundle: Bundle) -> bool:
+    try:
+        with path.open("rb") as file:
+            deque(format.checked(file, bundle), maxlen=0)
+    except BundleDamaged:
+        return False
+    except OSError as error:
+        if error.errno not in _LOST:
+            raise
+        return False
+    return True

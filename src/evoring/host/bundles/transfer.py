@@ -1,0 +1,254 @@
+"""Carries a bundle's file from one peer to another, from any offset. The receiver checks it, so the sender need not.
+
+The usual carrier is a TCP connection of its own, with a thread at each end. The receiver sends one `Ask`. The sender
+answers with a salt for its key, and then with frames up to the file's end. TCP all but stops under heavy loss. So when
+it stalls, the receiver asks for one part after another by the network's reliable messages, and tries TCP again later.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import queue
+import random
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable, Generator, Iterator
+from pathlib import Path
+
+import msgspec
+
+from evoring.host.network.connections import UNACKNOWLEDGED_S, Dialed
+from evoring.host.network.envelope import SALT_BYTES, TAG_BYTES, StreamCipher, derive
+from evoring.host.network.sender import GIVES_UP_S, RETRIES_TCP_S
+from evoring.host.network.transport import BUNDLE_MARK, SocketNetwork
+from evoring.model.record import Bundle
+from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, SHORT_PAYLOAD_BYTES
+from evoring.system.bundles.format import path_of
+from evoring.system.framing import LENGTH
+
+FRAME_BYTES = 512 * 1024
+PART_BYTES = SHORT_PAYLOAD_BYTES  # with its fields it is a long payload, and so overtakes nothing
+SENDERS = 32  # at once; a further receiver is turned away
+STALLED_S = 1.0
+STALLED_BYTES = 16 * 1024  # a connection that carries less in that time has stalled
+LOOK_S = 0.1
+
+_PADDING = bytes(DATAGRAM_PAYLOAD_BYTES)  # the network repeats only what is larger than a datagram
+
+
+class Ask(msgspec.Struct, array_like=True, tag=True):
+    name: bytes
+    offset: int
+    reply_to: str = ""
+    ticket: int = 0
+    padding: bytes = b""
+
+
+class Part(msgspec.Struct, array_like=True, tag=True):
+    ticket: int
+    content: bytes | None  # None if the sender is busy, or lacks the bundle
+
+
+class Doubt(msgspec.Struct, array_like=True, tag=True):
+    """What the receiver of this has sent of that bundle was wrong."""
+
+    bundle: Bundle
+    padding: bytes = _PADDING
+
+
+class Interrupted(Exception):
+    """The source is gone, busy or without the bundle, or the fetch is no longer wanted."""
+
+
+class Carrier:
+    """Serves the bundles of a folder, and passes messages to the downloads. It lives on the loop."""
+
+    def __init__(
+        self, network: SocketNetwork, folder: Path, has: Callable[[bytes], bool], doubt: Callable[[Bundle], None]
+    ) -> None:
+        self.network = network
+        self.loop = asyncio.get_running_loop()
+        self.awaited: dict[int, queue.SimpleQueue[Part]] = {}  # by ticket
+        self.tickets = itertools.count(random.getrandbits(62))
+        self._folder, self._has, self._doubt = folder, has, doubt
+        self._senders = threading.Semaphore(SENDERS)
+        network.listener.on_stream, network.on_bundle_message = self._on_stream, self._on_message
+
+    def call(self, callback: Callable[..., object], *arguments: object) -> None:
+        """From any thread, which may outlive the loop."""
+        with contextlib.suppress(RuntimeError):
+            self.loop.call_soon_threadsafe(callback, *arguments)
+
+    def tell(self, address: str, message: Ask | Part | Doubt) -> None:
+        self.call(self.network.send, address, BUNDLE_MARK + msgspec.msgpack.encode(message))
+
+    def _on_message(self, payload: memoryview) -> None:
+        match message := _decode(payload):
+            case Doubt():
+                self._doubt(message.bundle)
+            case Part() if parts := self.awaited.get(message.ticket):
+                parts.put(message)
+            case Ask() if not self._start(self._send_part, message):
+                self.tell(message.reply_to, Part(message.ticket, None))
+
+    def _on_stream(self, connection: socket.socket, key: bytes) -> None:
+        if not self._start(self._send_frames, connection, key):
+            connection.close()
+
+    def _start(self, send: Callable[..., None], *arguments: object) -> bool:
+        def work() -> None:
+            send(*arguments)
+            self._senders.release()
+
+        if has_room := self._senders.acquire(blocking=False):
+            threading.Thread(target=work, name="bundle sender", daemon=True).start()
+        return has_room
+
+    def _send_part(self, ask: Ask) -> None:
+        self.tell(ask.reply_to, Part(ask.ticket, next(self._parts(ask, PART_BYTES), None)))
+
+    def _send_frames(self, connection: socket.socket, key: bytes) -> None:
+        with connection, contextlib.suppress(OSError):
+            _make_blocking(connection, UNACKNOWLEDGED_S)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNACKNOWLEDGED_S * 1000))
+            connection.sendall(salt := os.urandom(SALT_BYTES))
+            asks, frames = _ciphers(key, salt)
+            ask = msgspec.msgpack.decode(_receive_frame(connection, asks, lambda count: None), type=Ask)
+            for part in self._parts(ask, FRAME_BYTES):
+                connection.sendall(_framed(frames, part))
+
+    def _parts(self, ask: Ask, size: int) -> Iterator[bytes]:
+        """Nothing if the bundle is not had. Otherwise the last is empty: the file has ended, or cannot be read."""
+        if self._has(ask.name):
+            with contextlib.suppress(OSError), path_of(self._folder, ask.name).open("rb", buffering=0) as file:
+                file.seek(ask.offset)
+                yield from iter(lambda: file.read(size), b"")
+            yield b""
+
+
+class Download:
+    """Another peer's file, for one thread to read. It ends where that file does, and else raises Interrupted."""
+
+    def __init__(self, carrier: Carrier, address: str, name: bytes, progress: Callable[[int], None]) -> None:
+        self.is_wanted = True
+        self._carrier, self._address, self._name, self._progress = carrier, address, name, progress
+        self._offset = 0  # of the next byte to ask for
+        self._parts, self._rest = self._by_either_carrier(), memoryview(b"")
+        self._untold_bytes, self._told_at = 0, 0.0
+
+    def stream_from(self, offset: int) -> "Download":
+        self._offset = offset
+        return self
+
+    def read(self, size: int, /) -> bytes:
+        parts = []
+        while size:
+            if not self._rest:
+                self._rest = memoryview(next(self._parts))
+                self._offset += len(self._rest)
+                if not self._rest:
+                    break
+            parts.append(self._rest[:size])
+            self._rest = self._rest[size:]
+            size -= len(parts[-1])
+        return b"".join(parts)
+
+    def note(self, count: int = 0) -> None:
+        """So many bytes have arrived. The loop hears of them only now and then."""
+        if not self.is_wanted:
+            raise Interrupted
+        self._untold_bytes += count
+        if time.monotonic() > self._told_at + LOOK_S:
+            self._tell_progress()
+
+    def close(self) -> None:
+        self._parts.close()
+        if self._untold_bytes:
+            self._tell_progress()
+
+    def _tell_progress(self) -> None:
+        self._carrier.call(lambda count: self.is_wanted and self._progress(count), self._untold_bytes)
+        self._untold_bytes, self._told_at = 0, time.monotonic()
+
+    def _by_either_carrier(self) -> Generator[bytes, None, None]:
+        while True:
+            began_at = self._offset
+            try:
+                yield from self._by_tcp()
+            except (TimeoutError, BlockingIOError):
+                retries_at = time.monotonic() + RETRIES_TCP_S
+                while time.monotonic() < retries_at:
+                    yield self._by_message()
+            except OSError:
+                if self._offset == began_at:
+                    raise Interrupted from None
+
+    def _by_tcp(self) -> Iterator[bytes]:
+        dialed = queue.SimpleQueue[Dialed]()
+        self._carrier.call(self._carrier.network.dial_stream, self._address, STALLED_S, dialed.put)
+        if isinstance(outcome := dialed.get(), OSError):
+            raise outcome
+        connection, key = outcome
+        with connection:
+            _make_blocking(connection, STALLED_S)
+            asks, frames = _ciphers(key, _receive(connection, SALT_BYTES, lambda count: None))
+            connection.sendall(_framed(asks, msgspec.msgpack.encode(Ask(self._name, self._offset))))
+            while True:
+                yield _receive_frame(connection, frames, self.note)
+
+    def _by_message(self) -> bytes:
+        carrier, ticket = self._carrier, next(self._carrier.tickets)
+        parts = carrier.awaited[ticket] = queue.SimpleQueue()
+        carrier.tell(self._address, Ask(self._name, self._offset, carrier.network.address, ticket, _PADDING))
+        part, waited_s = None, 0.0
+        while part is None and self.is_wanted and (waited_s := waited_s + LOOK_S) < GIVES_UP_S:
+            with contextlib.suppress(queue.Empty):
+                part = parts.get(timeout=LOOK_S)
+        del carrier.awaited[ticket]
+        if part is None or part.content is None:
+            raise Interrupted
+        self.note(len(part.content))
+        return part.content
+
+
+def _ciphers(key: bytes, salt: bytes) -> tuple[StreamCipher, StreamCipher]:
+    """The sender's salt makes a recorded connection useless, even at a process that has not seen its hello."""
+    return StreamCipher(derive(key, b"ask", salt)), StreamCipher(derive(key, b"bundle", salt))
+
+
+def _make_blocking(connection: socket.socket, timeout_s: float) -> None:
+    """With the kernel's timeout in place of Python's, a frame takes one call, and so one wait for the GIL."""
+    connection.setblocking(True)
+    timeout = struct.pack("ll", *divmod(int(timeout_s * 1e6), 1_000_000))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
+def _framed(cipher: StreamCipher, content: bytes) -> bytes:
+    return LENGTH.pack(len(content) + TAG_BYTES) + cipher.seal(content)
+
+
+def _receive_frame(connection: socket.socket, cipher: StreamCipher, note: Callable[[int], None]) -> bytes:
+    (size,) = LENGTH.unpack(_receive(connection, LENGTH.size, note))
+    if size > FRAME_BYTES + TAG_BYTES or (content := cipher.open(_receive(connection, size, note))) is None:
+        raise ConnectionAbortedError
+    return content
+
+
+def _receive(connection: socket.socket, size: int, note: Callable[[int], None]) -> bytes:
+    parts = []
+    while size:
+        began = time.monotonic()
+        parts.append(part := connection.recv(size, socket.MSG_WAITALL))
+        if not part:
+            raise ConnectionResetError
+        note(len(part))
+        if (size := size - len(part)) and len(part) < STALLED_BYTES and time.monotonic() > began + STALLED_S / 2:
+            raise TimeoutError
+    return b"".join(parts)
+
+
+_decode = msgspec.msgpack.Decoder[Ask | Part | Doubt](Ask | Part | Doubt).decode

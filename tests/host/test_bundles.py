@@ -1,0 +1,161 @@
+"""The real Bundles port, on sockets and files."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import random
+import shutil
+import threading
+
+import pytest
+
+from evoring.host.bundles import shelf, transfer
+from evoring.host.bundles.port import FileBundles
+from evoring.peer.ports import DiskError
+from evoring.system.bundles import format
+from evoring.system.bundles.format import CHUNK_BYTES, DRAFT, PARTIAL, path_of
+from evoring.system.bundles.packing import pack_weights, read_weights
+from tests.host.support import on_uvloop, until
+from tests.host.test_large_payloads import lose, node_without_tcp
+from tests.host.test_network import node
+
+WEIGHTS = random.Random(0).randbytes(3 * CHUNK_BYTES + 17)
+
+
+@contextlib.asynccontextmanager
+async def store(folder, make=node):
+    folder.mkdir(exist_ok=True)
+    async with make() as network:
+        port = FileBundles(folder / "bundles", network)
+        port.network, port.address, port.lost = network, network.address, []
+        port.attach(port.lost.append)
+        await port.open()
+        yield port
+
+
+async def kept(port, weights=WEIGHTS):
+    bundle = pack_weights(port.folder, weights)
+    assert await port.adopt(bundle)
+    return bundle
+
+
+def content(port, bundle):
+    with path_of(port.folder, bundle.name).open("rb") as file:
+        return read_weights(file, bundle)
+
+
+def flip(path, at=2 * CHUNK_BYTES + 1000):
+    data = bytearray(path.read_bytes())
+    data[at] ^= 1
+    path.write_bytes(data)
+
+
+def ignore(count):
+    pass
+
+
+@on_uvloop
+async def test_a_fetched_bundle_is_synced_before_it_is_named_and_outlasts_the_process(tmp_path, monkeypatch):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        bundle, counts, synced = await kept(one), [], []
+        monkeypatch.setattr(shelf, "sync", lambda path: synced.append((path, os.listdir(other.folder))))
+        assert await other.fetch(bundle, one.address, counts.append)
+        assert len(WEIGHTS) < sum(counts) < len(WEIGHTS) + 1000
+        partial = path_of(other.folder, bundle.name, PARTIAL)
+        assert synced[:2] == [(partial, [partial.name]), (other.folder, [partial.stem])]
+    async with store(tmp_path / "b") as again:
+        assert again.has(bundle.name) and (content(again, bundle) == WEIGHTS) is True
+
+
+@on_uvloop
+async def test_a_fetch_goes_on_from_the_first_wrong_chunk(tmp_path):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        bundle, counts = await kept(one), []
+        await other.fetch(bundle, one.address, ignore)
+        flip(path_of(other.folder, bundle.name))
+        assert not await other.verify(bundle) and other.lost == [bundle.name]
+        assert await other.fetch(bundle, one.address, counts.append)
+        assert sum(counts) < CHUNK_BYTES + 1000 and (content(other, bundle) == WEIGHTS) is True
+
+
+@pytest.mark.parametrize("harm", [flip, lambda path: flip(path, 9), os.unlink, lambda path: os.truncate(path, 2000)])
+@on_uvloop
+async def test_a_source_learns_of_its_damage_from_whoever_fetches(tmp_path, harm):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        bundle = await kept(one)
+        harm(path_of(one.folder, bundle.name))
+        assert not await other.fetch(bundle, one.address, ignore)
+        await until(lambda: one.lost == [bundle.name])
+        assert not one.has(bundle.name) and not await other.fetch(bundle, one.address, ignore)
+
+
+@on_uvloop
+async def test_a_fetch_ends_without_tcp_and_with_two_in_five_datagrams_lost(tmp_path, monkeypatch):
+    monkeypatch.setattr(transfer, "STALLED_S", 0.1)
+    async with store(tmp_path / "a", node_without_tcp) as one, store(tmp_path / "b", node_without_tcp) as other:
+        lose(one.network, 0.4, random.Random(0)), lose(other.network, 0.4, random.Random(1))
+        bundle = await kept(one, WEIGHTS[:500_000])
+        assert await other.fetch(bundle, one.address, ignore)
+        assert (content(other, bundle) == WEIGHTS[:500_000]) is True
+
+
+@on_uvloop
+async def test_only_drafts_of_earlier_processes_are_listed_and_a_torn_one_is_refused(tmp_path):
+    folder = tmp_path / "bundles"
+    sound, torn = pack_weights(folder, WEIGHTS), pack_weights(folder, WEIGHTS)
+    flip(path_of(folder, torn.name, DRAFT))
+    (stray := folder / "00.writing").write_bytes(b"of a worker that was killed")
+    async with store(tmp_path) as port:
+        fresh = pack_weights(folder, WEIGHTS)
+        assert (await port.names()).keys() == {sound.name, torn.name} and not stray.exists()
+        assert [await port.adopt(each) for each in (sound, torn, fresh)] == [True, False, True]
+        port.discard(await port.names())
+        await until(lambda: not os.listdir(folder))
+        assert not await port.adopt(fresh) and port.lost == []
+
+
+def test_a_survey_spares_the_file_of_a_live_writer(tmp_path):
+    def chunks():
+        yield bytes(CHUNK_BYTES)
+        shelf.Shelf(tmp_path).survey()
+
+    assert path_of(tmp_path, format.write_draft(tmp_path, 0, CHUNK_BYTES, chunks()).name, DRAFT).exists()
+
+
+@on_uvloop
+async def test_a_discard_undoes_what_came_before_it_and_nothing_after(tmp_path, monkeypatch):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        bundle, syncing, go = await kept(one), threading.Event(), threading.Event()
+        monkeypatch.setattr(shelf, "sync", lambda path: (syncing.set(), go.wait()))
+        first = asyncio.create_task(other.fetch(bundle, one.address, ignore))
+        await until(syncing.is_set)
+        other.discard([bundle.name])
+        go.set()
+        assert not await first
+        assert await other.fetch(bundle, one.address, ignore) and await other.verify(bundle)
+
+
+@on_uvloop
+async def test_a_failed_sync_is_not_made_good_by_a_second(tmp_path, monkeypatch):
+    def fail(descriptor):
+        raise OSError(errno.EIO, "Input/output error")
+
+    async with store(tmp_path) as port:
+        bundle = pack_weights(port.folder, WEIGHTS)
+        with monkeypatch.context() as patch, pytest.raises(DiskError):
+            patch.setattr(os, "fsync", fail)
+            await port.adopt(bundle)
+        assert not await port.adopt(bundle)
+
+
+@on_uvloop
+async def test_a_full_disk_is_an_error_and_a_deleted_folder_a_loss(tmp_path, monkeypatch):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        bundle = await kept(one)
+        monkeypatch.setattr(format, "SPARE_BYTES", 2**60)
+        with pytest.raises(DiskError, match="no room"):
+            await other.fetch(bundle, one.address, ignore)
+        shutil.rmtree(one.folder)
+        assert await one.names() == {}
+        await until(lambda: one.lost == [bundle.name])
