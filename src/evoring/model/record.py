@@ -28,6 +28,7 @@ class Traits(msgspec.Struct, array_like=True, frozen=True, gc=False):
     objectives: tuple[float, ...] = ()  # as the problem gave them; the first is the fitness
     niche: tuple[int, ...] = ()
     violation: float = 0.0
+    is_repeat: bool = False  # a further result of a structure, which is kept as an elite under an id of its own
 
 
 class Bundle(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -48,6 +48,24 @@ class Top(View, frozen=True):
     exact_to: int  # this many ranks are the true best (P8)
 
 
+class Elite(Listed, frozen=True):
+    """A member of the Pareto front, or the best of a niche."""
+
+    objectives: tuple[float, ...]  # empty if the run has one objective
+    niche: tuple[int, ...]  # empty if the run has no niches
+    structure: Structure = msgspec.UNSET  # this and the next are left out if they could not be read in time
+    metrics: Metrics | msgspec.UnsetType = msgspec.UNSET
+
+
+class Elites(View, frozen=True):
+    """The whole front, or all niches that have a result. No later answer of any peer is worse."""
+
+    candidates: list[Elite]  # best first
+    unreachable: int
+    complete: bool  # no result that is older than 5 s is missing (P8)
+    resolution: float = 0.0  # of the front's grid, as a share of each objective but the first
+
+
 class LineageBest(Ranked, frozen=True):
     lineage: str  # the id of its founder
     alive: bool  # it heads an island
