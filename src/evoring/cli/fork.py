@@ -130,6 +130,7 @@ def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None
     fork = Fork(
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
     )
+    fork = replace(fork, objectives=old.problem.objectives, niches=old.problem.niches)
     return replace(run, fork=replace(fork, earlier_run_id=old.fork.run_id, earlier_without=old.fork.without))
 
 
@@ -162,4 +163,4 @@ def _read_undeclared_files(old: Run, folders_in: Path) -> bool:
 def _fitness_of(run: Run) -> Sequence[object]:
     variables = {name: each for name, each in run.reference.files.items() if name.startswith("$")}
     problem = run.problem.factory, as_written(run.problem).options, without_seeds(run.identity)
-    return run.snapshot, problem, run.reference.sources, variables
+    return run.snapshot, problem, run.reference.sources, variables, list(run.problem.objectives), run.problem.niches

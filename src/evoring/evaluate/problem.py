@@ -3,13 +3,11 @@
 import importlib
 import importlib.machinery
 import math
-import numbers
 import os
 import reprlib
 import sys
 import traceback
 from collections.abc import Mapping, Sequence
-from decimal import Decimal
 from functools import reduce
 from pathlib import Path
 from random import Random
@@ -18,19 +16,29 @@ from typing import Any, SupportsFloat
 import msgspec
 
 from evoring.evaluate.seeding import Seeded
+from evoring.evaluate.traits import measured
 from evoring.model import limits
-from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, structure_id
+from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, fitness_of, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.record import Record, seal
+from evoring.model.record import Record, Traits, seal, shown
 from evoring.model.search import ProblemSettings
 
 ERROR_CHARACTERS = 1000
 TRACEBACK_CHARACTERS = 8000
 NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and has their rounding
 ANY_SCORE = math.inf  # as a scale
-INFEASIBLE_HINT = "if the structure is infeasible, raise evoring.Infeasible"
+_PLAIN = Result(0.0)
+_ONE_OBJECTIVE = ProblemSettings()
 _OURS = os.path.dirname(os.path.dirname(__file__))
 _OUR_FOLDERS = (os.path.join(_OURS, "evaluate", ""), os.path.join(_OURS, "model", ""))
+
+
+class Checked(Result, frozen=True):
+    """A result as `score` gives it."""
+
+    fitness: float
+    metrics: Metrics = {}  # noqa: RUF012
+    traits: Traits | None = None
 
 
 class Parent:
@@ -43,6 +51,7 @@ class Parent:
         "_origin",
         "_parents",
         "_structure",
+        "_traits",
         "_weights",
         "id",
         "lineage",
@@ -59,11 +68,21 @@ class Parent:
         self._origin = body.origin
         self._parents = tuple(map(bytes.hex, body.parents))
         self._weights = body.weights
+        self._traits = shown(body.traits)
 
     def candidate(self) -> Candidate:
-        structure = _decode_structure(self._structure)
+        structure, (objectives, niche, violation) = _decode_structure(self._structure), self._traits
         return Candidate(
-            self._hex, structure, self._fitness, self._weights, self._metrics.copy(), self._parents, self._origin
+            self._hex,
+            structure,
+            self._fitness,
+            self._weights,
+            self._metrics.copy(),
+            self._parents,
+            self._origin,
+            objectives,
+            niche,
+            violation,
         )
 
 
@@ -116,11 +135,20 @@ def breed(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[byt
     return id, encoded
 
 
-def evaluate(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent], origin: Origin) -> Record:
-    return sealed(id, structure, parents, score(problem, id, structure, parents), origin)
+def evaluate(
+    problem: Problem,
+    id: bytes,
+    structure: bytes,
+    parents: Sequence[Parent],
+    origin: Origin,
+    settings: ProblemSettings = _ONE_OBJECTIVE,
+) -> Record:
+    return sealed(id, structure, parents, score(problem, id, structure, parents, settings), origin)
 
 
-def score(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent]) -> Result:
+def score(
+    problem: Problem, id: bytes, structure: bytes, parents: Sequence[Parent], settings: ProblemSettings = _ONE_OBJECTIVE
+) -> Checked:
     """If the first parent has this very id, it is an old run's result, which is scored again in its own place."""
     candidates = list(map(_candidate, parents))
     old = candidates.pop(0) if parents and parents[0].id == id else None
@@ -130,24 +158,29 @@ def score(problem: Problem, id: bytes, structure: bytes, parents: Sequence[Paren
         result = problem.evaluate(_decode_structure(structure), candidates)
     if not isinstance(result, Result):
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
-    fitness, weights, metrics = result.fitness, result.weights, result.metrics
-    if type(fitness) is not float:
-        fitness = _number(fitness, "the fitness")
-    if not math.isfinite(fitness):
-        raise InvalidInput(f"the fitness must be a finite number, not {fitness}; {INFEASIBLE_HINT}")
+    fitness, weights, metrics, traits = result.fitness, result.weights, result.metrics, None
+    has_defaults = result.violation is _PLAIN.violation and result.niche is _PLAIN.niche
+    if (
+        not (type(fitness) is float and math.isfinite(fitness) and has_defaults)
+        or settings.objectives
+        or settings.niches
+    ):
+        fitness, traits = measured(result, settings)
     if type(weights) is not bytes or len(weights) > limits.WEIGHTS_BYTES:
         weights = _weights(weights)
     if type(metrics) is not dict or metrics:
         metrics = _metrics(metrics)
-    return Result(fitness + 0.0, weights, metrics)
+    return Checked(fitness + 0.0, weights, metrics, traits=traits)
 
 
-def sealed(id: bytes, structure: bytes, parents: Sequence[Parent], result: Result, origin: Origin) -> Record:
+def sealed(id: bytes, structure: bytes, parents: Sequence[Parent], result: Checked, origin: Origin) -> Record:
     """For a result of `score`."""
     origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
     if parents and parents[0].id == id:
-        return seal(id, structure, tuple(map(bytes.fromhex, parents[0].candidate().parents)), result, origin)
-    return seal(id, structure, tuple([parent.id for parent in parents]), result, origin)
+        return seal(
+            id, structure, tuple(map(bytes.fromhex, parents[0].candidate().parents)), result, origin, result.traits
+        )
+    return seal(id, structure, tuple([parent.id for parent in parents]), result, origin, result.traits)
 
 
 def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: float, scale: float) -> bool:
@@ -163,7 +196,7 @@ def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: floa
         or (
             rescore is not None
             and bool(claimed.open().weights) == bool(found.open().weights)  # a sample may have been too large for them
-            and all(is_close(rescore(r.candidate()).fitness, r.fitness, tolerance, scale) for r in (claimed, found))
+            and all(is_close(fitness_of(rescore(r.candidate())), r.fitness, tolerance, scale) for r in (claimed, found))
         )
     )
 
@@ -181,23 +214,6 @@ def describe(error: BaseException) -> tuple[str, str]:
     line = " ".join(line[:ERROR_CHARACTERS].split()).removesuffix(":")
     frames = "".join(described.format()) if described.stack else ""
     return _encodable(line), _encodable(frames[-TRACEBACK_CHARACTERS:])
-
-
-def _number(value: object, name: str) -> float:
-    # numpy registers its scalars as Real; its arrays and booleans are not.
-    if isinstance(value, bool) or not isinstance(value, numbers.Real):
-        raise InvalidInput(f"{name} must be a number, not {reprlib.repr(value)}")
-    if isinstance(value, numbers.Integral) and not _is_exact(int(value)):
-        raise InvalidInput(
-            f"{name} is kept as a float, which would round the integer {reprlib.repr(int(value))}; "
-            "subtract a constant, or return float(...) if its last digits do not matter"
-        )
-    return float(value)
-
-
-def _is_exact(whole: int) -> bool:
-    """Whether a float holds it, or at least is written as it, as 1e30 is."""
-    return whole in (int(float(whole)), Decimal(repr(float(whole))))
 
 
 def _weights(weights: object) -> bytes:

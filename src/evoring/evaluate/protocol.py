@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.arena import Block
 from evoring.model.candidate import Metrics
-from evoring.model.record import Record
+from evoring.model.record import Record, Traits
 from evoring.system.framing import LENGTH
 
 BATCH_S = 0.25  # the shortest time between two looks
@@ -189,6 +189,7 @@ class Scored(Message, frozen=True):
     fitness: float = 0.0
     began: float = 0.0  # Unix seconds
     metrics: Metrics | None = None
+    traits: Traits | None = None
 
 
 def settled(doubted: Scored, record: Record) -> Scored:
@@ -201,6 +202,7 @@ def settled(doubted: Scored, record: Record) -> Scored:
         is_loser=is_loser,
         fitness=record.fitness,
         metrics=record.open().metrics,
+        traits=record.traits,
     )
 
 

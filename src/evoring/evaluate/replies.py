@@ -18,6 +18,7 @@ def evaluated(rows: Sequence[Scored], snapshot: str, code: str) -> Evaluated:
         {row.job - first: row.record for row in rows if row.record and not row.is_loser},
         snapshot,
         code,
+        {row.job - first: row.traits for row in rows if row.traits},
     )
 
 

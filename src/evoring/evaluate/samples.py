@@ -62,7 +62,7 @@ def _size(sample: Sample) -> int:
 
 def _without_weights(record: Record) -> Record:
     body = record.open()
-    return seal(record.id, body.structure, body.parents, Result(record.fitness), body.origin)
+    return seal(record.id, body.structure, body.parents, Result(record.fitness), body.origin, body.traits)
 
 
 class Ask(msgspec.Struct, array_like=True, tag=0):

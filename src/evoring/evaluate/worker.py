@@ -34,7 +34,7 @@ from evoring.evaluate.scratch import Scratch
 from evoring.evaluate.spool import Spooler
 from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
-from evoring.model.candidate import Infeasible, Metrics, Origin, Problem, Pruned, Result
+from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
@@ -51,6 +51,7 @@ class Worker:
         self._inputs = inputs
         self._passed_inputs = inputs.fingerprints()  # the peer sends `Start` once these have passed
         self._tolerance, self._sign = settings.tolerance, settings.sign
+        self._settings = settings
         self._channel = channel
         self._problem = loaded
         self._peer: int | None = None
@@ -245,8 +246,8 @@ class Worker:
             raised = record = None
             try:
                 began_at = self._inputs.begin(tries > 1)
-                result = problem.score(self._problem, id, structure, parents)
-                if (score := result.fitness * self._sign) >= bar:
+                result = problem.score(self._problem, id, structure, parents, self._settings)
+                if (score := result.fitness * self._sign) >= bar or result.traits:
                     record = self._sealed(id, structure, parents, result, began_at)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
@@ -267,19 +268,37 @@ class Worker:
                     return raised
                 continue
             seconds, is_loser = time.monotonic() - began, record is None
-            metrics: Metrics = result.metrics  # type: ignore[assignment]  # `score` has made it one
             scored = protocol.Scored(
-                job, record, seconds, (), None, self._previous, is_loser, id, result.fitness, began_at, metrics or None
+                job,
+                record,
+                seconds,
+                (),
+                None,
+                self._previous,
+                is_loser,
+                id,
+                result.fitness,
+                began_at,
+                result.metrics or None,
+                result.traits,
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
             if not (shared or inputs != self._passed_inputs or score > self._taker.figures[LIMIT]):
                 return scored
-            record = record or self._sealed(id, structure, parents, Result(result.fitness, b"", metrics), began_at)
+            record = record or self._sealed(
+                id,
+                structure,
+                parents,
+                problem.Checked(result.fitness, b"", result.metrics, traits=result.traits),
+                began_at,
+            )
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
             if record := self._await_verdict(scored, shared):
                 return protocol.settled(scored, record)
 
-    def _sealed(self, id: bytes, structure: bytes, parents: list[Parent], result: Result, began_at: float) -> Record:
+    def _sealed(
+        self, id: bytes, structure: bytes, parents: list[Parent], result: problem.Checked, began_at: float
+    ) -> Record:
         origin = Origin(self._peer or 0, began_at, self._inputs.code, "", self._inputs.snapshot)
         return problem.sealed(id, structure, parents, result, origin)
 
@@ -328,7 +347,9 @@ class Worker:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
             )
-            found = problem.evaluate(self._problem, claimed.id, body.structure, [*map(Parent, parents)], origin)
+            found = problem.evaluate(
+                self._problem, claimed.id, body.structure, [*map(Parent, parents)], origin, self._settings
+            )
             inputs = self._inputs.fingerprints()
             self._trials.finish(keep=False)
             agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)

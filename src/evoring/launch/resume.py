@@ -99,7 +99,9 @@ def _fixed_part(search: Search) -> dict[str, Any]:
     sections = {name: getattr(search, name) for name in Search.__struct_fields__ if name != "stop"}
     sections["problem"] = as_written(search.problem)
     sections["islands"] = msgspec.structs.replace(search.islands, founders=0)  # a run has its default filled in
-    return {name: msgspec.to_builtins(msgspec.structs.asdict(section)) for name, section in sections.items()}
+    fixed = {name: msgspec.to_builtins(msgspec.structs.asdict(section)) for name, section in sections.items()}
+    fixed["problem"]["objectives"] = list(search.problem.objectives.items())  # their order matters
+    return fixed
 
 
 def _differences(name: str, old: Any, new: Any) -> Iterator[str]:

@@ -36,12 +36,18 @@ class Pruned(Infeasible):
 class Result(msgspec.Struct, frozen=True):
     """What one evaluation found."""
 
-    fitness: float
+    fitness: Any  # a number; with several objectives, a tuple, a list or an array of them
     weights: bytes = b""
     metrics: Mapping[str, float | str | None] = {}
     files: str | os.PathLike[str] | None = None  # weights as a folder
     violation: float = 0.0  # by how much it breaks a constraint
-    niche: tuple[int, ...] = ()
+    niche: Sequence[int] = ()  # its cell in the search's grid
+
+
+def fitness_of(result: Result) -> float:
+    """With several objectives, the first."""
+    fitness = result.fitness
+    return float(fitness[0] if isinstance(fitness, tuple | list) or getattr(fitness, "ndim", 0) > 0 else fitness)
 
 
 class Origin(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -64,6 +70,9 @@ class Candidate(msgspec.Struct, frozen=True):
     metrics: Metrics = {}
     parents: tuple[str, ...] = ()
     origin: Origin | None = None
+    objectives: tuple[float, ...] = ()  # if the search has several; the first is the fitness
+    niche: tuple[int, ...] = ()
+    violation: float = 0.0
 
 
 class Problem(Protocol):

@@ -43,6 +43,8 @@ def load_search(path: Path) -> Search:
         raise InvalidInput(f"{path} is a run file; give the search file that it was made from")
     upgrade_search(document)
     search = _checked(convert(document, Search, str(path)), path)
+    if document.get("problem", {}).get("direction", search.problem.direction) != search.problem.direction:
+        raise InvalidInput(f"{path}: problem.direction contradicts the first of problem.objectives; delete it")
     if search.problem.factory == FUNCTION_FACTORY:
         search = replace(search, islands=IslandSettings(**FUNCTION_ISLANDS | document.get("islands", {})))
     folder = path.absolute().parent / search.problem.directory

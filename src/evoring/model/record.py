@@ -13,7 +13,7 @@ import zlib
 
 import msgspec
 
-from evoring.model.candidate import ID_BYTES, Candidate, Metrics, Origin, Result
+from evoring.model.candidate import ID_BYTES, Candidate, Metrics, Origin, Result, fitness_of
 
 CHECKSUM_BYTES = 4
 DIGEST_BYTES = 16
@@ -29,6 +29,11 @@ class Traits(msgspec.Struct, array_like=True, frozen=True, gc=False):
     niche: tuple[int, ...] = ()
     violation: float = 0.0
     is_repeat: bool = False  # a further result of a structure, which is kept as an elite under an id of its own
+
+
+def shown(traits: Traits | None) -> tuple[tuple[float, ...], tuple[int, ...], float]:
+    """As candidates have them."""
+    return (traits.objectives, traits.niche, traits.violation) if traits else ((), (), 0.0)
 
 
 class Bundle(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -103,7 +108,16 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         body = self.open()
         structure = msgspec.json.decode(body.structure)
         parents = tuple(parent.hex() for parent in body.parents)
-        return Candidate(self.id.hex(), structure, self.fitness, body.weights, body.metrics, parents, body.origin)
+        return Candidate(
+            self.id.hex(),
+            structure,
+            self.fitness,
+            body.weights,
+            body.metrics,
+            parents,
+            body.origin,
+            *shown(body.traits),
+        )
 
 
 def seal(
@@ -118,7 +132,8 @@ def seal(
     body = msgspec.msgpack.encode(
         Body(structure, dict(result.metrics), parents, result.weights, origin, traits, bundle)
     )
-    fitness = float(result.fitness) + 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
+    fitness = result.fitness if type(result.fitness) is float else fitness_of(result)
+    fitness += 0.0  # SQLite would turn -0.0 into 0.0 and so break the checksum
     hashed = hashlib.sha256(id + struct.pack("<d", fitness))
     hashed.update(body)
     digest = hashed.digest()[:DIGEST_BYTES]

@@ -1,5 +1,6 @@
 """The settings of a search and of a run, as the TOML files hold them."""
 
+import math
 import os
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal
@@ -21,6 +22,11 @@ Count = Annotated[int, Meta(ge=1, le=2**53)]
 Whole = Annotated[int, Meta(ge=0, le=MOST_WHOLE)]
 Names = tuple[Annotated[str, Meta(min_length=1)], ...]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
+Direction = Literal["maximize", "minimize"]
+Objectives = Annotated[
+    dict[Annotated[str, Meta(min_length=1, max_length=100)], Direction], Meta(max_length=limits.OBJECTIVES)
+]
+Grid = Annotated[tuple[Count, ...], Meta(max_length=limits.NICHE_SIDES)]
 FOUNDERS = 8
 PITCH = "pitch problem"  # a key in the identity of that problem and of its subclasses
 
@@ -31,7 +37,9 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=T
 
 class ProblemSettings(Section, frozen=True):
     factory: str = "evoring.pitch:PitchProblem"
-    direction: Literal["maximize", "minimize"] = "maximize"
+    direction: Direction = "maximize"  # with objectives, that of the first
+    objectives: Objectives = {}  # in the order of the fitness's items
+    niches: Grid = ()  # the cells along each side
     timeout_s: Seconds = 600.0
     options: dict[str, Any] = {}
     seed_from: str = ""  # an export whose candidates seed the islands; a relative path counts from `directory`
@@ -61,6 +69,11 @@ class ProblemSettings(Section, frozen=True):
     trials_dir: str = ""  # for checkpoints and rungs; empty: in the launcher's folder, or else in the peer's
     checkpoint_mb: Annotated[float, Meta(gt=0, le=1e12)] = 20_000.0  # for each evaluation
 
+    def __post_init__(self) -> None:
+        if (cells := math.prod(self.niches)) > limits.NICHES:
+            raise ValueError(f"niches makes {cells:,} cells; the limit is {limits.NICHES:,}")
+        msgspec.structs.force_setattr(self, "direction", next(iter(self.objectives.values()), self.direction))
+
     @property
     def is_pitch(self) -> bool:
         return self.factory == ProblemSettings().factory
@@ -82,6 +95,11 @@ class ProblemSettings(Section, frozen=True):
     def sign(self) -> float:
         """A fitness times this is a score, which is always better when higher."""
         return 1.0 if self.direction == "maximize" else -1.0
+
+    @property
+    def signs(self) -> tuple[float, ...]:
+        """One for each objective. A plain fitness has none."""
+        return tuple(1.0 if each == "maximize" else -1.0 for each in self.objectives.values())
 
 
 class IslandSettings(Section, frozen=True):
@@ -165,6 +183,8 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     earlier_run_id: str = ""  # these two are the old run's `run_id` and `without`, if that is a fork too
     earlier_without: tuple[int, ...] = ()
     restores: Restored | None = None  # if this run goes on from a backup of that one
+    objectives: Objectives = {}  # these two are the old run's
+    niches: Grid = ()
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import msgspec
 
 from evoring.model.candidate import Metrics
-from evoring.model.record import Record
+from evoring.model.record import Record, Traits
 
 WITHDRAWN = "withdrawn"
 COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, and of a `Held`
@@ -80,6 +80,7 @@ class Evaluated(msgspec.Struct, frozen=True, gc=False):
     kept: dict[int, Record]  # likewise, in order, of all but the losers
     snapshot: str = ""  # that scored them; see `Origin`
     code: str = ""  # likewise
+    traits: dict[int, Traits] = {}  # by offset from `job`, of those that have any
 
     @property
     def record(self) -> Record:

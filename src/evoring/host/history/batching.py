@@ -60,6 +60,13 @@ class Batcher:
             known.get(each[0].digest) or self._learn_lineage(each[0]) if each else id.hex()
             for id, each in zip(ids, parents, strict=True)
         ]
+        for offset, traits in output.traits.items():
+            if traits.objectives:
+                block.objectives[before + offset] = traits.objectives
+            if traits.niche:
+                block.niches[before + offset] = traits.niche
+            if traits.violation:
+                block.violations[before + offset] = traits.violation
         if output.metrics:
             block.metrics.update({before + offset: each for offset, each in output.metrics.items()})
             self._bytes += METRIC_BYTES * sum(map(len, output.metrics.values()))

@@ -32,6 +32,7 @@ def terms_of(run: Run) -> Terms:
         "run_id": run.run_id,
         "peers": run.peers,
         **_dotted("problem", msgspec.structs.asdict(run.problem)),
+        "problem.objectives": list(run.problem.objectives.items()),  # their order matters
         **_dotted("islands", msgspec.structs.asdict(run.islands)),
         **_dotted("archive", msgspec.structs.asdict(run.archive)),
         **_dotted("members", msgspec.structs.asdict(run.members)),

@@ -76,7 +76,13 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
     return replace(
         configured(old, seal.settings),
         stop=old.stop if seal.stop is None else seal.stop,
-        fork=Fork(old.run_id, sign=old.problem.sign, restores=restores),
+        fork=Fork(
+            old.run_id,
+            sign=old.problem.sign,
+            restores=restores,
+            objectives=old.problem.objectives,
+            niches=old.problem.niches,
+        ),
         **{name: getattr(fresh, name) for name in ("run_id", "secret", "api_token", "certificate", "peers")},
     )
 

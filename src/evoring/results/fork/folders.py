@@ -49,7 +49,8 @@ def run_before(run: Run) -> Run:
     """The old run, as far as is needed to read its folders. Its own file may be on another machine, or gone."""
     fork = run.fork
     earlier = Fork(fork.earlier_run_id, without=fork.earlier_without)
-    problem = replace(run.problem, direction="maximize" if fork.sign > 0 else "minimize")
+    direction = "maximize" if fork.sign > 0 else "minimize"
+    problem = replace(run.problem, direction=direction, objectives=fork.objectives, niches=fork.niches)
     run = replace(run, problem=problem, islands=replace(run.islands, population=fork.population))
     return replace(run, run_id=fork.run_id, peers=fork.peers, format_at_init=fork.format_at_init, fork=earlier)
 
