@@ -4,11 +4,13 @@ from typing import Any
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from evoring.host.folder import DATABASE
 from evoring.host.stopped import untouched
 from evoring.model.files import load_run
 from evoring.peer.membership.config import Config
+from evoring.peer.membership.totals import Account, FormerTotals, Totals
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import meta
 
@@ -27,3 +29,8 @@ def test_a_proposal_that_was_accepted_before_an_upgrade_still_gives_its_config(s
     assert run_state.agreement.accepted.number == (7, 1)
     assert removed[0] in config.by_id
     assert run_state.agreement.accepted.difference.applied_to(config) == msgspec.convert(proposed, Config)
+
+
+def test_a_config_with_a_former_member_keeps_the_digest_by_which_its_agreement_names_it():
+    config = replace(Config.of_roster(1), epoch=2, former=FormerTotals(((1, Account(Totals(7))),)))
+    assert config.version == (2, 1492690894)  # as 0.3.0 computes it

@@ -139,6 +139,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         fields[0] = [msgspec.structs.astuple(each)[:-1] if each.place == NOWHERE else each for each in self.members]
         while len(fields) > FIELDS_ALWAYS_HASHED and fields[-1] == unset[len(fields) - 1]:
             fields.pop()
+        fields = [each.as_hashed() if isinstance(each, FormerTotals) else each for each in fields]
         digest = hashlib.blake2b(msgspec.msgpack.encode(fields, order="deterministic"), digest_size=4).digest()
         return self.epoch, int.from_bytes(digest) if self.epoch else 0
 

@@ -78,6 +78,10 @@ class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
     listed: tuple[tuple[int, Account], ...] = ()  # by id, in the order of removal
     earlier: Totals = Totals()
 
+    def as_hashed(self) -> object:
+        """For a config's digest. An account of format 3 had no group, and must give the same digest as then."""
+        return [(id, account if account.group else astuple(account)[:-1]) for id, account in self.listed], self.earlier
+
     @property
     def total(self) -> Totals:
         return Totals.sum([self.earlier, *(account.totals for _, account in self.listed), *_unassigned(self.listed)])
