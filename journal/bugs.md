@@ -55,6 +55,8 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | A token that arrived while a lower one was being held was dropped with it; two peers did that in step, every 5 s | 1306869 | The holder lets go only of the one that it held |
 | An entry damaged on all three holders was not fetched from a spare copy until its audit, 5 minutes later | 1301869 | The fetch also polls the ring |
 | `max()` of nothing when no owner of a copy was up | 4121 | |
+| [An upgrade dropped the agreement](bugs/upgrade-drops-the-agreement.md), so the ring waited for a retired peer | The outside check | Configs of format 3 keep their digests |
+| [The write-ahead log kept a third of a small disk](bugs/log-takes-a-small-disk.md) | The outside check | It shrinks with the free space |
 | [A wave of notice on starved cores](bugs/wave-on-starved-cores.md) takes the majority with it | `falcon`, on 48 real peers | Open |
 
 ## Waste

@@ -299,6 +299,20 @@ async def test_a_slow_disk_puts_checkpoints_off(tmp_path, monkeypatch, quick_s, 
 
 
 @on_uvloop
+async def test_the_log_leaves_a_small_disk_to_the_database(tmp_path, monkeypatch):
+    def free_bytes():
+        return 30_000_000 - sum(file.stat().st_size for file in tmp_path.glob("peer.db*"))
+
+    usage = shutil.disk_usage(tmp_path)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage._replace(free=free_bytes()))
+    async with a_disk(tmp_path) as disk:
+        await disk.write(create)
+        for number in range(50):
+            await disk.write(put(number, 500_000))
+            assert free_bytes() > 0
+
+
+@on_uvloop
 async def test_a_note_is_written_by_itself_and_does_not_hurry_a_patient_write(tmp_path):
     async with a_disk(tmp_path) as disk:
         patient = disk.write(create, commit_delay_s=60)

@@ -11,6 +11,7 @@ files that have lost their names, and it builds on a log that the kernel has in 
 import contextlib
 import math
 import os
+import shutil
 import sqlite3
 import threading
 import time
@@ -41,6 +42,7 @@ _SETTINGS = (
 _CHECKPOINT_BYTES = 16 * 1024 * 1024
 _QUICK_COMMIT_S = 0.5  # where commits take longer, the log may grow in proportion
 _LONGEST_LOG_BYTES = 32 * _CHECKPOINT_BYTES
+_SHORTEST_LOG_BYTES = _CHECKPOINT_BYTES // 8
 _WAL_SETTINGS = (
     "journal_mode = WAL",
     "wal_autocheckpoint = 0",
@@ -151,10 +153,16 @@ class Database:
         """Call this after answering a commit, which SQLite's own checkpoints would delay.
 
         A checkpoint keeps the next commit waiting for three more syncs, so a slower disk makes fewer of them.
+        It may also grow the database by all of the log, and a log that cannot be written back never frees its room.
+        So a disk that is nearly full keeps a shorter log.
         """
         due_bytes = min(_CHECKPOINT_BYTES * max(1.0, self._commit_s / _QUICK_COMMIT_S), _LONGEST_LOG_BYTES)
-        with self._writing, contextlib.suppress(OSError):
-            if self._connection is not None and not self.loss and _size_bytes(self._log) > due_bytes:
+        with self._writing, contextlib.suppress(OSError, sqlite3.Error):
+            if self._connection is None or self.loss or (log_bytes := _size_bytes(self._log)) <= _SHORTEST_LOG_BYTES:
+                return
+            room_bytes = max(_SHORTEST_LOG_BYTES, (log_bytes + shutil.disk_usage(self._log).free) // 4)
+            if log_bytes > min(due_bytes, room_bytes):
+                self._connection.execute(f"PRAGMA journal_size_limit = {min(_CHECKPOINT_BYTES, room_bytes)}").fetchall()
                 self._checkpoint(self._connection)
 
     def _write(self, works: Sequence[Work]) -> list[Outcome]:

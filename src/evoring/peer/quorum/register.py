@@ -462,6 +462,8 @@ class Register:
             return Unsure(f"most peers' disks are empty, damaged or copies, and may lack the best. {ACCEPT_THE_LOSS}")
         if not self._meets_the_committees(members.up):
             return Unsure(f"nearly all of the peers that confirm reads are down. {BRING_BACK}")
+        if self._ctx.store.trouble or not members.is_majority(members.up - members.failing_disks):
+            return Unsure("too few peers voted; disks are full or failing, and `evoring status` names them")
         return Unsure("too few peers voted; some are still catching up after their start")
 
     def _derive(self) -> None:
