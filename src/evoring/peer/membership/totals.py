@@ -79,7 +79,7 @@ class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
     earlier: Totals = Totals()
 
     def as_hashed(self) -> object:
-        """For a config's digest. An account of format 3 had no group, and must give the same digest as then."""
+        """For a config's digest. An unset group is left out, so that stored digests from before that field hold."""
         return [(id, account if account.group else astuple(account)[:-1]) for id, account in self.listed], self.earlier
 
     @property
