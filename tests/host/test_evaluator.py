@@ -18,7 +18,7 @@ from evoring.evaluate.jobs import JobQueue
 from evoring.evaluate.parents import CACHE_BYTES
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity, problem_identity
-from evoring.evaluate.protocol import Hash
+from evoring.evaluate.protocol import DATA, Hash
 from evoring.evaluate.spool import Spool
 from evoring.model import limits
 from evoring.model.candidate import structure_id
@@ -33,7 +33,8 @@ PID = "Result(os.getpid())"
 
 @contextlib.contextmanager
 def a_pool(tmp_path, workers=1, **options):
-    processes = [WorkerProcess(settings(**options), {"EVORING_PEER": "-1"}) for _ in range(workers)]
+    environment = {"EVORING_PEER": "-1", DATA: str(tmp_path)}
+    processes = [WorkerProcess(settings(**options), environment) for _ in range(workers)]
     identities = [process.wait_until_loaded() for process in processes]
     with contextlib.closing(WorkerPool(processes, identities[0], tmp_path / "spool")) as pool:
         yield pool

@@ -21,7 +21,7 @@ _FULL = os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT), "database or disk 
 
 
 def judge(error: BaseException, raised: Raised) -> Raised:
-    if raised.infeasible or not is_a_disk_fault(error):
+    if raised.infeasible or raised.blames_machine or raised.lacks or not is_a_disk_fault(error):
         return raised
     return replace(raised, blames_machine=True, may_be_at_fault=not _disk_fails())
 

@@ -19,6 +19,7 @@ to the first results, which a newcomer fetches from the ring. These evaluations 
 """
 
 import asyncio
+import contextlib
 import enum
 import itertools
 import math
@@ -29,6 +30,7 @@ import msgspec
 
 from evoring.evaluate import clashes
 from evoring.evaluate.contents import Digests
+from evoring.evaluate.drafts import LACKS_WEIGHTS, CheckedBundles
 from evoring.evaluate.fingerprints import Fingerprints, changed, is_torn, last_states
 from evoring.evaluate.hashing import (
     BROKEN_ADVICE,
@@ -50,7 +52,7 @@ from evoring.model.candidate import Result
 from evoring.model.record import Record, seal
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.peer.orders import COMPLAINT, Evaluate, Evaluated, Failed, Held
-from evoring.peer.ports import EventLog, Network, PeerStopped
+from evoring.peer.ports import DiskError, EventLog, Network, PeerStopped
 
 TRIES = 3
 FINGERPRINTS = 64 + LATE_FILES
@@ -115,6 +117,7 @@ class Check:
         kept: tuple[Passes, Samples],
         keep: Callable[[Passes | Samples], None],
         is_applicant: bool,
+        bundles: CheckedBundles | None = None,
     ) -> None:
         """`kept` is what an earlier process gave to `keep`. The peer must use `self.network`."""
         self.has_passed = asyncio.Event()
@@ -122,6 +125,8 @@ class Check:
         self.overruns = 0
         self.pass_on: Callable[[Failed | Held], None] = lambda output: None  # the pool's way to the peer
         self._passes, self._samples = kept
+        self.bundles = bundles or CheckedBundles()
+        self.bundles.pin(self._samples.bundles())
         self._began_as = self._passes.standing
         self.network = Exchange(network, seeds, self._told)
         self._problem, self._sign, self._run = run.problem, run.problem.sign, run.reference
@@ -254,7 +259,9 @@ class Check:
         had_enough, bar = self._samples.are_enough, -math.inf if self._deviation else self._samples.bar(sign)
         self._samples.are_resumable |= is_resumable
         for offset, record in [each for each in results.kept.items() if each[1].fitness * sign > bar]:
-            self._is_saved &= not self._samples.add((record, *parents[offset]), sign, results.seconds[offset])
+            if self._samples.add((record, *parents[offset]), sign, results.seconds[offset]):
+                self._is_saved = False
+                self.bundles.pin(self._samples.bundles())
             if self._deviation:
                 self._own.add((record, *parents[offset]), sign)
         if not self._is_saved and (not had_enough or self._now() - self._saved_at > SAVE_EVERY_S):
@@ -288,6 +295,8 @@ class Check:
         found = await worker.repeat(sample, ANY_SCORE)  # without the turn, as every slot may need its own at once
         if instead and isinstance(found, Repeat):
             self._invented = (found.record,)
+        elif isinstance(found, Failed) and found.error == LACKS_WEIGHTS:
+            self._forget(sample)
         return isinstance(found, Repeat)
 
     def _latest_sample(self) -> Sample:
@@ -295,6 +304,13 @@ class Check:
             return self._invented
         order, at = self._latest
         return seal(order.ids[at], order.structures[at], (), Result(0.0)), *order.parents[at]
+
+    def _forget(self, sample: Sample) -> None:
+        """It can no longer be evaluated, which says nothing about this machine."""
+        for samples in (self._samples, self._own):
+            samples.first = [each for each in samples.first if each is not sample]
+            samples.best = [each for each in samples.best if each is not sample]
+        self._latest, self._is_saved = None, False
 
     def complain(self, failure: Failed) -> None:
         if not self.has_passed.is_set():  # there may be no member yet
@@ -421,6 +437,10 @@ class Check:
             holders = [answer.asked for answer in answers if answer.has_samples]
             if holders and (samples := await exchange.fetch(holders[-1])):
                 if len(samples.first) > len(self._samples.first):
+                    for bundle in samples.bundles():
+                        with contextlib.suppress(DiskError):
+                            await self.bundles.fetch(bundle, holders[-1], lambda count: None)
+                        self.bundles.pin(samples.bundles())
                     self._samples, self._is_saved = samples, False
                     self.save()
                 return
@@ -465,6 +485,8 @@ class Check:
         misses: list[tuple[Record, str]] = []
         for sample in samples:
             found = await self._repeats(worker, sample, scale or self._scale, insist)
+            if found is None:
+                continue
             if not found and not insist:
                 return ()
             if found and found[-1].agrees:
@@ -478,8 +500,11 @@ class Check:
             await self._refuse(_finding(*misses[0]))
         return ()
 
-    async def _repeats(self, worker: Subject, sample: Sample, scale: float, insist: bool) -> list[Repeat]:
-        """Until the last agrees with the sample or with an earlier one. Empty if it could not be evaluated."""
+    async def _repeats(self, worker: Subject, sample: Sample, scale: float, insist: bool) -> list[Repeat] | None:
+        """Until the last agrees with the sample or with an earlier one. Empty if it could not be evaluated.
+
+        None if it needs weights that are gone.
+        """
         found: list[Repeat] = []
         pause_s = FIRST_PAUSE_S
         while True:
@@ -493,6 +518,9 @@ class Check:
                 if len(found) == TRIES:
                     gives = ", ".join(repr(each.record.fitness) for each in found)
                     await self._refuse(_finding(sample[0], f"gives {gives}"))
+            elif output.error == LACKS_WEIGHTS:
+                self._forget(sample)
+                return None
             elif output.infeasible or not insist:
                 return []
             else:

@@ -1,14 +1,16 @@
 """Settles an outcome that a worker has kept back, as its inputs are new, its score is wild or it has shared a file."""
 
-from evoring.evaluate.check import Check, Subject
+from evoring.evaluate.check import Check
 from evoring.evaluate.protocol import Doubted, Raised, Resume, Scored, settled
-from evoring.peer.orders import Evaluate, Job
+from evoring.evaluate.requests import Requests
+from evoring.model.record import Record
+from evoring.peer.orders import Evaluate, Job, Parents
 
 
 class Doubts:
     """Those of one slot, which has one at a time."""
 
-    def __init__(self, check: Check | None, worker: Subject) -> None:
+    def __init__(self, check: Check | None, worker: Requests) -> None:
         self.unrepeated: Scored | None = None  # a result that waits only for the test for a clash
         self._check, self._worker = check, worker
 
@@ -20,13 +22,23 @@ class Doubts:
         assert outcome.record
         if not (self._check and isinstance(job, Evaluate)):
             return Resume(outcome.record), settled(outcome, outcome.record)
-        parents = job.parents[0]
-        record = await self._check.confirm(self._worker, (outcome.record, *parents), outcome.inputs)
+        drafts, record = self._worker.drafts, None
+        drafts.hold()
+        try:
+            record = await self._confirm(self._check, doubted, outcome, job.parents[0])
+            drafts.add(outcome.record)  # only now, as the next process would take it from the spool
+        finally:
+            drafts.release(chosen=record)
+        return Resume(record), settled(outcome, record) if record else None
+
+    async def _confirm(self, check: Check, doubted: Doubted, outcome: Scored, parents: Parents) -> Record | None:
+        assert outcome.record
+        record = await check.confirm(self._worker, (outcome.record, *parents), outcome.inputs)
         if record and doubted.shared:
             self.unrepeated = settled(outcome, record)
             try:
-                if await self._check.has_clashed(self._worker, (record, *parents), doubted.shared, outcome.seconds):
+                if await check.has_clashed(self._worker, (record, *parents), doubted.shared, outcome.seconds):
                     record = None
             finally:
                 self.unrepeated = None
-        return Resume(record), settled(outcome, record) if record else None
+        return record

@@ -67,6 +67,8 @@ class Outcomes:
             if now - self._pool.first_disk_faults.setdefault(job.ids[0], now) > CHECKPOINTS_PATIENCE_S:
                 self._pool.ended_trials.append(job.ids[0])
                 raised = replace(raised, may_be_at_fault=True)
+        if raised.lacks and self._check:
+            self._check.bundles.doubt(raised.lacks)
         self.fail(failure_of(raised))
 
     def fail(self, failure: Failed) -> None:

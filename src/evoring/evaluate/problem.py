@@ -17,6 +17,7 @@ import msgspec
 
 from evoring.evaluate.seeding import Seeded
 from evoring.evaluate.traits import measured
+from evoring.evaluate.weights import INLINE_BYTES, is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, fitness_of, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
@@ -45,6 +46,7 @@ class Parent:
     """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
 
     __slots__ = (
+        "_bundle",
         "_fitness",
         "_hex",
         "_metrics",
@@ -64,6 +66,7 @@ class Parent:
         self.lineage = body.origin.lineage if body.origin else ""
         self._hex, self._fitness = record.id.hex(), record.fitness
         self._structure = body.structure
+        self._bundle = body.bundle
         self._metrics = body.metrics
         self._origin = body.origin
         self._parents = tuple(map(bytes.hex, body.parents))
@@ -72,7 +75,7 @@ class Parent:
 
     def candidate(self) -> Candidate:
         structure, (objectives, niche, violation) = _decode_structure(self._structure), self._traits
-        return Candidate(
+        candidate = Candidate(
             self._hex,
             structure,
             self._fitness,
@@ -84,6 +87,7 @@ class Parent:
             niche,
             violation,
         )
+        return with_bundle(candidate, self._bundle) if self._bundle else candidate
 
 
 def load(settings: ProblemSettings, folder: str = "") -> Problem:
@@ -128,6 +132,8 @@ def identity_of(problem: Problem) -> dict[str, str]:
 def breed(problem: Problem, rng: Random, parents: Sequence[Parent]) -> tuple[bytes, bytes]:
     """A new structure's id and JSON."""
     structure = problem.breed(list(map(_candidate, parents)), rng) if parents else problem.random(rng)
+    if job.fault:
+        raise job.fault
     id = structure_id(structure)
     encoded = _encode_structure(structure)
     if len(encoded) > 2 * limits.STRUCTURE_BYTES:  # "1.0," takes twice the room of its canonical form
@@ -156,6 +162,8 @@ def score(
         result = problem.rescore(old)
     else:
         result = problem.evaluate(_decode_structure(structure), candidates)
+    if job.fault:
+        raise job.fault
     if not isinstance(result, Result):
         raise InvalidInput(f"evaluate must return an evoring.Result, not {reprlib.repr(result)}")
     fitness, weights, metrics, traits = result.fitness, result.weights, result.metrics, None
@@ -170,17 +178,19 @@ def score(
         weights = _weights(weights)
     if type(metrics) is not dict or metrics:
         metrics = _metrics(metrics)
-    return Checked(fitness + 0.0, weights, metrics, traits=traits)
+    files = None if result.files is None else source_of(result.files, weights)
+    return Checked(fitness + 0.0, weights, metrics, files, traits=traits)
 
 
 def sealed(id: bytes, structure: bytes, parents: Sequence[Parent], result: Checked, origin: Origin) -> Record:
     """For a result of `score`."""
     origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
+    bundle, ids = None, tuple([parent.id for parent in parents])
+    if result.files or len(result.weights) > INLINE_BYTES:
+        bundle, result = pack(result), msgspec.structs.replace(result, weights=b"")
     if parents and parents[0].id == id:
-        return seal(
-            id, structure, tuple(map(bytes.fromhex, parents[0].candidate().parents)), result, origin, result.traits
-        )
-    return seal(id, structure, tuple([parent.id for parent in parents]), result, origin, result.traits)
+        ids = tuple(map(bytes.fromhex, parents[0].candidate().parents))
+    return seal(id, structure, ids, result, origin, result.traits, bundle)
 
 
 def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: float, scale: float) -> bool:
@@ -195,10 +205,17 @@ def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: floa
         or is_close(claimed.fitness, found.fitness, tolerance, scale)
         or (
             rescore is not None
-            and bool(claimed.open().weights) == bool(found.open().weights)  # a sample may have been too large for them
-            and all(is_close(fitness_of(rescore(r.candidate())), r.fitness, tolerance, scale) for r in (claimed, found))
+            and _has_weights(claimed) == _has_weights(found)  # a sample may have been too large for them
+            and all(
+                is_close(fitness_of(rescore(Parent(r).candidate())), r.fitness, tolerance, scale)
+                for r in (claimed, found)
+            )
         )
     )
+
+
+def _has_weights(record: Record) -> bool:
+    return is_here(bundle) if (bundle := record.bundle) else bool(record.open().weights)
 
 
 def is_close(one: float, other: float, tolerance: float, scale: float = 0.0) -> bool:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.arena import Block
 from evoring.model.candidate import Metrics
-from evoring.model.record import Record, Traits
+from evoring.model.record import Bundle, Record, Traits
 from evoring.system.framing import LENGTH
 
 BATCH_S = 0.25  # the shortest time between two looks
@@ -35,6 +35,7 @@ NO_JOB = -1
 CHECK_JOB = -2
 CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeats an earlier one
 TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
+DATA = "EVORING_PEER_FOLDER"  # likewise: the peer's own folder, which has the bundles
 OUTPUT = ""  # in place of the digest of a file that the problem writes
 UNSURE = "00"  # likewise, for one that it may write unseen, or that may differ between right machines
 MISSING = "?/"  # before the name of a file that a function has tried to read, and that did not exist
@@ -247,6 +248,7 @@ class Raised(Message, frozen=True):
     blames_machine: bool = False  # like the last, no outcome of the structure
     may_be_at_fault: bool = False  # the structure, although the machine is blamed
     id: bytes = b""  # of the structure, if it was being evaluated
+    lacks: Bundle | None = None  # a parent's, which was missing or damaged, and so interrupted the job
 
 
 Request = Start | Amend | Leave | Reproduce | Invent | Hash | Resume

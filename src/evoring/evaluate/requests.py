@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from evoring.evaluate import protocol
 from evoring.evaluate.check import Check, Repeat
+from evoring.evaluate.drafts import LACKS_WEIGHTS, Drafts
 from evoring.evaluate.repeats import Repeats
 from evoring.evaluate.replies import failure_of
 from evoring.evaluate.samples import Sample
@@ -27,7 +28,8 @@ T = TypeVar("T")
 class Requests:
     """The check's `Subject`."""
 
-    def __init__(self, send: Callable[[protocol.Request], None], repeats: Repeats) -> None:
+    def __init__(self, send: Callable[[protocol.Request], None], repeats: Repeats, drafts: Drafts) -> None:
+        self.drafts = drafts
         self.asked: deque[tuple[protocol.Request, asyncio.Future[Any]]] = deque()  # a worker answers in this order
         self._send, self._repeats = send, repeats
         self._checks: set[asyncio.Task[Any]] = set()
@@ -46,7 +48,10 @@ class Requests:
         answer = await self._ask(protocol.Reproduce(sample, scale))
         if isinstance(answer, protocol.Scored) and answer.record:
             self._repeats.add(sample, answer)
+            self.drafts.add(answer.record)
             return Repeat(answer.record, answer.inputs, bool(answer.agrees))
+        if isinstance(answer, protocol.Raised) and answer.lacks:
+            return Failed(answer.job, LACKS_WEIGHTS, "", answer.seconds)
         self._repeats.add(sample, failure := answer if isinstance(answer, Failed) else failure_of(answer))
         return failure
 

@@ -13,12 +13,13 @@ import msgspec
 
 from evoring.evaluate.culprits import Attempts
 from evoring.model.candidate import Result
-from evoring.model.record import Record, seal
+from evoring.model.record import Bundle, Record, seal
 from evoring.peer.ports import Network
 
 FIRST = 2
 BEST = 3
 SAMPLE_BYTES = 12_000_000  # so that all of them fit one message
+PINNED_BYTES = 200_000_000  # of one sample's bundles. A larger sample is of use only while the peer has them anyway
 FETCH_S = 10.0
 MARK = b"\xc1"  # begins no MessagePack value, and so no message of the peer's
 
@@ -37,6 +38,11 @@ class Samples(msgspec.Struct, array_like=True):
     def are_enough(self) -> bool:
         return len(self.first) >= FIRST
 
+    def bundles(self) -> list[Bundle]:
+        """Those that are kept for them."""
+        small = (sample for sample in (*self.first, *self.best) if _bundled_bytes(sample) <= PINNED_BYTES)
+        return list(dict.fromkeys(bundle for sample in small for record in sample if (bundle := record.bundle)))
+
     def bar(self, sign: float) -> float:
         """Only a higher score is kept."""
         return self.best[-1][0].fitness * sign if len(self.best) == BEST else -math.inf
@@ -51,13 +57,18 @@ class Samples(msgspec.Struct, array_like=True):
         if is_known or _size(sample) > SAMPLE_BYTES:
             return False
         self.seconds = self.seconds or seconds
-        self.first = [*self.first, sample][:FIRST]
+        if _bundled_bytes(sample[1:]) == 0 or _bundled_bytes(sample) <= PINNED_BYTES:
+            self.first = [*self.first, sample][:FIRST]
         self.best = sorted([*self.best, sample], key=lambda each: -each[0].fitness * sign)[:BEST]
         return True
 
 
 def _size(sample: Sample) -> int:
     return sum(len(record.body) for record in sample)
+
+
+def _bundled_bytes(sample: Sample) -> int:
+    return sum(bundle.size for record in sample if (bundle := record.bundle))
 
 
 def _without_weights(record: Record) -> Record:

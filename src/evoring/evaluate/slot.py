@@ -16,6 +16,7 @@ from evoring.evaluate.check import Check
 from evoring.evaluate.child import WorkerProcess, cannot_load
 from evoring.evaluate.common import Common
 from evoring.evaluate.doubts import Doubts
+from evoring.evaluate.drafts import Drafts
 from evoring.evaluate.outcomes import Outcomes
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.requests import Requests
@@ -26,6 +27,7 @@ from evoring.evaluate.verdicts import FIRST_PAUSE_S
 from evoring.model.errors import InvalidInput
 from evoring.model.views import InFlight
 from evoring.peer.orders import WITHDRAWN, Breed, Evaluate, Failed
+from evoring.peer.ports import Bundles
 from evoring.peer.waiting import resolve, within
 from evoring.system.background import spawn
 
@@ -48,7 +50,7 @@ class Slot:
         self._server = loaded.server
         self._pool, self._queue, self._check = pool, pool.queue, pool.check
         self._has_notice = self._has_folders = False
-        self.requests = Requests(self._ask, pool.repeats)
+        self.requests = Requests(self._ask, pool.repeats, Drafts(pool.check.bundles if pool.check else Bundles()))
         self.outcomes = Outcomes(pool, self._has_made_folders, self._amend, self._run_control)
         self._verdicts, self._doubts = self.outcomes.verdicts, Doubts(pool.check, self.requests)
         self._rows = pool.queue.arena.put(bytes(BLOCK_BYTES))

@@ -180,7 +180,7 @@ class Trials:
         global _worker
         _worker = self
         self.settings, self.shared = settings, protocol.trial_fields(words)
-        self.provenance, self.was_signalled = Provenance(inputs, self._show_life), False
+        self.provenance, self.was_signalled = Provenance(inputs, self.show_life), False
         self._pid = os.getpid()
         self._false_alarm_at = -math.inf  # the last signal that no notice followed
         self._loading_programs = _ended_programs()
@@ -210,7 +210,7 @@ class Trials:
     def fail(self, error: BaseException, keep: bool) -> BaseException:
         return self._close(error, keep) or error
 
-    def _show_life(self) -> None:
+    def show_life(self) -> None:
         self.shared.reports += 1
 
     def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
@@ -234,7 +234,7 @@ class Trials:
         began = time.monotonic()
         notice_s = max(wait_s, min(NOTICE_S, NOTICE_SHARE * (began - self._false_alarm_at)))
         while not self.shared.deadline and time.monotonic() < began + (notice_s if self.was_signalled else wait_s):
-            self._show_life()  # this wait is no part of the timeout
+            self.show_life()  # this wait is no part of the timeout
             time.sleep(PROGRAM_S / 10)
         if self.was_signalled:
             self._false_alarm_at = time.monotonic()

@@ -13,7 +13,7 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
-from evoring.evaluate import blame, problem, protocol
+from evoring.evaluate import blame, problem, protocol, weights
 from evoring.evaluate.channel import Channel, Taker
 from evoring.evaluate.inputs import Fingerprints, Inputs
 from evoring.evaluate.leaks import LeakWatch
@@ -58,6 +58,7 @@ class Worker:
         self._previous = 0
         self._has_started, inputs.on_output = False, self._tell_output
         self._trials = Trials(settings, channel.words, inputs)
+        weights.job.show_life = self._trials.show_life
         self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
         self._surroundings = Surroundings()
         self._surroundings.keep_what_imports_set()
@@ -143,6 +144,8 @@ class Worker:
         if self._channel.is_fork:
             os._exit(1)
         self._channel.words[RUNNING_JOB] = NO_JOB
+        if weights.job.has_used_any:
+            weights.job.end()
         files = self._inputs.tidy(has_failed=self._is_spent)
         if (changed := self._surroundings.restore()) or files or self._undone:
             changed.update(os.fsencode(f"/{name}") for name in files)
@@ -256,7 +259,7 @@ class Worker:
                 inputs = inputs or self._inputs.fingerprints()
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
-                keep = keep or blame.is_a_disk_fault(error)
+                keep = keep or bool(weights.job.fault) or blame.is_a_disk_fault(error)
                 raised = blame.judge(error, self._raised(job, trials.fail(error, keep), began, self._previous))
                 raised = msgspec.structs.replace(raised, id=id)
             trials.subject = None
@@ -367,6 +370,9 @@ class Worker:
 
     def _raised(self, job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
         seconds = time.monotonic() - began
+        if weights.job.fault:
+            self._is_spent = True
+            return weights.job.outcome(job, seconds, previous)
         if isinstance(error, Pruned):
             line, is_interrupted = problem.describe(error)[0].removeprefix("Pruned: "), isinstance(error, Interrupted)
             return protocol.Raised(job, line, "", seconds, True, previous, error.last_report or {}, is_interrupted)

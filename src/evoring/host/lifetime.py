@@ -108,7 +108,7 @@ class Lifetime:
             await _first_of(self._open_storage(disk, bundles), self._told_to_exit.wait())
             if self._told_to_exit.is_set():
                 return False
-            check, pool, culprits = await self._open_evaluators(network, held)
+            check, pool, culprits = await self._open_evaluators(network, bundles, held)
             history = HistoryLog(folder.path / HISTORY, HISTORY_COPIES * self._run.history.disk_mb * 1e6)
             held.callback(history.close)
             # The ring gives one id to each seat, so no two live peers may share one.
@@ -147,14 +147,14 @@ class Lifetime:
         self._told_to_exit.set()
 
     async def _open_evaluators(
-        self, network: SocketNetwork, held: contextlib.AsyncExitStack
+        self, network: SocketNetwork, bundles: FileBundles, held: contextlib.AsyncExitStack
     ) -> tuple[Check, WorkerPool, Culprits]:
         folder = self._setup.folder
         memory = Memory(folder.path)
         held.callback(memory.close)
         is_applicant = folder.peer is None or (folder.is_fresh and folder.peer >= self._run.peers)
         kept = await asyncio.to_thread(memory.read)
-        check = Check(self._run, network, self._options.join, self._log, kept, memory.keep, is_applicant)
+        check = Check(self._run, network, self._options.join, self._log, kept, memory.keep, is_applicant, bundles)
         held.callback(check.save)
         culprits = Culprits(await asyncio.to_thread(recall, folder.path, Attempts), memory.keep, memory.written)
         check.network.hear = culprits.hear

@@ -74,6 +74,7 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
     environment = workspace.environment | {
         "EVORING_PEER": str(-1 if folder.peer is None else folder.peer),
         "EVORING_PEER_PID": str(os.getpid()),
+        protocol.DATA: str(folder.path),
         protocol.TRIALS: str(trials),
     }
     relay = Relay()

@@ -4,6 +4,7 @@ import hashlib
 import math
 import os
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from random import Random
 from typing import Any, Protocol, TypeAlias
 
@@ -73,6 +74,7 @@ class Candidate(msgspec.Struct, frozen=True):
     objectives: tuple[float, ...] = ()  # if the search has several; the first is the fitness
     niche: tuple[int, ...] = ()
     violation: float = 0.0
+    files: Path | None = None  # if its result had them: a read-only copy, which lasts until the problem returns
 
 
 class Problem(Protocol):

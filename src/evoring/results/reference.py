@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import tempfile
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
@@ -25,15 +26,15 @@ WEIGHTS_BYTES = 256_000
 
 def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None) -> Run:
     """Raises InvalidInput if the problem cannot be loaded, or is noisy and does not say so."""
-    with closing(Workspace(run)) as workspace:
-        run = asyncio.run(_with_reference(run, workspace))
+    with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
+        run = asyncio.run(_with_reference(run, workspace, data))
         for line in inputs_in_words(run, workspace.written()):
             tell(line)
     return run
 
 
-async def _with_reference(run: Run, workspace: Workspace) -> Run:
-    async with one_evaluator(run.problem, workspace) as (pool, process):
+async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
+    async with one_evaluator(run.problem, workspace, data) as (pool, process):
         run = replace(run, identity=process.loaded.identity)
         hashed = await pool.first_worker.hash(Hash())  # now, as the worker may be busy for hours
         outputs, is_slow = await _some_outputs(pool)
@@ -54,7 +55,8 @@ async def _with_reference(run: Run, workspace: Workspace) -> Run:
         )
     reference, body = replace(reference, seconds=result.seconds[0]), result.record.open()
     weights = body.weights if process.loaded.rescores else b""
-    if not run.problem.noisy and await _repeats(run.problem, workspace, result) and len(weights) <= WEIGHTS_BYTES:
+    fits = len(weights) <= WEIGHTS_BYTES and not (body.bundle and process.loaded.rescores)
+    if not run.problem.noisy and await _repeats(run.problem, workspace, data, result) and fits:
         structure = body.structure.decode()
         reference = replace(reference, structure=structure, fitness=result.record.fitness, weights=weights)
     return replace(run, reference=reference)
@@ -76,10 +78,10 @@ async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
     return outputs, True
 
 
-async def _repeats(settings: ProblemSettings, workspace: Workspace, result: Evaluated) -> bool:
+async def _repeats(settings: ProblemSettings, workspace: Workspace, data: str, result: Evaluated) -> bool:
     """In another process, as every peer will. False if there is no telling."""
     record, scores = result.record, []
-    async with one_evaluator(settings, workspace) as (pool, _):
+    async with one_evaluator(settings, workspace, data) as (pool, _):
         for _attempt in range(TRIES - 1):
             try:
                 async with asyncio.timeout(1 + 3 * result.seconds[0] + QUICK_S * STRUCTURES):

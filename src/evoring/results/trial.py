@@ -18,12 +18,13 @@ from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.contents import some_of
 from evoring.evaluate.names import HIDDEN
 from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.protocol import OUTPUT, SCRATCH, UNSURE, Hash, Hashed
+from evoring.evaluate.protocol import DATA, OUTPUT, SCRATCH, UNSURE, Hash, Hashed
 from evoring.evaluate.workspace import WRITTEN, Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings, Reference, Run
 from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+from evoring.system.bundles.format import BUNDLES, DRAFT, path_of, read_head
 
 NAMES_ADVISED = 20
 _REPEATS = 2  # of random structures, and as many of bred ones
@@ -55,12 +56,14 @@ class _Step(msgspec.Struct):
     record: Record
 
 
-async def _try_problem(run: Run, workspace: Workspace, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
+async def _try_problem(
+    run: Run, workspace: Workspace, data: str, count: int, seed: int, show: Callable[[Attempt], None]
+) -> Trial:
     rng, numbers, began = Random(seed), itertools.count(), time.monotonic()
     attempts: list[Attempt] = []
     steps: list[_Step] = []
     settings, memory_bytes = run.problem, 0
-    async with one_evaluator(settings, workspace) as (pool, _):
+    async with one_evaluator(settings, workspace, data) as (pool, _):
         load_s = time.monotonic() - began
         for index in range(count):
             chosen = rng.sample(steps * (1 + (len(steps) == 1)), 2) if steps and 2 * index >= count else []
@@ -73,10 +76,10 @@ async def _try_problem(run: Run, workspace: Workspace, count: int, seed: int, sh
             memory_bytes = max(memory_bytes, peak_memory(pool.first_pid))
             show(attempts[-1])
         run = replace(run, reference=reference_from(await pool.first_worker.hash(Hash())))
-    async with one_evaluator(settings, workspace) as (pool, _):
+    async with one_evaluator(settings, workspace, data) as (pool, _):
         for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
             for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
-                step.attempt.differences = await _differences(pool, step)
+                step.attempt.differences = await _differences(pool, step, data)
     return Trial(load_s, memory_bytes, attempts, list(inputs_in_words(run, workspace.written())))
 
 
@@ -97,7 +100,7 @@ async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int
     return None
 
 
-async def _differences(pool: WorkerPool, step: _Step) -> list[str]:
+async def _differences(pool: WorkerPool, step: _Step, data: str) -> list[str]:
     differences = []
     bred = await do(pool, step.breeding)
     if not (isinstance(bred, Bred) and bred.ids[0] == step.record.id):
@@ -107,9 +110,16 @@ async def _differences(pool: WorkerPool, step: _Step) -> list[str]:
         differences.append("the second evaluation failed")
     elif again.record.fitness != step.record.fitness:
         differences.append(f"the fitness was {step.record.fitness!r}, then {again.record.fitness!r}")
-    elif again.record.open().weights != step.record.open().weights:
+    elif _weights_or_hashes(again.record, data) != _weights_or_hashes(step.record, data):
         differences.append("the weights differ")
     return differences
+
+
+def _weights_or_hashes(record: Record, data: str) -> bytes:
+    if (bundle := record.bundle) is None:
+        return record.open().weights
+    with path_of(Path(data, BUNDLES), bundle.name, DRAFT).open("rb") as file:
+        return read_head(file, bundle).hashes
 
 
 async def do(pool: WorkerPool, job: Job) -> Output:
@@ -121,11 +131,12 @@ async def do(pool: WorkerPool, job: Job) -> Output:
 
 @asynccontextmanager
 async def one_evaluator(
-    settings: ProblemSettings, workspace: Workspace
+    settings: ProblemSettings, workspace: Workspace, data: str = ""
 ) -> AsyncIterator[tuple[WorkerPool, WorkerProcess]]:
+    """Evaluators that get the same `data` folder share their bundles."""
     with (
         tempfile.TemporaryDirectory() as spool,
-        closing(WorkerProcess(settings, workspace.environment | {SCRATCH: spool})) as process,
+        closing(WorkerProcess(settings, workspace.environment | {SCRATCH: spool, DATA: data})) as process,
     ):
         identity = process.wait_until_loaded()
         with closing(WorkerPool([process], identity, Path(spool))) as pool:
@@ -133,8 +144,8 @@ async def one_evaluator(
 
 
 def run_trial(run: Run, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
-    with closing(Workspace(run)) as workspace:
-        return asyncio.run(_try_problem(run, workspace, count, seed, show))
+    with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
+        return asyncio.run(_try_problem(run, workspace, data, count, seed, show))
 
 
 def reference_from(hashed: Hashed) -> Reference:

@@ -15,11 +15,12 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from evoring.evaluate.drafts import CheckedBundles
 from evoring.host.bundles.shelf import Shelf
 from evoring.host.bundles.transfer import Carrier, Doubt, Download, Interrupted
 from evoring.host.network.transport import SocketNetwork
 from evoring.model.record import Bundle
-from evoring.peer.ports import Bundles, DiskError
+from evoring.peer.ports import DiskError
 from evoring.system.background import spawn
 from evoring.system.bundles.format import DRAFT, BundleDamaged, path_of
 
@@ -29,17 +30,18 @@ Turn = asyncio.Task[DiskError | None]
 DISK_THREADS = 16  # beside those of fetches, which the protocol bounds
 
 
-class FileBundles(Bundles):
+class FileBundles(CheckedBundles):
     """Await `open` first."""
 
     def __init__(self, folder: Path, network: SocketNetwork) -> None:
         self.folder = folder
         self._shelf = Shelf(folder)
-        self._carrier = Carrier(network, folder, self.has, self.doubt)
+        self._carrier = Carrier(network, folder, lambda name: self.has(name) or name in self._pinned, self.doubt)
         self._lost: Callable[[bytes], None] = lambda name: None
         self._whole: set[bytes] = set()
         self._left: set[bytes] | None = None  # the drafts of earlier processes, once the folder has been read
         self._offered: set[bytes] = set()  # to `adopt`, which has not succeeded
+        self._pinned: set[bytes] = set()
         self._doubted: set[bytes] = set()
         self._deleting = Counter[bytes]()
         self._turns: dict[bytes, Turn] = {}  # the last for each name
@@ -106,10 +108,14 @@ class FileBundles(Bundles):
         return self.has(bundle.name)
 
     def doubt(self, bundle: Bundle) -> None:
-        """Some reader could not use it. Only this peer's own reading decides whether it is lost."""
         if self.has(bundle.name) and bundle.name not in self._doubted:
             self._doubted.add(bundle.name)
             spawn(self.verify(bundle)).add_done_callback(lambda _: self._doubted.discard(bundle.name))
+
+    def pin(self, bundles: Collection[Bundle]) -> None:
+        if (names := {bundle.name for bundle in bundles}) or self._pinned:
+            self._in_turn({b"pins", *(names - self._pinned)}, partial(self._shelf.pin, names))
+            self._pinned = names
 
     def discard(self, names: Collection[bytes]) -> None:
         if not (gone := set(names)):

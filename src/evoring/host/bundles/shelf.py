@@ -1,10 +1,10 @@
 """A peer's folder of bundles. Every call blocks, and may raise OSError. No two at once concern the same name."""
 
 import contextlib
-import errno
 import fcntl
 import os
 import re
+import shutil
 from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -12,10 +12,19 @@ from pathlib import Path
 from evoring.model.record import Bundle
 from evoring.model.syncing import sync
 from evoring.system.bundles import format
-from evoring.system.bundles.format import DRAFT, PARTIAL, WRITING, BundleDamaged, Stream, path_of
+from evoring.system.bundles.format import (
+    DRAFT,
+    LOST,
+    PARTIAL,
+    PINNED,
+    UNPACKED,
+    WRITING,
+    BundleDamaged,
+    Stream,
+    path_of,
+)
 
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
-_LOST = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # any other error says nothing about the file
 
 
 class Shelf:
@@ -23,17 +32,18 @@ class Shelf:
         self.folder = folder
 
     def survey(self) -> list[tuple[bytes, str, int]]:
-        """Each file's name, suffix and size. It deletes what writers left as they died."""
+        """Each file's name, suffix and size. It deletes what workers left as they died."""
         found = []
         with contextlib.suppress(FileNotFoundError), os.scandir(self.folder) as entries:
             for entry in entries:
                 with contextlib.suppress(FileNotFoundError):
                     if match := _FILE.fullmatch(entry.name):
                         found.append((bytes.fromhex(match[1]), match[2], entry.stat().st_size))
-                    elif entry.name.endswith(WRITING) and entry.stat().st_size:  # an empty one may not be locked yet
-                        with contextlib.suppress(OSError), open(entry, "r+b") as file:
-                            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                            os.unlink(entry)
+                    elif entry.name.endswith(WRITING) and _is_abandoned(Path(entry)):
+                        os.unlink(entry)
+                    elif entry.name.endswith(UNPACKED) and _is_abandoned(Path(entry, "lock")):
+                        shutil.rmtree(Path(entry, "files"), ignore_errors=True)
+                        shutil.rmtree(entry, ignore_errors=True)
         return found
 
     def recover(self) -> list[tuple[bytes, str, int]]:
@@ -82,12 +92,30 @@ class Shelf:
                 format.append(file, chunk)
         _settle(path)
 
+    def pin(self, names: Iterable[bytes]) -> None:
+        pins = {path_of(self.folder, name, PINNED) for name in names}
+        for pin in pins:
+            for suffix in (DRAFT, ""):
+                with contextlib.suppress(FileNotFoundError, FileExistsError):
+                    pin.hardlink_to(pin.with_suffix(suffix))
+        for pin in set(self.folder.glob(f"*{PINNED}")) - pins:
+            pin.unlink()
+
     def delete(self, names: Iterable[bytes]) -> None:
         """What cannot be deleted now is in the next survey."""
         for name in names:
             for suffix in ("", DRAFT, PARTIAL):
                 with contextlib.suppress(OSError):
                     path_of(self.folder, name, suffix).unlink()
+
+
+def _is_abandoned(path: Path) -> bool:
+    """Its user locks it, and only then writes to it."""
+    with contextlib.suppress(OSError), path.open("r+b") as file:
+        if file.read(1):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+    return False
 
 
 def _settle(path: Path) -> None:
@@ -110,7 +138,7 @@ def _is_sound(path: Path, bundle: Bundle) -> bool:
     except BundleDamaged:
         return False
     except OSError as error:
-        if error.errno not in _LOST:
+        if error.errno not in LOST:
             raise
         return False
     return True

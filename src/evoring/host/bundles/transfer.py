@@ -7,6 +7,7 @@ it stalls, the receiver asks for one part after another by the network's reliabl
 
 import asyncio
 import contextlib
+import io
 import itertools
 import os
 import queue
@@ -26,7 +27,7 @@ from evoring.host.network.sender import GIVES_UP_S, RETRIES_TCP_S
 from evoring.host.network.transport import BUNDLE_MARK, SocketNetwork
 from evoring.model.record import Bundle
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, SHORT_PAYLOAD_BYTES
-from evoring.system.bundles.format import path_of
+from evoring.system.bundles.format import open_any
 from evoring.system.framing import LENGTH
 
 FRAME_BYTES = 512 * 1024
@@ -123,7 +124,7 @@ class Carrier:
     def _parts(self, ask: Ask, size: int) -> Iterator[bytes]:
         """Nothing if the bundle is not had. Otherwise the last is empty: the file has ended, or cannot be read."""
         if self._has(ask.name):
-            with contextlib.suppress(OSError), path_of(self._folder, ask.name).open("rb", buffering=0) as file:
+            with contextlib.suppress(OSError), open_any(self._folder, ask.name) or io.BytesIO() as file:
                 file.seek(ask.offset)
                 yield from iter(lambda: file.read(size), b"")
             yield b""

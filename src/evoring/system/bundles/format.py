@@ -7,13 +7,14 @@ or a network alike. The head also has a random salt: no two results share a name
 A file that is named by the hex digits alone is whole and synced.
 """
 
+import contextlib
 import errno
 import fcntl
 import hashlib
 import os
 import shutil
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple, Protocol
 
@@ -23,6 +24,8 @@ from evoring.model.record import Bundle
 
 BUNDLES = "bundles"  # in a peer's folder
 WRITING, DRAFT, PARTIAL = ".writing", ".draft", ".partial"  # a writer's; whole but not synced; the start of one
+PINNED, UNPACKED = ".pinned", ".unpacked"  # a second link to one; a folder with a `lock` and one job's `files`
+LOST = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # any other error says nothing about the file
 CHUNK_BYTES = 1024 * 1024
 FLUSH_BYTES = 8 * CHUNK_BYTES
 SPARE_BYTES = 16 * CHUNK_BYTES  # of the disk, which are left to the database
@@ -48,6 +51,11 @@ class Head(NamedTuple):
     encoded: bytes
     list_bytes: int
 
+    @property
+    def hashes(self) -> bytes:
+        """They are equal for bundles of equal content."""
+        return self.encoded[_FIELDS.size :]
+
     def chunks(self, stream: Stream, first: int = 0) -> Iterator[bytes]:
         """The stream stands at chunk `first`. Raises BundleDamaged in place of a wrong chunk."""
         size = self.list_bytes + self.bundle.size
@@ -60,6 +68,14 @@ class Head(NamedTuple):
 
 def path_of(folder: Path, name: bytes, suffix: str = "") -> Path:
     return folder / (name.hex() + suffix)
+
+
+def open_any(folder: Path, name: bytes, spell: Callable[[Path], str] = str) -> BinaryIO | None:
+    """A whole one, synced or not. A draft comes first, as it may get its final name at any moment."""
+    for suffix in (DRAFT, "", PINNED):
+        with contextlib.suppress(FileNotFoundError):
+            return open(spell(path_of(folder, name, suffix)), "rb")
+    return None
 
 
 def read_head(stream: Stream, bundle: Bundle) -> Head:
@@ -79,7 +95,13 @@ def checked(stream: Stream, bundle: Bundle) -> Iterator[bytes]:
     yield from head.chunks(stream)
 
 
-def write_draft(folder: Path, list_bytes: int, size: int, chunks: Iterable[bytes | memoryview]) -> Bundle:
+def write_draft(
+    folder: Path,
+    list_bytes: int,
+    size: int,
+    chunks: Iterable[bytes | memoryview],
+    on_chunk: Callable[[], None] = lambda: None,
+) -> Bundle:
     """Makes the folder, but none above it. A failure leaves no file, and the lock shows that the writer lives."""
     require_room(folder, list_bytes + size)
     salt = os.urandom(16)
@@ -91,6 +113,7 @@ def write_draft(folder: Path, list_bytes: int, size: int, chunks: Iterable[bytes
             for chunk in chunks:
                 head += _hash(chunk)
                 append(file, chunk)
+                on_chunk()
             file.seek(0)
             file.write(head)
             file.flush()

@@ -5,7 +5,7 @@ InvalidInput blames what the user gave, BundleDamaged the bundle, and OSError th
 
 import io
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from evoring.model.errors import InvalidInput
@@ -30,9 +30,9 @@ class Source:
     def __fspath__(self) -> str:
         return os.fsdecode(self._root)
 
-    def pack(self, folder: Path) -> Bundle:
+    def pack(self, folder: Path, on_chunk: Callable[[], None] = lambda: None) -> Bundle:
         """As a draft in that folder."""
-        return write_draft(folder, len(self._list), size_of(self._entries), self._chunks())
+        return write_draft(folder, len(self._list), size_of(self._entries), self._chunks(), on_chunk)
 
     def _chunks(self) -> Iterator[bytes]:
         whole = len(self._list) - len(self._list) % CHUNK_BYTES
@@ -48,10 +48,11 @@ class Source:
             yield b"".join(parts)
 
 
-def pack_weights(folder: Path, weights: bytes) -> Bundle:
+def pack_weights(folder: Path, weights: bytes, on_chunk: Callable[[], None] = lambda: None) -> Bundle:
     """As a draft in that folder."""
     view = memoryview(weights)
-    return write_draft(folder, 0, len(view), (view[at : at + CHUNK_BYTES] for at in range(0, len(view), CHUNK_BYTES)))
+    chunks = (view[at : at + CHUNK_BYTES] for at in range(0, len(view), CHUNK_BYTES))
+    return write_draft(folder, 0, len(view), chunks, on_chunk)
 
 
 class Reader:
@@ -83,18 +84,15 @@ def read_weights(stream: Stream, bundle: Bundle) -> bytes:
 def unpack(stream: Stream, bundle: Bundle, target: Path, *, is_read_only: bool = False) -> None:
     """Fills an empty folder, and syncs nothing. After a failure the caller deletes the folder."""
     reader, root = Reader(stream, bundle), os.fsencode(target)
-    folders, mask = [root], 0o555 if is_read_only else 0o777
+    mask = 0o555 if is_read_only else 0o777  # for files alone, or neither the folder nor a copy could be deleted
     for entry in reader.entries:
         path = os.path.join(root, entry.path)
         if entry.size is None:
             os.mkdir(path)
-            folders.append(path)
         else:
             mode = mask & (0o777 if entry.is_executable else 0o666)
             with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
                 file.writelines(reader.take(entry.size))
-    for path in folders if is_read_only else ():
-        os.chmod(path, mask)
 
 
 def _read(path: bytes, size: int, first_bytes: int) -> Iterator[bytes]:
