@@ -32,6 +32,7 @@ class Member(msgspec.Struct, gc=False):
     fitness: float
     lineage: int
     structure: bytes
+    traits = None
 
 
 class Peer(Protocol):

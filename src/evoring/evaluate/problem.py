@@ -106,6 +106,8 @@ def load(settings: ProblemSettings, folder: str = "") -> Problem:
     problem: Problem = factory(**settings.options)
     if missing := [name for name in ("random", "breed", "evaluate") if not callable(getattr(problem, name, None))]:
         raise InvalidInput(f"it lacks {', '.join(missing)}; a problem has the methods random, breed and evaluate")
+    if hasattr(type(problem), "use_settings"):
+        problem.use_settings(settings)  # type: ignore[attr-defined]
     if settings.seed_from:
         return Seeded(problem, Path(settings.seed_from))
     return problem

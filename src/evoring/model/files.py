@@ -1,6 +1,7 @@
 """Reading and writing the TOML files: a search, and the run that is made from it."""
 
 import codecs
+import math
 import os
 import re
 import tempfile
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from evoring.migrate.documents import upgrade_run, upgrade_search
 from evoring.model.checks import convert
 from evoring.model.errors import InvalidInput
-from evoring.model.search import RUN_FORMAT, IslandSettings, Run, Search
+from evoring.model.search import RUN_FORMAT, IslandSettings, ProblemSettings, Run, Search
 from evoring.model.syncing import sync_name
 
 T = TypeVar("T")
@@ -25,6 +26,16 @@ FILE_BYTES = 4 * 1024 * 1024
 FUNCTION_FACTORY = "evoring:FunctionProblem"
 # Its defaults: it breeds from a model of a whole island, which must be fresh.
 FUNCTION_ISLANDS = {"population": 96, "founders": 24, "parents": 98, "lookahead": 2}
+MOST_CELLS_ON_AN_ISLAND = 4096
+
+
+def function_islands(problem: ProblemSettings) -> dict[str, int]:
+    """A front needs one island. Niches need a place for each cell, and alone they need no model."""
+    has_front = len(problem.objectives) > 1
+    if not (has_front or problem.niches):
+        return FUNCTION_ISLANDS
+    population = FUNCTION_ISLANDS["population"] + min(math.prod(problem.niches or [0]), MOST_CELLS_ON_AN_ISLAND)
+    return FUNCTION_ISLANDS | {"count": 1, "population": population} | ({} if has_front else {"parents": 2})
 
 
 def load_toml(path: Path, schema: type[T]) -> T:
@@ -46,7 +57,9 @@ def load_search(path: Path) -> Search:
     if document.get("problem", {}).get("direction", search.problem.direction) != search.problem.direction:
         raise InvalidInput(f"{path}: problem.direction contradicts the first of problem.objectives; delete it")
     if search.problem.factory == FUNCTION_FACTORY:
-        search = replace(search, islands=IslandSettings(**FUNCTION_ISLANDS | document.get("islands", {})))
+        search = replace(
+            search, islands=IslandSettings(**function_islands(search.problem) | document.get("islands", {}))
+        )
     folder = path.absolute().parent / search.problem.directory
     if not folder.is_dir():
         raise InvalidInput(f"{path}: problem.directory is {folder}, which is not a folder")

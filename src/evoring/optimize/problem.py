@@ -13,10 +13,12 @@ from evoring.evaluate import sharing, trial
 from evoring.evaluate.devices import SLOT
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.mutations import Mutations
-from evoring.optimize.operators import Operators
 from evoring.optimize.space import Space
+from evoring.optimize.surrogate import Array
+from evoring.optimize.tradeoffs import TradeOffs, losses_of
 
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
@@ -33,12 +35,16 @@ class FunctionProblem:
         if not callable(self._function):
             raise InvalidInput(f"{function} is not a function")
         self._encoding = Encoding(_named(space))
-        self._operators = Operators(self._encoding.axes)
+        self._operators = TradeOffs(self._encoding.axes)
+        self._signs: tuple[float, ...] = ()
         self._points: dict[str, bytes] = {}  # of recent parents, by id
         self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
         self.is_spent = False  # an evaluation has changed an object of the space, so this worker must be replaced
         self.identity = {"version": str(version), **self._encoding.description}
+
+    def use_settings(self, settings: ProblemSettings) -> None:
+        self._signs = settings.signs
 
     @np.errstate(all="ignore")  # the caller may have made an underflow an error
     def random(self, rng: Random) -> Structure:
@@ -48,15 +54,15 @@ class FunctionProblem:
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
         if point := self._from_rungs(rng):
             return self._encoding.decode(point)
-        members = parents[2:] or parents  # the best first, which also tells the direction
-        points = np.frombuffer(b"".join([self._points.get(each.id) or self._point(each) for each in members]))
-        losses = np.array([member.fitness for member in members])
-        losses *= 1 if losses[0] <= losses[-1] else -1
+        members = parents[2:] or parents  # the best first
+        if (members[0].objectives or members[0].niche) and not members[0].violation:
+            return self._encoding.decode(self._trade_off(parents, np.random.default_rng(rng.getrandbits(64))).tolist())
+        points, losses = self._points_of(members), losses_of(members)
         slot = int(os.environ.get(SLOT, 0)) % len(self._children)
         is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
         self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
         operator = self._operators.choose if is_early and rng.random() < MODEL_SHARE else self._operators.breed
-        child = operator(points.reshape(len(members), -1), losses, np.random.default_rng(rng.getrandbits(64)))
+        child = operator(points, losses, np.random.default_rng(rng.getrandbits(64)))
         return self._encoding.decode(child.tolist())
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
@@ -68,6 +74,19 @@ class FunctionProblem:
             return result_of(self._function(self._encoding.value(structure)))
         finally:
             self.is_spent = self._mutations.has_changed(objects)
+
+    def _trade_off(self, parents: Sequence[Candidate], rng: np.random.Generator) -> Array:
+        """A search with both a front and niches breeds for each in turn."""
+        members = parents[2:] or parents
+        if not members[0].objectives or (members[0].niche and rng.random() < 0.5):
+            return self._operators.for_niches(self._points_of(parents[:2]), rng)
+        losses = -np.array([each.objectives for each in members]) * self._signs
+        violations = np.array([each.violation for each in members])
+        return self._operators.for_front(self._points_of(members), losses, violations, rng)
+
+    def _points_of(self, members: Sequence[Candidate]) -> Array:
+        points = np.frombuffer(b"".join([self._points.get(each.id) or self._point(each) for each in members]))
+        return points.reshape(len(members), -1)
 
     def _from_rungs(self, rng: Random) -> list[float] | None:
         """Most evaluations of a search that prunes reach no island, and only the rungs know of them."""

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.surroundings import Surroundings
 from evoring.model import errors
-from evoring.model.candidate import Candidate
+from evoring.model.candidate import Candidate, fitness_of
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.optimize import forking, shipping
 from evoring.optimize.doubts import LOOK_S, Doubt, Doubts
@@ -115,7 +115,7 @@ class Running:
 
         surroundings = Surroundings()
         try:
-            fitness = float(result_of(self._task.function(value)).fitness)
+            fitness = fitness_of(result_of(self._task.function(value)))
         except Exception:
             return None
         finally:

@@ -30,16 +30,21 @@ class Surrogate(NamedTuple):
 
 def fit(members: Array, losses: Array) -> Surrogate:
     """The losses must not all be equal."""
-    size, axes = members.shape
+    size = len(members)
     targets = losses / np.abs(losses).max()  # first, or the squares could overflow
     targets = (targets - targets.mean()) / targets.std()
     models = []
-    for make in (_isotropic, *[_additive] * (axes <= ADDITIVE_AXES), *[_rotated] * (2 * axes < size)):
-        kernel = make(members)
+    for kernel in kernels_for(members):
         inverse = np.linalg.inv(kernel(members) + NUGGET * np.eye(size))
         weights = inverse @ targets
         models.append(Surrogate(float(np.mean(np.abs(weights / np.diag(inverse)))), kernel, weights))
     return min(models, key=lambda model: model.error)
+
+
+def kernels_for(members: Array) -> list[Kernel]:
+    size, axes = members.shape
+    makers = _isotropic, *[_additive] * (axes <= ADDITIVE_AXES), *[_rotated] * (2 * axes < size)
+    return [make(members) for make in makers]
 
 
 def _isotropic(members: Array) -> Kernel:

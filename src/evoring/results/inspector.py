@@ -24,7 +24,7 @@ from evoring.evaluate.probe import check_identity
 from evoring.evaluate.problem import describe, identity_of, load
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.surroundings import Surroundings
-from evoring.model.candidate import Candidate, canonical
+from evoring.model.candidate import Candidate, canonical, fitness_of
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest
 
@@ -78,10 +78,10 @@ def _the_runs_problem(manifest: Manifest) -> tuple[Any, Inputs]:
 
 def _rescore(problem: Any, candidate: Candidate) -> Any:
     if hasattr(problem, "rescore"):
-        return problem.rescore(candidate).fitness
+        return fitness_of(problem.rescore(candidate))
     if any(parent.encode() in canonical(candidate.structure) for parent in candidate.parents):
         raise InvalidInput("it inherits from a parent, so the problem needs a `rescore` method")
-    return problem.evaluate(candidate.structure, []).fitness
+    return fitness_of(problem.evaluate(candidate.structure, []))
 
 
 def _finite(value: Any) -> float:

@@ -24,6 +24,7 @@ from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings, Reference, Run
 from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
+from evoring.peer.search.merit import merit_of
 from evoring.system.bundles.format import BUNDLES, DRAFT, path_of, read_head
 
 NAMES_ADVISED = 20
@@ -67,7 +68,7 @@ async def _try_problem(
         load_s = time.monotonic() - began
         for index in range(count):
             chosen = rng.sample(steps * (1 + (len(steps) == 1)), 2) if steps and 2 * index >= count else []
-            parents = tuple(sorted((step.record for step in chosen), key=lambda each: -each.fitness * settings.sign))
+            parents = tuple(sorted((step.record for step in chosen), key=lambda each: -merit_of(each, settings.sign)))
             attempts.append(Attempt("breed" if parents else "random"))
             if step := await _attempt(
                 pool, attempts[-1], Breed(next(numbers), rng.getrandbits(64), [parents]), next(numbers)

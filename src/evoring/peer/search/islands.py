@@ -27,6 +27,7 @@ from evoring.model.record import Record
 from evoring.model.search import FOUNDERS, IslandSettings
 from evoring.peer.orders import Parents
 from evoring.peer.saved.manifest import EMPTY_SLOT, IslandStats
+from evoring.peer.search.merit import merit_of
 
 OPEN = 0
 STALL_PER_PARENT = 10  # children
@@ -222,7 +223,7 @@ class Islands:
         for place, record in kept.items():
             self.note_best(record, lineage := record.lineage)
             if self.add(islands[place], record, lineage):
-                heapq.heappushpop(self._own_scores, record.fitness * sign)
+                heapq.heappushpop(self._own_scores, merit_of(record, sign))
         for island, children in attempts.items():
             self.note_attempts(island, children)
 
@@ -240,7 +241,7 @@ class Islands:
         """Its lineage may be given, which saves decoding it."""
         if record.id in self._lineages:
             return False
-        each, score = self._islands[island], record.fitness * self._sign
+        each, score = self._islands[island], self._merit(record)
         ranking, displaced = each.ranking, None
         if not island and ranking and score > ranking[-1][0]:
             each.stats.children //= 2
@@ -292,13 +293,16 @@ class Islands:
     def note_best(self, record: Record, lineage: str | None = None) -> None:
         """The best of a lineage was made on some peer. So all peers together have those of the leading lineages."""
         score, scores = record.fitness * self._sign, self._best_scores
-        if score <= self._least_best:
+        if score <= self._least_best or merit_of(record, self._sign) != score:
             return
         if score > scores.get(lineage := record.lineage if lineage is None else lineage, -math.inf):
             self.bests[lineage], scores[lineage] = record, score
         if len(scores) > min(LINEAGES, len(self.slots)):
             del self.bests[worst := min(scores, key=scores.__getitem__)]
             self._least_best = scores.pop(worst)
+
+    def _merit(self, record: Record) -> float:
+        return merit_of(record, self._sign)
 
     def _review(self, island: int) -> None:
         """Compares only differences of scores, so no scale of fitness is assumed."""

@@ -3,6 +3,7 @@
 A result above the floor waits in the outbox, which is island state, until it has its copies. Its owner takes it into
 its open island. That reaches one peer in hundreds, so each also asks random peers for a leader better than its own.
 A peer of a sheltered group does neither: it draws from the open islands of its group.
+With a front or niches, a draw brings random elites instead. While nothing is feasible, it brings the least violation.
 
 The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). So does
 one whose deliveries stall, unless too few disks work. A side without a majority never does (P7).
@@ -23,6 +24,8 @@ from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.better import BetterResults
 from evoring.peer.search.islands import OPEN
+from evoring.peer.search.merit import INFEASIBLE, merit_of
+from evoring.peer.search.pooled import PooledIslands
 from evoring.peer.search.state import State
 from evoring.peer.search.window import MOST_ENTRIES, Window
 from evoring.peer.storage.archive import Retention
@@ -37,6 +40,7 @@ LEAST_BACKLOG_BYTES = 5_000_000
 BACKLOG_S = 5.0
 DRAW_BYTES = 2_000_000
 DRAW_WHEN_STUCK = 3
+DRAW_ELITES = 4
 REFILL_PEERS = 64
 
 
@@ -204,8 +208,9 @@ class Migration:
 
     async def _draw_a_better_one(self) -> None:
         islands = self._state.islands
+        count = DRAW_ELITES if isinstance(islands, PooledIslands) else 1
         for peer in self._ctx.members.others(1, group := self._group):
-            await self._draw(peer, request := Draw(bool(group), 1, islands.best_score))
+            await self._draw(peer, request := Draw(bool(group), count, islands.best_score))
             if islands.best_score > request.above:
                 islands.draw_again_soon()
         self._drawing = False
@@ -216,9 +221,15 @@ class Migration:
                 self._take_in(record)
 
     async def _on_draw(self, request: Draw, sender: int) -> list[Record]:
-        if request.is_sheltered:
-            members = self._state.islands.members(OPEN)[: request.count] if self._group else []
-            better = [each for each in members if each.fitness * self._ctx.sign > request.above]
-            return better[: 1 + DRAW_BYTES // max([len(each.body) for each in better], default=1)]
+        islands = self._state.islands
+        if isinstance(islands, PooledIslands) and (elites := islands.elites()):
+            return _that_fit(self._ctx.rng.sample(elites, min(request.count, len(elites))))
+        if request.is_sheltered or (-math.inf < islands.best_score < INFEASIBLE and not self._archive.top(1)):
+            members = islands.members(OPEN)[: request.count] if self._group or not request.is_sheltered else []
+            return _that_fit([each for each in members if merit_of(each, self._ctx.sign) > request.above])
         ids = [label.id for label in self._archive.top(request.count) if label.score > request.above]
         return await self._archive.get(self._archive.first_that_fit(ids, DRAW_BYTES)) if ids else []
+
+
+def _that_fit(records: list[Record]) -> list[Record]:
+    return records[: 1 + DRAW_BYTES // max([len(each.body) for each in records], default=1)]

@@ -27,7 +27,8 @@ from evoring.peer.saved.manifest import (
 )
 from evoring.peer.search.child import Child
 from evoring.peer.search.idset import IdSet
-from evoring.peer.search.islands import OPEN, Islands
+from evoring.peer.search.islands import OPEN
+from evoring.peer.search.pooled import islands_for
 from evoring.peer.search.retries import Retries
 from evoring.peer.search.tallies import Tallies, Tally, tally_of
 from evoring.peer.search.unsaved import counting, made_since
@@ -39,7 +40,7 @@ MOST_FINISHED = 50_000  # while the disk takes no commit
 
 class State:
     def __init__(self, ctx: Context, outbox: Outbox) -> None:
-        self.islands = Islands(ctx.run.islands, ctx.sign, ctx.rng)
+        self.islands = islands_for(ctx.run.islands, ctx.run.problem, ctx.rng)
         self.children: dict[bytes, Child] = {}  # by id
         self.inherited: list[Child] = []  # children that wait to be claimed: those of earlier sessions, or put off
         self.submitted: set[int] = set()  # the jobs of clients that are under way

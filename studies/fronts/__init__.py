@@ -1,0 +1,1 @@
+"""Several objectives, niches and graded constraints, against pymoo, Optuna and pyribs."""
