@@ -96,7 +96,13 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     @property
     def bundle(self) -> Bundle | None:
-        return _decode_descent(self.body).bundle
+        """A body that has one ends with its `is_folder`, so hardly any other is decoded."""
+        return _decode_descent(self.body).bundle if self.body.endswith(_BOOLEANS) else None
+
+    @property
+    def size(self) -> int:
+        """In bytes, with its bundle."""
+        return len(self.body) + (bundle.size if (bundle := self.bundle) else 0)
 
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self.id, self.fitness, self.body, self.digest)
@@ -154,6 +160,7 @@ def _checksum(id: bytes, fitness: float, body: bytes, digest: bytes) -> int:
     return zlib.crc32(body, zlib.crc32(id + struct.pack("<d", fitness) + digest))
 
 
+_BOOLEANS = msgspec.msgpack.encode(False), msgspec.msgpack.encode(True)
 _NO_DIGEST = bytes(DIGEST_BYTES)
 _decode_descent = msgspec.msgpack.Decoder(_Descent).decode
 _decode_body = msgspec.msgpack.Decoder(Body).decode

@@ -6,6 +6,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from evoring.model.search import Run
+from evoring.peer.copies.bundles import Fetcher
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members
 from evoring.peer.membership.place import Place
@@ -46,6 +47,7 @@ class Context:
         self._monotonic = ports.monotonic
         self.health = Health()
         self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng, ports.monotonic)
+        self.bundles = Fetcher(ports.bundles, self.members, self.rpc, self.store, self.tasks, self.session)
         self.ring_time = self.rpc.clock.read
 
     @property

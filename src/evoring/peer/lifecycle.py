@@ -318,6 +318,7 @@ class Lifecycle:
             ctx.spawn(node.migration.refill())
         for part in (node.replicator, node.migration, node.breeder, node.progress_reporter):
             ctx.spawn(part.run())
+        ctx.spawn(node.stock.run(node.lookup.knows_its_best))
         ctx.spawn(note_healing(ctx, node.register, node.progress, lambda: node.state.losses))
         ctx.on_evolving(node)
         await node.termination.run()

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from evoring.model.record import Bundle
 from evoring.model.search import Run
 from evoring.model.views import Obstacle
 from evoring.peer.archive.catalogue import Catalogue
@@ -30,6 +31,7 @@ from evoring.peer.context import Context
 from evoring.peer.copies import hand_over
 from evoring.peer.copies.history import HistoryCopies
 from evoring.peer.copies.offers import Offers
+from evoring.peer.copies.stock import Stock
 from evoring.peer.copies.transfer import Transfer
 from evoring.peer.inventory import Inventories
 from evoring.peer.membership import peerset
@@ -122,6 +124,7 @@ class Node:
         self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._cells_held_by)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
+        self.stock = Stock(ctx, scatter, self._named_bundles)
         self.inventories = Inventories(ctx, self.register, self.state, self.replicator)
 
         self.import_obstacle: Callable[[], Obstacle] | None = None  # of a fork's importer, once that has begun
@@ -259,6 +262,17 @@ class Node:
             self.history,
             self.losses,
         )
+
+    def _named_bundles(self) -> list[Bundle | None]:
+        best, committed = self.lookup.best_record, self.replicator.committed
+        heads = [each.head for owner in self.snapshots.manifests for each in self.snapshots.of(owner)]
+        return [
+            *self.archive.bundles.values(),
+            *(bundle for head in heads for bundle in head.bundles + head.lacking),
+            *self.state.bundles(committed.manifest.version.step if committed else 0),
+            *self.replicator.bundles_offered(),
+            *(record.bundle for record in (*self.breeder.parents, *self.earlier.refused, best) if record),
+        ]
 
     def _adopt(self, owner: int, snapshot: SavedState) -> None:
         self.progress.note_former([(owner, account_in(snapshot.manifest.head))])

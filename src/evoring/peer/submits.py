@@ -12,12 +12,15 @@ from collections.abc import Callable
 from evoring.model import limits, views
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Unsure
 from evoring.model.record import Record
+from evoring.peer.copies.priority import Priority
+from evoring.peer.copies.stock import at_hand
 from evoring.peer.node import Node
 from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.search.claims import Known, replicas
 from evoring.peer.waiting import within
 
 ACKNOWLEDGE_S = 10.0
+BUNDLE_BYTES_PER_S = 2e6  # the copies go on if they take longer, and the client asks again
 TELL_S = 0.25
 
 
@@ -50,7 +53,8 @@ class Submit:
                 f"a submit needs {node.register.copies} peers in reach; start those that are down, or add some"
             )
         record = node.outbox.records[id] if id in node.outbox.submitted else await self._admit()
-        holders = await within(ACKNOWLEDGE_S, asyncio.shield(node.migration.send_with_receipt(record)))
+        patience_s = ACKNOWLEDGE_S + (record.size - len(record.body)) / BUNDLE_BYTES_PER_S
+        holders = await within(patience_s, asyncio.shield(node.migration.send_with_receipt(record)))
         if holders is None:
             raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
         node.state.note_finished([id])
@@ -77,7 +81,8 @@ class Submit:
             refuse_if_stopping(node)
             with node.breeder.submits.holding_up_the_finish():
                 result = earlier or await self._evaluate()
-                await node.room.reserve(id, len(result.body))
+                async with at_hand(node.ctx, result, Priority.ENTRIES):
+                    await node.room.reserve(id, result.size)
         except EvoringError:
             if result:
                 node.earlier.keep_refused(result)

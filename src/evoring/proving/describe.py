@@ -14,12 +14,14 @@ LOOKS_AFTER_S = (*range(1, 10), *range(10, 30, 2), 30, 35, 40, 50)
 
 def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> history.Setup:
     machines, ring, shape = scenario.machines, scenario.ring, scenario.workload
+    shape = shape if cost == "simulated" else shape.with_real_bytes()
     shares_cores = cost == "simulated" and machines.burnt and machines.cores
     return history.Setup(
         name=scenario.name,
         peers=scenario.ring.places,
         cost=cost,
-        weights_bytes=scenario.workload.weights_bytes,
+        weights_bytes=shape.weights_bytes,
+        bundle_bytes=shape.bundle_bytes,
         copies=scenario.search.archive.copies,
         archive_size=scenario.search.archive.size,
         archive_disk_mb=scenario.search.archive.disk_mb,

@@ -86,6 +86,7 @@ class Setup(Item, frozen=True, kw_only=True):
     targets: Targets = Targets()
     zones: tuple[str, ...] = ()  # of each place, if they are told
     site_round_trip_s: float = 0.0
+    bundle_bytes: int = 0  # of each simulated result, beside its weights
 
     def slots_of(self, peer: int) -> int:
         return self.slots[peer] if isinstance(self.slots, tuple) else self.slots
@@ -286,6 +287,15 @@ class Holdings(Item, frozen=True):
     states: tuple[int, ...] = ()  # the ids whose islands it holds, its own included
 
 
+class Unmatched(Item, frozen=True):
+    """A simulated folder's bundles are not those that its database names."""
+
+    time: float
+    peer: int
+    missing: int  # although no fault has harmed them
+    leaked: int  # long after the finish
+
+
 class Copies(Item, frozen=True):
     """Soon after the loss of a zone: the entries on the disk of one peer that was up. A real peer locks its own."""
 
@@ -327,7 +337,7 @@ class BareLoop(Item, frozen=True):
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
     | Child | Evaluation | Unspooled
-    | Inherited | Call | Listing | Holdings | Copies | Usage | WrongMachine | BareLoop | ClockOffset
+    | Inherited | Call | Listing | Holdings | Unmatched | Copies | Usage | WrongMachine | BareLoop | ClockOffset
 )  # fmt: skip
 ItemT = TypeVar("ItemT", bound=Item)
 

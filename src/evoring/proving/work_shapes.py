@@ -15,6 +15,8 @@ WIDE_SHARE = 0.25
 LONG_SHARE = 0.25  # of the rings of up to LONG_RING peers; an idle ring costs as much to simulate as a busy one
 LONG_RING = 10
 CONTINUED_SHARE = 0.2
+BUNDLED_SHARE = 0.15
+MOST_BUNDLE_BYTES = 20e6
 MOST_EVALUATORS = 512
 MOST_EVALUATIONS_PER_S = 120.0
 
@@ -29,6 +31,21 @@ def with_other_work(scenario: Scenario) -> Scenario:
     if rng.random() < LONG_SHARE and scenario.ring.peers <= LONG_RING:
         scenario = _costing(scenario, rng.choice((10.0, 30.0, 30.0, 120.0)), rng)
     return _continued(scenario, rng) if rng.random() < CONTINUED_SHARE else scenario
+
+
+def with_bundles(scenario: Scenario, share: float = BUNDLED_SHARE) -> Scenario:
+    """A peer's results then need from a small part of its link to most of it. As many entries fit as before."""
+    rng, workload, search = Random(f"bundles/{scenario.seed}"), scenario.workload, scenario.search
+    if rng.random() >= share:
+        return scenario
+    link_bytes = 1e6 * scenario.machines.bandwidth_mb_s * workload.cost_s / max(scenario.ring.widths)
+    bundle_bytes = int(min(rng.choice((0.005, 0.02, 0.1)) * link_bytes, MOST_BUNDLE_BYTES))
+    disk_mb = round(search.archive.disk_mb * (1 + bundle_bytes / max(workload.weights_bytes + 200, 4096)), 3)
+    return replace(
+        scenario,
+        workload=replace(workload, bundle_bytes=bundle_bytes),
+        search=replace(search, archive=replace(search.archive, disk_mb=disk_mb)),
+    )
 
 
 def _wide(scenario: Scenario, rng: Random) -> Scenario:

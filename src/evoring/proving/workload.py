@@ -47,6 +47,7 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     fill_cost_s: Seconds = 0.0005  # of a structure from `random`
     cost_spread: Share = 0.0  # a structure costs up to this share more or less than either
     weights_bytes: Annotated[int, Meta(ge=0, le=limits.WEIGHTS_BYTES)] = 25_000
+    bundle_bytes: Annotated[int, Meta(ge=0)] = 0  # further weights, of which the simulator has only the size
     members: Count = 800  # of all the islands of one peer
     enter_share: Annotated[float, Meta(gt=0, le=1)] = 0.25  # of new children
     rediscover_share: Share = 0.3
@@ -58,6 +59,9 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     bonus: Annotated[float, Meta(ge=-1e6, le=1e6)] = 0.0  # added to every score
     minimize: bool = False
     space: Annotated[int, Meta(ge=0, le=2**53)] = 0  # how many structures there are; 0: no end
+
+    def with_real_bytes(self) -> "Shape":
+        return msgspec.structs.replace(self, weights_bytes=self.weights_bytes + self.bundle_bytes, bundle_bytes=0)
 
 
 class PlannedFailure(Exception):
@@ -159,7 +163,7 @@ class Workload(Landscape):
     """The problem as a real evaluator runs it. `log` is the history's folder on this machine."""
 
     def __init__(self, *, cost: Literal["slept", "burnt"] = "slept", log: str = "", **shape: object) -> None:
-        super().__init__(msgspec.convert(shape, Shape), *fitness_log(log), time.time)
+        super().__init__(msgspec.convert(shape, Shape).with_real_bytes(), *fitness_log(log), time.time)
         self._spend = {"slept": _sleep, "burnt": _burn}[cost]
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:

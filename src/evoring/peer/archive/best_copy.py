@@ -9,6 +9,8 @@ from evoring.model.record import Record
 from evoring.peer.archive.lookup import Lookup
 from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.context import Context
+from evoring.peer.copies.priority import Priority
+from evoring.peer.copies.stock import at_hand
 from evoring.peer.quorum.register import Register
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import until_readable
@@ -18,9 +20,12 @@ KEY = "best"
 
 async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, archive: ArchiveStore) -> None:
     kept = lookup.best_record = await until_readable(lambda: ctx.store.get(KEY, Record))
+    lookup.knows_its_best.set()
     while True:
         # Spread out, so that in a large ring records in quick succession cost one fetch and no holder is swamped.
         await asyncio.sleep(ctx.tick_in(ctx.rng.uniform(1.0, 2.0 + ctx.members.size / 20)))
+        if kept and (bundle := kept.bundle) and not ctx.bundles.has(bundle.name):
+            kept = lookup.best_record = None
         best = register.run_state.best
         if best is None:
             continue
@@ -31,8 +36,11 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, archiv
                 fetched = await lookup.fetch(
                     best.id, list(dict.fromkeys(ctx.members.others(1) + ctx.members.others(1, usual)))
                 )
-                kept = lookup.best_record = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
-                await ctx.store.put(KEY, kept, commit_delay_s=2.0)
+                fetched = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
+                async with at_hand(ctx, fetched, Priority.BEST):
+                    with ctx.bundles.holding([kept.bundle] if kept else []):
+                        kept = lookup.best_record = fetched
+                        await ctx.store.put(KEY, kept, commit_delay_s=2.0)
         if (
             kept
             and kept.id == best.id

@@ -14,6 +14,7 @@ import math
 from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field
 
+from evoring.model.record import Record
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label
 from evoring.peer.context import Context
 from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
@@ -146,7 +147,9 @@ class Intake:
         unread = [id for id in self._segment(span).entries if id not in self._read_back]
         for start in range(0, len(unread), SCRUB_BATCH):
             self._read_back_at = now()
-            await self._archive.get(batch := unread[start : start + SCRUB_BATCH])
+            for record in await self._archive.get(batch := unread[start : start + SCRUB_BATCH]):
+                if bundle := record.bundle:
+                    await self._ctx.bundles.port.verify(bundle)
             self._read_back.update(batch)
 
     async def _copy(self, offer: Offer, buckets: list[int], sender: int) -> Stored:
@@ -154,7 +157,7 @@ class Intake:
         is_served = await self._list(offer.segment, buckets, sender, walk)
         queue = _in_order(list(walk.wanted.values()), offer.from_the_end)
         while queue and is_served:
-            keep = functools.partial(self._keep, walk)
+            keep = functools.partial(self._keep, walk, sender)
             is_served = await self._transfer.pull(sender, (ENTRIES, 0), self._claim(walk, queue), keep)
             self._asked = {id: by for id, by in self._asked.items() if by[0] is not walk}
             queue, walk.skipped, walk.is_back = walk.skipped, [], True
@@ -197,16 +200,25 @@ class Intake:
                 self._asked[label.id] = walk, now()
                 yield label.id
 
-    async def _keep(self, walk: _Walk, blobs: list[Blob]) -> bool:
+    async def _keep(self, walk: _Walk, sender: int, blobs: list[Blob]) -> bool:
         ctx = self._ctx
         walk.has_received = True
         if not (ctx.is_applicant or ctx.members.stays(ctx.me)):
             return False
         if records := [each for each in intact_records(blobs) if each.fitness * ctx.sign >= walk.wanted[each.id].score]:
             retentions = {record.id: walk.wanted.pop(record.id).retention for record in records}
-            size_bytes = sum(len(record.body) + OVERHEAD_BYTES for record in records)
-            walk.writes.append(await self._offers.write_behind(self._archive.put(records, retentions), size_bytes))
+            small = [record for record in records if not record.bundle]
+            for record in [record for record in records if record.bundle]:  # each counts as soon as it has arrived
+                walk.writes.append(ctx.spawn(self._put_large(record, retentions[record.id], sender)))
+            if size_bytes := sum(len(record.body) + OVERHEAD_BYTES for record in small):
+                walk.writes.append(await self._offers.write_behind(self._archive.put(small, retentions), size_bytes))
         return not (ctx.store.trouble and any(write.done() and not write.result() for write in walk.writes))
+
+    async def _put_large(self, record: Record, retention: Retention, sender: int) -> bool:
+        """A leader may be displaced before it has arrived."""
+        label = Label(record.fitness * self._ctx.sign + 0.0, record.id, 0, retention)
+        is_stored = await self._archive.put([record], {record.id: retention}, sender=sender)
+        return is_stored or not self._is_wanted(label)
 
     def _is_wanted(self, label: Label) -> bool:
         return self._archive.lacks(label.score, label.id) and not self._archive.is_displaced(label)

@@ -110,6 +110,7 @@ class Lookup:
         transfer: Transfer,
     ) -> None:
         self.best_record: Record | None = None  # every peer keeps the best, beside its store
+        self.knows_its_best = asyncio.Event()  # that has been read from the disk
         self._ctx = ctx
         self._archive = archive
         self._register = register
@@ -337,4 +338,4 @@ def _cache(cache: dict[bytes, T], id: bytes, value: T, summary: Summary) -> None
 
 def _summary(record: Record) -> Summary:
     body = record.open()
-    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin, len(record.body))
+    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin, record.size)

@@ -141,7 +141,7 @@ class Outbox:
         self.delivered[record.id] = record
 
     def delivered_labels(self) -> list[Label]:
-        return [Label(*self.rank(each), charge(len(each.body)), Retention.LEADER) for each in self.delivered.values()]
+        return [Label(*self.rank(each), charge(each.size), Retention.LEADER) for each in self.delivered.values()]
 
     def release(self, ids: Iterable[bytes]) -> None:
         """A majority has saved an index with these."""

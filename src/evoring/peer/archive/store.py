@@ -2,6 +2,8 @@
 
 A leader that the floor has passed is *displaced*. It belongs to no segment any more, so nobody lists or repairs it,
 but it can still be read until its room is needed.
+
+An entry is here only with its bundle. One whose bundle is lost counts as damaged.
 """
 
 import asyncio
@@ -15,9 +17,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from evoring.model.record import Record
+from evoring.model.record import Bundle, Record
 from evoring.peer.archive.budget import charge
 from evoring.peer.context import Context
+from evoring.peer.copies.bundles import Got
+from evoring.peer.copies.priority import Priority
+from evoring.peer.copies.stock import likely_sources
 from evoring.peer.membership.config import Span
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Floor
@@ -121,6 +126,8 @@ class ArchiveStore:
         self.damaged: list[Label] = []  # for `Lookup` to fetch again
         self.found_damage = AutoResetEvent()
         self.listeners: list[Callable[[bytes], None]] = []  # told the id of each entry that comes, changes or goes
+        self.bundles: dict[bytes, Bundle] = {}  # by id
+        self._lost: dict[bytes, Bundle] = {}  # by id: of rows that are still on the disk
         self._ctx = ctx
         self._register = register
         self._labels: dict[bytes, Label] = {}
@@ -192,19 +199,55 @@ class ArchiveStore:
                     self.arriving[id] = count
 
     async def load(self) -> None:
-        for label in sorted(map(self._from_disk, await self._ctx.store.read(archive.labels) or [])):
+        labels, bundles = await self._ctx.store.read(lambda c: (archive.labels(c), archive.bundles(c))) or ([], {})
+        for label in sorted(map(self._from_disk, labels)):
             self._add(label)
+        self._note_bundles(bundles)
+        self._ctx.bundles.port.attach(lambda _: self._note_bundles(dict(self.bundles)))
+
+    async def obtain(self, record: Record, retention: Retention, sender: int | None = None) -> Got:
+        """Its bundle, unless this result is not needed. The caller is to hold that."""
+        ctx, label = self._ctx, Label(record.fitness * self._ctx.sign + 0.0, record.id, 0, retention)
+
+        def is_wanted() -> bool:
+            return not self.is_displaced(label) and (ctx.is_applicant or ctx.members.stays(ctx.me))
+
+        if not (bundle := record.bundle) or not self.lacks(*label[:2]):
+            return Got.HERE
+        sources = ([] if sender is None else [sender]) + likely_sources(ctx, record)
+        priority = Priority.ENTRIES if retention > Retention.LEADER else Priority.LEADERS
+        if (got := await ctx.bundles.obtain(bundle, sources, priority, is_wanted)) == Got.NO_ROOM:
+            self._make_room(bundle.size)
+        return got
 
     async def put(
-        self, records: Sequence[Record], retentions: Mapping[bytes, Retention], commit_delay_s: float = 0.0
+        self,
+        records: Sequence[Record],
+        retentions: Mapping[bytes, Retention],
+        commit_delay_s: float = 0.0,
+        sender: int | None = None,
     ) -> bool:
         """Whether each, or a better evaluation of it, is now synced here. The caller has checked them."""
+        ids, bundles = [record.id for record in records], dict[bytes, Bundle]()
+        bundled = [
+            record for record in records if record.bundle or record.id in self.bundles or record.id in self._lost
+        ]
 
         def work(connection: sqlite3.Connection) -> list[archive.LabelRow]:
-            return archive.put_all(connection, records, self._ctx.sign, retentions)
+            if lost:
+                archive.void(connection, lost)
+            stored = archive.put_all(connection, records, self._ctx.sign, retentions)
+            bundles.update(archive.bundles(connection, [record.id for record in bundled]))
+            return stored
 
-        with self.expecting([record.id for record in records]):
-            size_bytes = sum(charge(len(record.body)) for record in records)
+        with self.expecting(ids), self._ctx.bundles.holding(record.bundle for record in bundled):
+            for record in bundled:
+                if await self.obtain(record, retentions[record.id], sender) != Got.HERE:
+                    return False
+            lost = {
+                id: self._lost[id] for id in ids if id in self._lost and not self._ctx.bundles.has(self._lost[id].name)
+            }
+            size_bytes = sum(charge(record.size) for record in records)
             evicted = self._to_evict(size_bytes)
             self.size_bytes += size_bytes
             stored = await self._write(evicted, work, commit_delay_s)
@@ -213,8 +256,12 @@ class ArchiveStore:
                 if self.lacks(*label[:2]):
                     self._arrived[label.id] = now()
                 self._add(label)
+            for record in bundled if stored else ():
+                self.bundles.pop(record.id, None)
+                self._lost.pop(record.id, None)
+            self._note_bundles(bundles if stored else {})
         self._make_room()
-        return stored is not None
+        return stored is not None and not any(id in self._lost for id in bundles)
 
     async def promote(self, ids: Sequence[bytes], retention: Retention, commit_delay_s: float = 0.0) -> list[bytes]:
         """Those that are now synced here with at least this retention."""
@@ -244,9 +291,7 @@ class ArchiveStore:
         records = await self._ctx.store.read(work) if held else []
         for label, record in zip(held, records or (), strict=False):
             if record is None and self._labels.get(label.id) is label:
-                self._forget(label)
-                self.damaged.append(label)
-                self.found_damage.set()
+                self._note_damage(label)
         return [record for record in records or () if record]
 
     async def drop(self, labels: Sequence[Label]) -> None:
@@ -283,7 +328,23 @@ class ArchiveStore:
         for label in dropped if stored is None else ():
             if label.id not in self._labels and label.id not in self.arriving:
                 self._add(label)
+        for label in dropped if self.bundles else ():
+            if label.id not in self._labels:
+                self.bundles.pop(label.id, None)
         return stored
+
+    def _note_bundles(self, bundles: Mapping[bytes, Bundle]) -> None:
+        self.bundles.update(bundles)
+        for id, bundle in bundles.items():
+            if not self._ctx.bundles.has(bundle.name) and id in self._labels:
+                self._lost[id] = bundle
+                self._note_damage(self._labels[id])
+
+    def _note_damage(self, label: Label) -> None:
+        self._forget(label)
+        self.bundles.pop(label.id, None)
+        self.damaged.append(label)
+        self.found_damage.set()
 
     def _to_evict(self, needed_bytes: int) -> list[Label]:
         """On a disk that is full, what is written has to take the pages of what is deleted."""
@@ -321,8 +382,8 @@ class ArchiveStore:
         if start < end:
             self._make_room()
 
-    def _make_room(self) -> None:
-        if evicted := self._to_evict(0):
+    def _make_room(self, needed_bytes: int = 0) -> None:
+        if evicted := self._to_evict(needed_bytes):
             self._ctx.spawn(self.drop(evicted))
 
     def _from_disk(self, stored: archive.LabelRow) -> Label:

@@ -11,6 +11,9 @@ archived can therefore be passed on to a client while the others are away.
 In a small ring, disks that refuse may leave too few for all the copies. If every member has answered and most have the
 entry, it is ranked all the same, so the best moves and the run can finish (P5). It is not archived until repair has
 made the rest.
+
+A bundle may take any time. So the peer that has the entry coordinates, and asks each holder again for as long as that
+answers that the bytes are coming.
 """
 
 import asyncio
@@ -24,8 +27,9 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import ArchiveStore, Rank
+from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
+from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.records import first_that_fit, pull_one
 from evoring.peer.copies.transfer import Blob, Transfer, Wanted
@@ -44,11 +48,13 @@ HEDGE_S = 0.5
 COMMIT_DELAY_S = 0.3  # long enough to share the sync of the holder's next batch of results
 HEDGE_BYTES_PER_S = 5e6
 PROMOTE_S = 3.0
+BUNDLE_ANSWER_S = 0.4
 
 
 class KeepReply(Message, frozen=True):
     is_kept: bool
     disk_s: float = 0.0  # how long it waited for the disk, beyond the commit delay
+    is_coming: bool = False  # its bundle is, for as long as the sender keeps asking
 
 
 class Keep(Request[KeepReply], frozen=True):
@@ -121,7 +127,7 @@ class Writer:
             kept = await self._call(peer, request)
             return kept if kept and self._suffices(record, kept) else None  # it may know or reach a smaller ring
 
-        owner = self._ctx.members.owner_of(record.id)
+        owner = self._ctx.me if record.bundle else self._ctx.members.owner_of(record.id)
         coordinators = [self._ctx.me] if owner in (self._ctx.me, *self._ctx.members.suspects) else [owner, self._ctx.me]
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
         for kept in await first_successes(attempts, 1, 1.5 * _hedge_s(request), lambda: 1.5 * self._slack_s(request)):
@@ -175,7 +181,8 @@ class Writer:
         """A large record goes without its body, which the receiver pulls within its credit."""
         rpc, record, timeout_s = self._ctx.rpc, request.record, self._timeout_s(request.record)
         if len(record.body) <= self._transfer.uplink.unasked_bytes(peer) or peer == self._ctx.me:
-            return rpc.call(peer, request, timeout_s)
+            tries = math.ceil(timeout_s / (2 * BUNDLE_ANSWER_S)) if record.bundle else 1
+            return rpc.call(peer, request, timeout_s / tries, tries)
         self._lent.append(request)
         headed = replace(request, record=replace(record, body=b""))
         call: asyncio.Future[Any] = rpc.call(peer, headed, ASK_AGAIN_S, math.ceil(timeout_s / ASK_AGAIN_S))
@@ -212,12 +219,20 @@ class Writer:
 
         answers: dict[int, KeepReply | None] = {}
         attempts: dict[int, asyncio.Task[int | None]] = {}
+        score, began, coming_s = record.fitness * self._ctx.sign + 0.0, now(), 0.0
 
         async def keep_on(peer: int) -> int | None:
-            call, timeout_s = self._call(peer, keep), self._timeout_s(record)
-            # A call to itself has no limit, and this peer's disk may have stalled.
-            answers[peer] = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
-            return peer if (answer := answers[peer]) and answer.is_kept else None
+            nonlocal coming_s
+            answer: KeepReply | None = KeepReply(False, is_coming=True)
+            while answer and answer.is_coming:
+                if record.bundle and self._archive.is_displaced(Label(score, record.id, 0, keep.retention)):
+                    return None
+                call, timeout_s = self._call(peer, keep), self._timeout_s(record)
+                # A call to itself has no limit, and this peer's disk may have stalled.
+                answer = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
+                coming_s = now() - began if answer and answer.is_coming else coming_s
+            answers[peer] = answer
+            return peer if answer and answer.is_kept else None
 
         def attempt(peer: int) -> asyncio.Task[int | None]:
             attempts[peer] = attempts.get(peer) or self._ctx.spawn(keep_on(peer))
@@ -226,7 +241,7 @@ class Writer:
         copies = self._register.copies
         nearest = list(self.nearest(record.id, SPARE_HOLDERS))
         holders = await first_successes(
-            map(attempt, nearest), copies, _hedge_s(request), lambda: self._slack_s(request)
+            map(attempt, nearest), copies, _hedge_s(request), lambda: coming_s + self._slack_s(request)
         )
         disk_s = max((answer.disk_s for peer in holders if (answer := answers[peer])), default=0.0)
         self._note_disks(disk_s)
@@ -258,8 +273,8 @@ class Writer:
         if rule.copies > 1 and (outside := self._ctx.members.stand_ins(rule, those(True), answers)):
             slow = set(self.nearest(request.record.id))  # these have been asked already
             attempts = map(attempt, sorted(outside, key=slow.__contains__))
-            elsewhere = self._ctx.spawn(first_successes(attempts, 1, _hedge_s(request)))
-            ends = now() + 2 * _hedge_s(request) + self._slack_s(request)
+            elsewhere = self._ctx.spawn(first_successes(attempts, 1, hedge_s := _hedge_s(request, request.record.size)))
+            ends = now() + 2 * hedge_s + self._slack_s(request)
             while not elsewhere.done() and (
                 now() < ends or self._lacks_a_zone(request.record, those(True), those(False))
             ):
@@ -272,6 +287,10 @@ class Writer:
             return KeepReply(False)
         if (record := await self._whole(request.record, sender)) is None:
             return None
+        if record.bundle:
+            got = await within(BUNDLE_ANSWER_S, self._archive.obtain(record, request.retention, sender))
+            if got != Got.HERE:
+                return KeepReply(False, is_coming=got is None) if got in (None, Got.NO_ROOM) else None
         is_new, due = self._archive.score(record.id) is None, now() + request.commit_delay_s
         if not await self._archive.put([record], {record.id: request.retention}, request.commit_delay_s):
             return KeepReply(False)
@@ -301,5 +320,5 @@ def _priority_of(request: Keep | Coordinate) -> Priority:
     return Priority.ENTRIES if request.submitted else Priority.LEADERS
 
 
-def _hedge_s(request: Coordinate) -> float:
-    return HEDGE_S + request.commit_delay_s + len(request.record.body) / HEDGE_BYTES_PER_S
+def _hedge_s(request: Coordinate, size_bytes: int = 0) -> float:
+    return HEDGE_S + request.commit_delay_s + (size_bytes or len(request.record.body)) / HEDGE_BYTES_PER_S

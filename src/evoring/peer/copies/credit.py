@@ -16,14 +16,14 @@ The link to other zones, which many peers share, has further rules (`crossing.py
 
 import asyncio
 import contextlib
-import enum
 import functools
 import math
 from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from evoring.peer.copies.crossing import Crossing
+from evoring.peer.copies.priority import Priority as Priority
 from evoring.peer.waiting import now
 
 BATCH_BYTES = 1_000_000  # the largest slot
@@ -42,19 +42,6 @@ BETWEEN_BATCHES_S = 1.0  # a transfer counts as active for this long after a bat
 FIRST_GUESS = 100_000, 0.1  # bytes and seconds, which count as a batch of islands
 HALF_LIFE_BYTES = 2_000_000  # a batch's weight in the measured speed halves after so many more, or after so long in use
 HALF_LIFE_S = 3.0
-
-
-class Priority(enum.IntEnum):
-    """The most urgent comes first."""
-
-    LAST_COPY = 0  # acknowledged entries that no other holder has confirmed
-    LATE_FIRST_COPY = 1  # no holder has had a current copy of this peer's islands for some seconds
-    ENTRIES = 2  # other acknowledged entries
-    FIRST_COPY = 3  # of a change to a peer's islands, or the islands of a peer that is restarting
-    LATE_COPIES = 4  # further copies of islands, which have yielded for long enough
-    LEADERS = 5
-    FURTHER_COPIES = 6  # of islands, and of the best
-    HISTORY = 7
 
 
 FIRST_COPIES = Priority.LATE_FIRST_COPY, Priority.FIRST_COPY
@@ -93,8 +80,11 @@ class Path:
 class Uplink:
     """Sizes the batches that this peer sends."""
 
-    def __init__(self, paths: dict[int, Path], crossing: Crossing) -> None:
+    def __init__(
+        self, paths: dict[int, Path], crossing: Crossing, lent_bytes_per_s: Callable[[], float] = float
+    ) -> None:
         self.crossing = crossing
+        self._lent_bytes_per_s = lent_bytes_per_s
         self._paths = paths  # by receiver
         self._active: Counter[Priority] = Counter()
         self._active_until = dict.fromkeys(Priority, -math.inf)
@@ -105,7 +95,7 @@ class Uplink:
     @property
     def bytes_per_s(self) -> float:
         """What the copies of islands have got lately, to all receivers together, while any was on its way."""
-        return self._carried[0] / self._carried[1]
+        return self._lent_bytes_per_s() or self._carried[0] / self._carried[1]
 
     def unasked_bytes(self, receiver: int) -> float:
         if self.crossing.is_remote(receiver):  # that link may have narrowed just now, and credit bounds the harm

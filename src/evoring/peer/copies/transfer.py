@@ -110,7 +110,7 @@ class Transfer:
         self._in, self._out = Credit(SLOTS_IN), Credit(SLOTS_OUT)
         # By kind of set, so that a pull which waits at a sender in another zone holds up no more urgent one.
         self._in_across: defaultdict[str, Credit] = defaultdict(lambda: Credit(SLOTS_IN))
-        self.uplink = Uplink(ctx.members.by_peer(), Crossing(ctx))
+        self.uplink = Uplink(ctx.members.by_peer(), Crossing(ctx), lambda: ctx.bundles.lender.bytes_per_s)
         self._numbers = itertools.count(ctx.session)
         self._sources: dict[str, _Source] = {}
         self._serving: dict[int, tuple[int, asyncio.Future[None]]] = {}  # by pull: the attempt, and its report

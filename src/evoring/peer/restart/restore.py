@@ -200,8 +200,14 @@ class Restart:
             salvaged = await self._evaluator.salvage()
         except DiskError:
             salvaged, self.evidence.lacks_results = [], True
+        salvaged = [each for each in salvaged if await self._is_whole(each.outcome)]
         self._merge(snapshot, source, holder)
         self.evidence.lacks_results |= not self._state.take_salvaged(snapshot.manifest, salvaged)
+
+    async def _is_whole(self, outcome: object) -> bool:
+        """A result whose bundle a power cut has torn is as if it had not reached the spool."""
+        bundle = outcome.bundle if isinstance(outcome, Record) else None
+        return bundle is None or await self._ctx.bundles.adopt(bundle)
 
     async def _merge_copies(self) -> bool:
         """Newest first. Whether the state now covers every copy whose holder is still there."""

@@ -37,6 +37,8 @@ class Admission:
         for ref in changes.lost | changes.gained:
             self._gained.pop(ref, None)
         sizes = {ref: len(state.records[ref].body) for ref in changes.gained}
+        if owed := set(state.manifest.head.bundles):
+            sizes |= {ref: state.records[ref].size for ref in sizes if state.records[ref].bundle in owed}
         self._gained |= {ref: (version.step, size) for ref, size in sizes.items()}
         if (results := version.evaluations - before.manifest.version.evaluations) > 0:
             self._results = KEPT_SHARE * self._results + results

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from evoring.model.record import REF_BYTES, Record
+from evoring.model.record import REF_BYTES, Bundle, Record
 from evoring.peer.quorum.run_state import Floor
 from evoring.peer.rpc.calls import Message
 
@@ -179,6 +179,8 @@ class Head(Message, frozen=True):
     tallies: dict[int, tuple[int, ...]] = msgspec.field(default_factory=dict)  # see `search/tallies.py`
     job_bits: int = 16  # a job whose number is further above `last_job` than fits in these is of another session
     old_leaders: tuple[tuple[float, bytes], ...] = ()  # see `search/state.py`
+    bundles: tuple[Bundle, ...] = ()  # that a copy must have. Migrants' are not among them
+    lacking: tuple[Bundle, ...] = ()  # that the peer has yet to get back, and that a holder keeps if it has them
 
 
 class Manifest(Message, frozen=True):

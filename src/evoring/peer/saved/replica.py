@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable, Container
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.offers import UNSYNCED_BYTES, Answer, Offers, Stored
 from evoring.peer.copies.records import intact_records
@@ -202,7 +203,7 @@ class SavedStateReplica(PassedOn):
         version = delta.head.stamp.vector.current
         base = self._snapshots.manifests.get(owner, {}).get(version.session)
         if base is not None and base.version.step >= version.step and self._ctx.members.stays(self._ctx.me):
-            return Answer(Stored.YES)
+            return self._confirm(base, owner, owner)
         if base is None or base.version.step != delta.base:
             return Answer(Stored.LACKS_THE_BASE)
         return self._on_offer(owner, base.changed(delta.head, delta.slots), delta.records, owner)
@@ -213,14 +214,33 @@ class SavedStateReplica(PassedOn):
         if owner == self._ctx.me or not self._ctx.members.stays(self._ctx.me):
             return Answer(Stored.NOT_YET)
         is_changing = owner in self._changing
-        if not is_changing and any(held.dominates(manifest.version) for held in self._snapshots.of(owner)):
-            return Answer(Stored.YES)
+        for held in () if is_changing else self._snapshots.of(owner):
+            if held.dominates(manifest.version):
+                return self._confirm(held, owner, sender)
         if self._ctx.store.has_just_failed:
             return Answer(Stored.CANNOT)
         if is_changing or (self._is_restoring() and not records):
             return Answer(Stored.NOT_YET)
         self._changing.add(owner)
         return self._offers.take(lambda: self._store(owner, manifest, records, sender))
+
+    def _confirm(self, held: Manifest, owner: int, sender: int) -> Answer | Awaitable[Answer]:
+        if self._ctx.bundles.has_all(held.head.bundles):
+            return Answer(Stored.YES)
+        return self._offers.take(lambda: self._obtain_bundles(held, owner, sender))
+
+    async def _obtain_bundles(self, manifest: Manifest, owner: int, sender: int) -> Stored:
+        """An owner that lacks one has moved on. What another holder and all others lack can only be left out."""
+        got = await self._ctx.bundles.obtain_all(
+            manifest.head.bundles, sender, Priority.LATE_COPIES if sender == owner else Priority.FURTHER_COPIES
+        )
+        if got >= Got.UNREACHED:
+            return Stored.CANNOT
+        return (
+            Stored.YES
+            if (got == Got.HERE or sender != owner) and self._ctx.members.stays(self._ctx.me)
+            else Stored.NOT_YET
+        )
 
     async def _store(self, owner: int, manifest: Manifest, records: list[Record], sender: int) -> Stored:
         plan, unwritten = self._snapshots.plan(owner, manifest), [record for record in records if record.is_intact()]
@@ -246,14 +266,21 @@ class SavedStateReplica(PassedOn):
         is_served = await self._transfer.pull(sender, (ISLANDS, owner), sorted(lacking), keep, is_patient)
         # Another holder's copy may be damaged and yet be the only one; the owner's is whole, or it has moved on.
         is_complete = is_served and (not lacking or (sender != owner and not self._snapshots.of(owner)))
-        if not is_complete:
-            await stage(0)
-        saved = all([await write for write in writes]) and is_complete and await self._snapshots.save(plan, unwritten)
+        with self._ctx.bundles.holding(manifest.head.bundles):
+            bundled = (
+                await self._obtain_bundles(manifest, owner, sender)
+                if is_complete and manifest.head.bundles
+                else Stored.YES
+            )
+            if not (is_complete := is_complete and bundled == Stored.YES):
+                await stage(0)
+            saved = all([await each for each in writes]) and is_complete and await self._snapshots.save(plan, unwritten)
         self._changing.discard(owner)
         if saved:
             self._updated[owner] = now()
             return Stored.YES if self._ctx.members.stays(self._ctx.me) else Stored.NOT_YET
-        return Stored.CANNOT if self._ctx.store.trouble or not (is_served or batches) else Stored.NOT_YET
+        has_failed = self._ctx.store.trouble or bundled == Stored.CANNOT or not (is_served or batches)
+        return Stored.CANNOT if has_failed else Stored.NOT_YET
 
     def _on_get_manifest(self, request: GetManifest, sender: int) -> list[Manifest]:
         return [

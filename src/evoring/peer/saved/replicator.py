@@ -32,6 +32,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from evoring.model.record import Bundle
 from evoring.peer.context import Context
 from evoring.peer.copies.credit import Priority, Uplink
 from evoring.peer.copies.offers import Offers, Stored
@@ -122,6 +123,7 @@ class Replicator:
         self._redirected: dict[int, None] = ctx.members.by_peer()  # to a newer version, since they last confirmed one
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
+        ctx.bundles.lender.priority_of_copy = self.priority_of
         ctx.rpc.serve(Holding, self._on_holding)
 
     @property
@@ -215,13 +217,21 @@ class Replicator:
         A holder that is refused those keeps the rest, and is offered the present version. That is served whole, or a
         slow copy could chase newer versions for ever.
         """
-        alive = self.committed.records if self.committed else {}
-        if wanted.receiver not in self._sending:
-            return first_that_fit(wanted.names, alive, room_bytes)
-        offered = self._sending[wanted.receiver][0]
+        served = self._served_to(wanted.receiver)
+        return first_that_fit(wanted.names, served.records if served else {}, room_bytes)
+
+    def bundles_offered(self) -> list[Bundle]:
+        """The collector deletes those of other members that have died, and so ends their transfers."""
+        return [
+            each for state in filter(None, map(self._served_to, self._sending)) for each in state.manifest.head.bundles
+        ]
+
+    def _served_to(self, holder: int) -> SavedState | None:
+        if holder not in self._sending:
+            return self.committed
+        offered = self._sending[holder][0]
         is_outdated = self._committed is not None and self._committed.time - offered.time > OUTDATED_S
-        may_move_on = is_outdated and wanted.receiver not in self._redirected
-        return first_that_fit(wanted.names, alive if may_move_on else offered.snapshot.records, room_bytes)
+        return self.committed if is_outdated and holder not in self._redirected else offered.snapshot
 
     def priority_of(self, holder: int) -> Priority:
         """The first copy of a change, be it only a migrant, goes to the healthy remote holder that lacks the least."""
@@ -337,7 +347,7 @@ class Replicator:
 
     def _worth_waiting_s(self) -> float:
         records = self.committed.records.values() if self.committed else ()
-        return min(sum(len(record.body) for record in records) / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
+        return min(sum(record.size for record in records) / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
 
     async def _on_holding(self, request: Holding, holder: int) -> bool:
         if not await self._take_from(holder, request.version):
@@ -349,6 +359,8 @@ class Replicator:
         return members.distance(members.positions[self._ctx.me], peer) >= FAR_PLACES
 
     def _is_lagging(self, peer: int) -> bool:
+        if self._ctx.bundles.lender.serves(peer):
+            return False
         return peer in self._confirmed and now() - self._confirmed[peer].sent_at > LAGGING_S + self._ctx.health.slack_s
 
     async def _send_round(self, turn: int | None = None) -> None:

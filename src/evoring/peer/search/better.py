@@ -80,4 +80,4 @@ class BetterResults:
         with self._archive.expecting([id]):
             records = await self._ctx.rpc.call(maker, FetchKept(id), transfer_timeout_s(size_bytes))
             if records and (held := self._archive.label(id)):
-                await self._archive.put(records, {id: held.retention})
+                await self._archive.put(records, {id: held.retention}, sender=maker)

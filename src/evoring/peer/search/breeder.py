@@ -31,6 +31,7 @@ from evoring.peer.search.repeats import Repeats
 from evoring.peer.search.state import State
 from evoring.peer.search.submit_queue import Outcome, SubmitQueue
 from evoring.peer.search.suspects import Suspects
+from evoring.peer.search.weights import Weights
 from evoring.peer.waiting import AutoResetEvent, within
 
 LOOK_EVERY_S = 1.0
@@ -77,7 +78,9 @@ class Breeder:
         self._outcomes = Outcomes(
             ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration
         )
+        self._weights = Weights(ctx, evaluator, state, replicator.holders, self._take)
         self._paused = self._is_running = False
+        self._counted = 0  # evaluations, when outputs were last taken
         replicator.on_room = wake.set
 
     @property
@@ -127,6 +130,11 @@ class Breeder:
         """Evaluations a second, if it lacks no work."""
         return 1 / 3600 if self.failures.room < math.inf else self.slots / self._pace.cost_s
 
+    @property
+    def parents(self) -> list[Record]:
+        """Of the children that are being bred."""
+        return [each for job, (order, _) in self._breeding.jobs.items() for each in order.parents[job - order.job]]
+
     def has_room(self) -> bool:
         return len(self._evaluating) < self._allowance_for_children()
 
@@ -146,17 +154,21 @@ class Breeder:
             await self._suspects.blame(self._state.inherited[0])
         self._ctx.spawn(self._feed_when_woken())
         self._ctx.spawn(self._heed_saving())
-        self._is_running = True
+        self._ctx.spawn(self._weights.run())
+        self._is_running, self._counted = True, self._state.evaluations
+        self.feed()
         while True:
-            self.feed()
-            evaluations = self._state.evaluations
-            outputs = await self._evaluator.outputs()
-            if self.takes_results:
-                self._on_outputs(outputs)
-            if self._state.evaluations != evaluations:
-                self._replicator.changed()
-            self._passing_on.stop_if_hopeless()
-            self._on_progress()
+            self._take(self._weights.synced(await self._evaluator.outputs()))
+
+    def _take(self, outputs: list[Output]) -> None:
+        if self.takes_results:
+            self._on_outputs(outputs)
+        if self._state.evaluations != self._counted:
+            self._counted = self._state.evaluations
+            self._replicator.changed()
+        self._passing_on.stop_if_hopeless()
+        self._on_progress()
+        self.feed()
 
     def _on_outputs(self, outputs: list[Output]) -> None:
         """Results and failures are taken in the order in which they came, since failures in a row are counted."""
@@ -206,7 +218,7 @@ class Breeder:
     def _withdraw_children(self) -> None:
         self._send(self._order_evaluations(0))
         self._on_granted(self._claimant.collect(at_once=True), room=0)
-        self._evaluator.withdraw()
+        self._weights.withdraw()
 
     def pause(self) -> None:
         """Begin nothing more, but keep the waiting children for the next incarnation."""
@@ -224,6 +236,7 @@ class Breeder:
         state, failures, pace, allowance = self._state, self.failures, self._pace, self._allowance_for_children()
         self._on_granted(self._claimant.collect(), allowance - len(self._evaluating))
         breeding, held = len(self._breeding.jobs), self._evaluator.held_failures()
+        held += min(len(self._weights.waiting), self.slots)
         under_way = breeding + self._claimed
         copyable = under_way + self._replicator.room(state.made + under_way)
         if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
@@ -257,8 +270,7 @@ class Breeder:
 
     def _send(self, orders: list[Job]) -> None:
         self._claimant.send()
-        if orders:
-            self._evaluator.submit(orders)
+        self._weights.submit(orders)
 
     async def _feed_when_woken(self) -> None:
         while True:

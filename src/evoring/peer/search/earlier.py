@@ -45,12 +45,16 @@ class EarlierResults:
         polls.serve(WhoKeeps, self._on_who_keeps)
         ctx.rpc.serve(FetchKept, self._on_fetch)
 
+    @property
+    def refused(self) -> list[Record]:
+        return list(self._refused.values())
+
     def keep_refused(self, record: Record) -> None:
         """In memory, for when its client tries again."""
         self._refused[record.id] = record
-        excess = sum(charge(len(each.body)) for each in self._refused.values()) - REFUSED_BYTES
+        excess = sum(charge(each.size) for each in self._refused.values()) - REFUSED_BYTES
         while excess > 0:
-            excess -= charge(len(self._refused.pop(next(iter(self._refused))).body))
+            excess -= charge(self._refused.pop(next(iter(self._refused))).size)
 
     async def find(self, id: bytes) -> Record | None:
         """Raises Unsure if a result is known of that cannot be fetched now."""

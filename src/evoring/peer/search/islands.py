@@ -272,6 +272,17 @@ class Islands:
     def add_migrant(self, record: Record) -> bool:
         return self.add(OPEN, record)
 
+    def drop(self, record: Record) -> None:
+        """Its weights are lost."""
+        for island, each in enumerate(self._islands):
+            if record in self.members(island):
+                members, each.ranking = [self._remove(slot) for _, slot in reversed(each.ranking)], []
+                for member, lineage in members:
+                    if member != record:
+                        self.add(island, member, lineage)
+        if self.bests.get(record.lineage) == record:
+            del self.bests[record.lineage], self._best_scores[record.lineage]
+
     def sheltered_group(self, peer: int, cores: int, members: int) -> range | None:
         """The ids that this peer draws from, unless its group is open. A long stall adds the neighbouring groups."""
         size, reach = math.ceil(GROUP_CORES / cores), self._islands[OPEN].stats.children >= MIX_AFTER

@@ -123,10 +123,10 @@ class Migration:
             while self._unsent and self._writer.has_enough_peers():
                 record = self._unsent[0]
                 if outbox.records.get(record.id) is record:
-                    has_room = self._window.has_room(len(record.body), self._ctx.store.write_s)
+                    has_room = self._window.has_room(record.size, self._ctx.store.write_s)
                     if record.id not in self._receipts and not has_room:
                         break
-                    self._window.enter(record.id, len(record.body))
+                    self._window.enter(record.id, record.size)
                     self._ctx.spawn(self._deliver(record))
                 self._unsent.popleft()
             await outbox.posted.wait(self._ctx.tick_in(RETRY_S) if outbox else 3600)
@@ -159,13 +159,14 @@ class Migration:
     def _note_delivery(self, size_bytes: int) -> None:
         """A backlog that a cut has left shrinks by one for every two, so that the search goes on meanwhile."""
         lately, least = self._lately_delivered(), min(LEAST_BACKLOG, LEAST_BACKLOG_BYTES / size_bytes)
+        least = max(least, self._cores * self._ctx.bundles.in_use.is_set())  # their results may all come at once
         self._backlog = max(least, lately, (self._backlog if lately else len(self._unsent)) - 0.5)
         self._delivered_at.append(now())
         self.deliveries += 1
 
     async def _deliver(self, record: Record) -> None:
         outbox, id, began = self._outbox, record.id, now()
-        submitted, size_bytes = id in outbox.submitted, charge(len(record.body))
+        submitted, size_bytes = id in outbox.submitted, charge(record.size)
         is_late = self._ctx.health.is_crowded and outbox.waited_s(id) > LATE_S
         kept = await self._writer.write(record, submitted, others_wait=is_late or len(outbox) > MOST_ENTRIES)
         if kept is None or (submitted and kept.is_short):
@@ -198,7 +199,7 @@ class Migration:
 
     def _take_in(self, record: Record) -> None:
         if self.takes_migrants and record.id not in self.imported:
-            self._state.islands.add_migrant(record)
+            self._state.add_migrant(record)
 
     async def _fill_from(self, group: range | None) -> None:
         islands = self._state.islands

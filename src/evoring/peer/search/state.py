@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from evoring.model.gaps import Count, Descent
+from evoring.model.record import Bundle, Record
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.orders import Failed, Parents, Spooled
@@ -61,6 +62,8 @@ class State:
         self.losses = Losses()
         self.reported = Watermark()
         self.folder = ctx.session  # names the folder that it runs in, unless that already has a name
+        self.borrowed: set[bytes] = set()  # the bundles of migrants, which other peers answer for
+        self._spooled: deque[tuple[int, Bundle]] = deque()  # of results, each with the last step that lacks it
         self._ctx = ctx
         self._tallies = Tallies()
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
@@ -112,6 +115,46 @@ class State:
         self.infeasible += infeasible
         self.pruned += pruned
 
+    def add_migrant(self, record: Record) -> None:
+        if self.islands.add_migrant(record) and (bundle := record.bundle):
+            self.borrowed.add(bundle.name)
+            self._ctx.bundles.in_use.set()
+
+    def note_spooled(self, bundle: Bundle | None) -> None:
+        if bundle:
+            self._spooled.append((self._step, bundle))
+
+    def bundles(self, committed_step: int) -> list[Bundle]:
+        """All that it names. The spool names a result's until a commit has that."""
+        while self._spooled and self._spooled[0][0] < committed_step:
+            self._spooled.popleft()
+        return [*_by_bundle(self._members()), *_by_bundle(self._own()), *(bundle for _, bundle in self._spooled)]
+
+    def owed(self) -> dict[Bundle, Record]:
+        """The bundles that are part of this state (P2)."""
+        if not self._ctx.bundles.in_use.is_set():
+            return {}
+        members = _by_bundle(self._members())
+        self.borrowed &= {bundle.name for bundle in members}
+        return {each: members[each] for each in members if each.name not in self.borrowed} | _by_bundle(self._own())
+
+    def give_up(self, record: Record, for_good: bool) -> None:
+        """Its bundle cannot be had."""
+        self.islands.drop(record)
+        for child in self.children.values():
+            child.parents = () if record in child.parents else child.parents
+        if for_good and self.outbox.records.get(record.id) == record:
+            self.outbox.remove(record.id)
+            self.outbox.note_dropped(self.outbox.rank(record), waited_s=math.inf)
+        if for_good and self.outbox.delivered.get(record.id) == record:
+            del self.outbox.delivered[record.id]
+
+    def _members(self) -> list[Record]:
+        return [*self.islands.records.values(), *(each for child in self.children.values() for each in child.parents)]
+
+    def _own(self) -> list[Record]:
+        return [*self.outbox.saved(), *self.islands.bests.values()]
+
     def snapshot(self, holders: tuple[int, ...]) -> SavedState:
         self._step += 1
         members = self.islands.records
@@ -128,6 +171,7 @@ class State:
         }
         other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
         stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported, self.folder)
+        owed, has = self.owed(), self._ctx.bundles.has
         head = Head(
             stamp,
             self.failures,
@@ -149,6 +193,8 @@ class State:
             tallies=self._tallies.by_session(self._tally, stamp.vector),
             job_bits=JOB_BITS,
             old_leaders=tuple(sorted(self.old_leaders)),
+            bundles=tuple([each for each in owed if has(each.name)]),
+            lacking=tuple([each for each in owed if not has(each.name)]),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -179,6 +225,10 @@ class State:
     def merge_members(self, snapshot: SavedState) -> None:
         head, records = snapshot.manifest.head, snapshot.records
         refs, population = snapshot.manifest.members(), head.population or self._ctx.run_file.islands.population
+        if bundles := _by_bundle(records.values()):
+            self._ctx.bundles.in_use.set()
+            owed = {*self.owed(), *head.bundles, *head.lacking}
+            self.borrowed = self.borrowed.union(each.name for each in bundles) - {each.name for each in owed}
         stats = head.island_stats
         slots = len(stats) * population or len(refs)  # a copy keeps the empty slots of islands that have shrunk
         for island, start in enumerate(range(0, min(slots, len(refs)), population)):
@@ -216,6 +266,7 @@ class State:
             else:
                 self.islands.add_result(child.island if child else OPEN, record, child.parents if child else ())
                 self.outbox.post(record, late=True)
+                self.note_spooled(record.bundle)
         self.inherited = [child for child in self.inherited if child.id in self.children]
         self._tallies.credit(manifest.version.session, before_them, self._tally)
         self._descend_from(counting(manifest.head, made).stamp.vector)
@@ -233,3 +284,7 @@ class State:
         before, self.evaluations = self.evaluations, self._vector.evaluations
         if self.evaluations != before:
             self.record_descent()
+
+
+def _by_bundle(records: Iterable[Record]) -> dict[Bundle, Record]:
+    return {bundle: record for record in records if (bundle := record.bundle)}

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
-from evoring.model.record import Record, ref_of
+from evoring.model.record import Bundle, Record, ref_of
 from evoring.peer.storage.rows import intact_record
 
 
@@ -35,7 +35,7 @@ def put(connection: sqlite3.Connection, record: Record, sign: float, retention: 
         _replace(connection, [record], {record.id: retention})
     else:
         promote(connection, [record.id], retention)
-    return kept.id, kept.fitness, len(kept.body), retention
+    return kept.id, kept.fitness, kept.size, retention
 
 
 def put_all(
@@ -49,7 +49,7 @@ def put_all(
         held = {id for (id,) in connection.execute(query, [each.id for each in some])}
         if new := [each for each in some if each.id not in held]:
             _replace(connection, new, retentions)
-        stored += [(each.id, each.fitness, len(each.body), retentions[each.id]) for each in new]
+        stored += [(each.id, each.fitness, each.size, retentions[each.id]) for each in new]
         stored += [put(connection, each, sign, retentions[each.id]) for each in some if each.id in held]
     return stored
 
@@ -57,7 +57,7 @@ def put_all(
 def _replace(connection: sqlite3.Connection, records: Sequence[Record], retentions: Mapping[bytes, Retention]) -> None:
     values: list[object] = []
     for record in records:
-        label = record.id, record.fitness, len(record.body)
+        label = record.id, record.fitness, record.size
         values += *label, _checksum(label), record.checksum, record.body, int(retentions[record.id]), record.digest
     connection.execute("REPLACE INTO archive VALUES " + ",".join(["(?, ?, ?, ?, ?, ?, ?, ?)"] * len(records)), values)
 
@@ -108,6 +108,19 @@ def refs(connection: sqlite3.Connection) -> dict[bytes, bytes]:
     return {
         row[0]: ref_of(*row) for row in connection.execute(f"SELECT id, checksum, digest FROM archive WHERE {sound}")
     }
+
+
+def bundles(connection: sqlite3.Connection, ids: Iterable[bytes] | None = None) -> dict[bytes, Bundle]:
+    """By id: of these entries, or of all."""
+    if ids is None:
+        ids = [id for (id,) in connection.execute("SELECT id FROM archive WHERE size > length(body)")]
+    return {id: bundle for id in ids if (record := get(connection, id)) and (bundle := record.bundle)}
+
+
+def void(connection: sqlite3.Connection, lost: Mapping[bytes, Bundle]) -> None:
+    """The entries that still name these bundles count as damaged: they keep their retention, and any result wins."""
+    ids = [(id,) for id, bundle in bundles(connection, lost).items() if bundle == lost[id]]
+    connection.executemany("UPDATE archive SET body = x'' WHERE id = ?", ids)
 
 
 def read_all(connection: sqlite3.Connection) -> Iterator[Record]:

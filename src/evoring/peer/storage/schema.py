@@ -65,5 +65,6 @@ def create(connection: sqlite3.Connection) -> None:
     # Lets a start read the archive's labels, and an inventory its refs, without touching its weights.
     indexed = "id, fitness, size, label_checksum, retention, checksum, digest"
     connection.execute(f"CREATE INDEX IF NOT EXISTS labels ON archive ({indexed})")
+    connection.execute("CREATE INDEX IF NOT EXISTS bundled ON archive (id) WHERE size > length(body)")
     set_version(connection, VERSION)
     meta.put(connection, FORMAT, VERSION)

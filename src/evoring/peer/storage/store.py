@@ -83,7 +83,7 @@ class Store:
                     self._slow_until = max(self._slow_until, now() + min(2 * took_s, LONGEST_PATIENCE_S))
                 self._writes_due.remove(due)
         except (DiskError, DiskDamaged) as error:
-            self._note(error)
+            self.note_failure(error)
             return None
         self.trouble, self.write_s = None, max(0.0, now() - due)
         self.patience_s = min(max(2 * self.write_s, 0.9 * self.patience_s), LONGEST_PATIENCE_S)
@@ -116,10 +116,10 @@ class Store:
         try:
             return await self._disk.read(work)
         except (DiskError, DiskDamaged) as error:
-            self._note(error)
+            self.note_failure(error)
             raise Unreadable(f"this peer cannot read its disk: {self.trouble}") from None
 
-    def _note(self, error: DiskError | DiskDamaged) -> None:
+    def note_failure(self, error: DiskError | DiskDamaged) -> None:
         is_damage = isinstance(error, DiskDamaged)
         trouble = f"the database is damaged: {error}" if is_damage else str(error)
         if self.trouble is None or (is_damage and not self.damaged.is_set()):

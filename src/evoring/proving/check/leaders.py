@@ -274,7 +274,9 @@ class _Truth:
 
     def _room(self, time: float) -> float:
         """For so many leaders in each segment, at least."""
-        entry_bytes = max(self._facts.setup.weights_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES)
+        entry_bytes = max(
+            self._facts.setup.weights_bytes + self._facts.setup.bundle_bytes + ENTRY_BYTES, LEAST_ENTRY_BYTES
+        )
         return LEADERS_SHARE * self._facts.segment_bytes(self._disk_mb, time) // entry_bytes
 
     def _is_witnessed(self, copied: Acknowledgement, call: Call) -> bool:

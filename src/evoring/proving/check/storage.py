@@ -9,7 +9,7 @@ from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.restarts import STATE_COPIES
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Holdings, Listing
+from evoring.proving.history import Holdings, Listing, Unmatched
 
 MOST_SHARES = 3
 MOST_SHARES_FOR_A_ZONE = 5  # outside a zone that has over three quarters of the peers, as P9 allows
@@ -20,7 +20,7 @@ SPARE_ENTRIES = 4
 
 def check_storage(facts: Facts) -> Verdict:
     disks = facts.history.all(Holdings)
-    kinds = (_too_few_copies, _on_one_machine, _swamped, _over_budget)
+    kinds = (_too_few_copies, _on_one_machine, _swamped, _over_budget, _unmatched)
     entries = max((len(listing.candidates) for listing in facts.history.all(Listing)), default=0)
     return verdict(
         "storage",
@@ -29,6 +29,12 @@ def check_storage(facts: Facts) -> Verdict:
         exercised=bool(disks),
         summary=f"{entries:,} entries audited on {len(disks):,} disks",
     )
+
+
+def _unmatched(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
+    for each in facts.history.all(Unmatched):
+        what = f"names {each.missing} bundles that it lacks" if each.missing else f"keeps {each.leaked} unnamed bundles"
+        yield facts.breach(each.time, each.peer, what)
 
 
 def _entry_holders(facts: Facts, disks: list[Holdings]) -> dict[str, list[int]]:
@@ -108,7 +114,7 @@ def _swamped(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
 
 def _over_budget(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     """However long the search improves. An aged ring may have been given more than its budget."""
-    weights_bytes, time = facts.setup.weights_bytes, disks[0].time
+    weights_bytes, time = facts.setup.weights_bytes + facts.setup.bundle_bytes, disks[0].time
     disk_mb = max(facts.values_of("archive.disk_mb", facts.setup.archive_disk_mb))
     # What is archived stays, however far the ring shrinks.
     shrunk = max(len(each.spans) for each in facts.epochs.during(facts.began, time)) / max(

@@ -20,6 +20,7 @@ from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.peer.storage.errors import translate
 from evoring.proving.faults import DiskFault, SlowDisk, StalledDisk, UnreadableDisk, disk_error
 from evoring.proving.sim.cpu import COMMIT_S
+from evoring.proving.sim.files import Files
 from evoring.proving.sim.loop import Event, Loop
 
 T = TypeVar("T")
@@ -46,10 +47,11 @@ def _connect(image: bytes = b"") -> sqlite3.Connection:
 
 
 class Medium:
-    """One peer's data folder: the database, the witness's note, and the evaluator's unsynced spool and checks."""
+    """One peer's data folder: the database and bundles, the witness's note, and the unsynced spool and checks."""
 
     def __init__(self, image: bytes = b"", *, of_twin: bool = False, mark: str = "original") -> None:
         self.connection = _connect(image)
+        self.files = Files()
         self.mark = mark
         self.of_twin = of_twin
         self.spool: list[Spooled] = []
@@ -67,8 +69,9 @@ class Medium:
             return b""
 
     def size_bytes(self) -> int | None:
+        files_bytes = sum(file.size for file in self.files.values())
         with contextlib.suppress(sqlite3.DatabaseError, UnicodeDecodeError):
-            return int(self.connection.execute("PRAGMA page_count").fetchone()[0]) * PAGE_BYTES
+            return int(self.connection.execute("PRAGMA page_count").fetchone()[0]) * PAGE_BYTES + files_bytes
         return None
 
     def damage(self, rng: Random) -> None:

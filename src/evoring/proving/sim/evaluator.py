@@ -46,6 +46,14 @@ class Costed(Problem, Protocol):
     def cost_s(self, structure: Structure) -> float: ...
 
 
+class WorkersFiles(Protocol):
+    def written(self, record: Record) -> Record: ...
+
+    def open_parents(self, order: Job) -> bool: ...
+
+    def close_parents(self, outputs: Sequence[Output]) -> None: ...
+
+
 class Logged:
     """Gives any problem a fixed cost, and the fitness log that the workload writes for itself."""
 
@@ -159,6 +167,7 @@ class Evaluator:
     """The Evaluator port of one process. As in the real pool, its workers share one queue and each has a spool."""
 
     timeout_s = math.inf  # a simulated evaluation always ends
+    files: WorkersFiles | None = None  # where results have bundles
 
     def __init__(
         self,
@@ -206,6 +215,9 @@ class Evaluator:
 
     def submit(self, jobs: Sequence[Job]) -> None:
         for job in jobs:
+            if self.files and not self.files.open_parents(job):
+                self.emit([Failed(each, WITHDRAWN, "", 0.0) for each in job.jobs], at_once=True)
+                continue
             self.queues[BREEDS if isinstance(job, Breed) else URGENT if job.urgent else EVALUATIONS].append(job)
         for worker in self._workers:
             worker.wake()
@@ -215,6 +227,8 @@ class Evaluator:
             self._has_outputs.clear()
             await self._has_outputs.wait()
         outputs, self._outputs = self._outputs, []
+        if self.files:
+            self.files.close_parents(outputs)
         return outputs
 
     def withdraw(self, jobs: Collection[int] | None = None) -> None:
@@ -466,6 +480,8 @@ class _Worker:
             )
             return [failure]
         self._unlogged = self._pool.log.take(self._began)
+        if self._pool.files and record.fitness * self._pool.sign >= job.bars[0]:
+            record = self._pool.files.written(record)
         check, inputs = self._pool.check, self._pool.installation.inputs
         if check and (inputs != self._passed_inputs or record.fitness * self._pool.sign > check.limit):
             self._doubted, self._is_held = job, True

@@ -9,6 +9,7 @@ from evoring.proving import history
 from evoring.proving.faults import GRACE_S, Crash
 from evoring.proving.sim.disk import Health, Medium
 from evoring.proving.sim.evaluator import Installation
+from evoring.proving.sim.files import Files
 from evoring.proving.sim.process import Process
 from evoring.proving.sim.stage import Stage
 
@@ -28,7 +29,7 @@ class Machine:
         self.has_left = False  # the ring, by a drain
         self.clock_error_s = 0.0
         self.pauses = 0
-        self.backups: dict[int, tuple[float, bytes]] = {}  # by episode: when the disk was copied, and the copy
+        self.backups: dict[int, tuple[float, bytes, Files]] = {}  # by episode: when the disk was copied, and the copy
         self._stage = stage
         self._rng = stage.rng(f"machine/{id}")
         self._addresses = 0
@@ -62,11 +63,13 @@ class Machine:
         if crash.disk == "empty":
             self.medium = Medium()
         elif crash.disk == "old":
-            copied_at, image = self.backups.pop(episode)
+            copied_at, image, files = self.backups.pop(episode)
             is_snapshot = self._stage.scenario.machines.backups == "snapshots"
             self.medium = Medium(image, mark=self.medium.mark if is_snapshot else f"copy {episode}")
+            self.medium.files = files
         elif crash.disk == "damaged":
             self.medium.damage(self._rng)
+            self._stage.harmed.update(self.medium.files.damage(self._rng))
         self.launch(join, "intact" if crash.disk == "full" else crash.disk, copied_at)
 
     def start_twin(self, join: Sequence[str], id: int | None) -> None:

@@ -67,7 +67,8 @@ class Nemesis:
         victims = self.cast.hit(action, self._answer(action))
         if action.phase == "prepare":
             for peer in victims:
-                self._machines[peer].backups[action.episode] = (stage.now(), self._machines[peer].medium.image())
+                medium = self._machines[peer].medium
+                self._machines[peer].backups[action.episode] = stage.now(), medium.image(), medium.files.backup()
             return
         if item := describe.condition(action, victims, len(self._machines), stage.now()):
             stage.history.add(item)

@@ -62,6 +62,8 @@ class Socket:
         self.peer = peer
         self.open = True
         self.refuses = False  # the process is gone but its machine answers
+        self.serves: Callable[[bytes], bool] = lambda name: False  # a bundle
+        self._downlink_free_at = 0.0  # of bundles
         self._network = network
         self._loop = loop
         self._receive: Callable[[bytes], None] = _ignore
@@ -97,6 +99,20 @@ class Socket:
         if network.tap:
             network.tap(network.clock.now, self.peer, target.peer if target else None, payload, fate)
         return fate != "queue full"
+
+    def carry(self, target: "Socket", size_bytes: int) -> float | None:
+        """How long a part of a bundle takes, on this link and on the target's. None if nothing moves."""
+        network, now = self._network, self._network.clock.now
+        arriving = math.prod(1 - bad.loss for peer in (self.peer, target.peer) for bad in network.conditions[peer])
+        if not (self.open and arriving and self._reaches(target)) or self._loop.pauses:
+            return None
+        takes_s = size_bytes / (1e6 * network.machines.bandwidth_mb_s)
+        target._downlink_free_at = max(target._downlink_free_at, now) + takes_s
+        self._link_free_at = max(self._link_free_at, now) + takes_s / arriving
+        return max(self._link_free_at, target._downlink_free_at) - now
+
+    def call_soon(self, callback: Callable[[bytes], None], name: bytes) -> None:
+        self._network.clock.post(self._network.clock.now, self._loop, callback, name)
 
     def _has_room_for(self, target: "Socket | None", payload: bytes) -> bool:
         network = self._network

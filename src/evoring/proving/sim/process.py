@@ -10,12 +10,14 @@ import msgspec
 
 from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.samples import Samples
-from evoring.model.errors import EvoringError
+from evoring.model.errors import EvoringError, Unsure
 from evoring.peer.api import PeerApi
+from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
 from evoring.peer.ports import PeerStopped, Ports
 from evoring.proving import history
+from evoring.proving.sim.bundles import Bundles
 from evoring.proving.sim.cpu import MEMBER_S, REQUEST_S, ROW_S, Thread
 from evoring.proving.sim.disk import Disk, Health, Medium
 from evoring.proving.sim.evaluator import Checked, Evaluator, FitnessLog, Installation
@@ -78,9 +80,11 @@ class Process:
         checked = Checked(check, stage.costed(place.id, self.pid), place.installation, scenario.problem, log)
         width = scenario.machines.burnt, scenario.ring.widths[place.id]
         self._evaluator = Evaluator(problem, self.medium, self.loop, *width, checked)
-        self.loop.create_task(self._live(check, self._evaluator)).add_done_callback(self._returned)
+        bundles = Bundles(stage, self.medium, place.health, self._socket)
+        self._evaluator.files = bundles if scenario.workload.bundle_bytes else None
+        self.loop.create_task(self._live(check, self._evaluator, bundles)).add_done_callback(self._returned)
 
-    async def _live(self, check: Check, evaluator: Evaluator) -> None:
+    async def _live(self, check: Check, evaluator: Evaluator, bundles: Bundles) -> None:
         """As `host.lifetime` does."""
         stage, place = self._stage, self._place
         refused = self.loop.create_task(check.refused())
@@ -88,7 +92,7 @@ class Process:
         ports = Ports(
             check.network, self._disk, evaluator, rng, place.wall_clock, self._log, seat, lambda: self.medium.mark
         )
-        ports = dataclasses.replace(ports, zone=place.zone)
+        ports = dataclasses.replace(ports, zone=place.zone, bundles=bundles)
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
             source = OldFolders(stage.old, stage.run, place.id)
             ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
@@ -167,6 +171,7 @@ class Process:
         self._disk.cut(keep_unsynced=self._rng.random() < (0.2 if power_loss else 0.5))
         if power_loss:
             del self.medium.spool[self._rng.randrange(len(self.medium.spool) + 1) :]
+            self.medium.files.lose_power(self._rng)
         self.loop.kill()
         self.peer = self._api = self._evaluator = None
         if not power_loss:
@@ -183,6 +188,8 @@ class Process:
             raise ConnectionRefusedError("the peer is not listening yet")
         stage, answer = self._stage, self._stage.loop.create_future()
         method = getattr(self._api, _METHODS.get(operation, operation))
+        if operation == "weights" and stage.scenario.workload.bundle_bytes:
+            method = self._download
         single = () if argument is None and operation != "page" else (argument,)
         arguments = argument if isinstance(argument, tuple) else single
         handlers: list[asyncio.Task[None]] = []
@@ -203,6 +210,16 @@ class Process:
             del self._waiting[answer]
             for handler in handlers if answer.cancelled() else ():
                 send(handler.cancel)
+
+    async def _download(self, id: str) -> bytes:
+        """Gives the small weights, once the bundle has been read on this disk."""
+        assert self._api is not None
+        node = self._api.member
+        record = await node.lookup.fetch_found(key := bytes.fromhex(id), await node.lookup.find(key))
+        async with at_hand(node.ctx, record):
+            if record.bundle and not await node.ctx.bundles.port.verify(record.bundle):
+                raise Unsure("the bundle is damaged")
+        return record.open().weights
 
     async def _serve(
         self, method: Callable[..., Any], arguments: tuple[Any, ...], answer: asyncio.Future[object]

@@ -27,6 +27,7 @@ class Stage:
         self.errors: list[str] = []
         self.network = Network(self.clock, scenario.machines, scenario.ring, self.rng("network"), tap)
         self.pids = 0
+        self.harmed: set[bytes] = set()  # bundles of which a fault has spoilt some copy
         self.places: dict[str, int] = {}  # by address
         cores = scenario.machines.cores
         self.cores = Cores(cores, self.clock.new_loop(lambda error: self.fail("the cores", error))) if cores else None

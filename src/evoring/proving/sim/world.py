@@ -26,6 +26,7 @@ from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied,
 from evoring.proving.holdings import read_copies, read_holdings
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
+from evoring.proving.sim.bundles import unmatched
 from evoring.proving.sim.loop import Stuck
 from evoring.proving.sim.machine import Machine
 from evoring.proving.sim.nemesis import Nemesis
@@ -41,6 +42,8 @@ EVALUATIONS_PER_IMPORT = 2  # of one old result, since a child may begin between
 REPAIR_BEFORE_AUDIT_S = 3.0
 RESCUE_AFTER_HEAL_S = 3.0
 ATTEND_AFTER_HEAL_S = 8.0
+FILES_EVERY_S = 0.7
+COLLECTED_WITHIN_S = 20.0
 USAGE_EVERY_S = 10.0
 STORM_S = 0.1
 STORM_EVENTS = 20_000  # within STORM_S; one timer that is always due makes 50,000
@@ -185,6 +188,8 @@ class _World:
 
     async def _direct(self) -> None:
         stage, scenario = self._stage, self._stage.scenario
+        if scenario.workload.bundle_bytes:
+            stage.loop.create_task(self._watch_the_files())
         await self._begin()
         await asyncio.sleep(scenario.warm_up_s)
         self._zero_s = stage.now()
@@ -206,7 +211,20 @@ class _World:
         await self._clients.audit_archive(live, AUDIT_WEIGHTS if stage.problem is None else 0)
         for peer in live:
             for medium in self._machines[peer].disks():
-                stage.history.add(read_holdings(medium.connection, stage.now(), peer))
+                stage.history.add(read_holdings(medium.connection, stage.now(), peer, medium.files.is_whole))
+        if scenario.workload.bundle_bytes:
+            await asyncio.sleep(COLLECTED_WITHIN_S)
+            self._compare_files(with_leaks=True)
+
+    async def _watch_the_files(self) -> None:
+        while True:
+            await asyncio.sleep(FILES_EVERY_S)
+            self._compare_files()
+
+    def _compare_files(self, with_leaks: bool = False) -> None:
+        for machine in self._machines:
+            is_collected = with_leaks and any(each.peer and each.peer.node.evolving for each in machine.processes[:1])
+            self._stage.history.extend(unmatched(self._stage, machine.medium, machine.id, is_collected))
 
     async def _await_late_results(self) -> None:
         """A peer that had not heard of the finish may have begun an evaluation, whose result would change the audit."""
@@ -240,9 +258,9 @@ class _World:
 
     def _look_at_copies(self) -> None:
         now = self._stage.now()
-        self._stage.history.extend(
-            read_copies(self._machines[peer].medium.connection, now, peer) for peer in self._live()
-        )
+        for peer in self._live():
+            medium = self._machines[peer].medium
+            self._stage.history.add(read_copies(medium.connection, now, peer, medium.files.is_whole))
 
     async def _await_the_last_stop(self) -> None:
         """It must not overtake a `continue` or cut an import short, and a mended ring needs its time to repair."""

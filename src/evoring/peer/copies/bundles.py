@@ -1,0 +1,232 @@
+"""Gets bundles onto this disk. Records only name them, so this is the one way in which their bytes move.
+
+Whoever stores a copy of a record first `obtain`s its bundle, and is `holding` it from before that until the record is
+synced and listed. So a confirmed copy has its bytes, and the collector (`stock.py`) cannot come in between.
+
+All who want one bundle share one fetch, at the best of their priorities. It lasts as long as bytes arrive and somebody
+waits for it, whatever the size. It tries the peers that the callers suggest, and then asks the ring who has it.
+"""
+
+import asyncio
+import contextlib
+import enum
+import itertools
+import math
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+from evoring.model.record import Bundle
+from evoring.peer.copies.lending import ANSWER_S, Borrow, Lender, Return, Turn
+from evoring.peer.copies.priority import Priority
+from evoring.peer.membership.members import Members
+from evoring.peer.ports import Bundles, DiskError
+from evoring.peer.rpc.calls import Rpc, Stranger
+from evoring.peer.storage.store import Store
+from evoring.peer.waiting import now
+
+ASK_S = 0.6
+TRIES = 8
+RENEW_S = 0.5
+LINGER_S = 2.0  # a caller that asks again within this time finds its fetch still going
+STALLED_S = 10.0
+SYNC_BYTES_PER_S = 5e6  # the least that is expected of a disk that checks a partial bundle, or syncs a whole one
+QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
+FETCHES = 6  # at once, not counting less urgent ones
+RESERVE_BYTES = 16_000_000  # left to the database, which must commit before any bundle can go
+
+
+class Got(enum.IntEnum):
+    """Of several, the last in this order says the most."""
+
+    HERE = 0
+    LOST = 1  # every member says that it lacks it
+    ABSENT = 2  # every member in reach does
+    UNREACHED = 3  # a peer that may have it fell silent
+    UNWANTED = 4
+    NO_ROOM = 5  # this disk is full or fails
+
+
+@dataclass(eq=False)
+class _Want:
+    bundle: Bundle
+    priority: Priority
+    since: float
+    got: asyncio.Future[Got]
+    asked_at: float = 0.0
+    sources: list[int] = field(default_factory=list)
+    has_begun: bool = False
+
+    @property
+    def is_abandoned(self) -> bool:
+        return now() - self.asked_at > LINGER_S
+
+
+class Fetcher:
+    def __init__(
+        self, port: Bundles, members: Members, rpc: Rpc, store: Store, tasks: asyncio.TaskGroup, session: int
+    ) -> None:
+        self.port = port
+        self.has = port.has
+        self.lender = Lender(rpc, port.has)
+        self.in_use = asyncio.Event()  # this search has bundles
+        self.no_room_at = -math.inf
+        self.who_has: Callable[[bytes], Awaitable[tuple[list[int], bool]]] | None = None  # and whether all answered
+        self._members = members
+        self._rpc = rpc
+        self._store = store
+        self._spawn = tasks.create_task
+        self._numbers = itertools.count(session)
+        self._wants: dict[bytes, _Want] = {}
+        self._held: Counter[bytes] = Counter()
+
+    @property
+    def held(self) -> set[bytes]:
+        return {*self._held, *self._wants}
+
+    @contextlib.contextmanager
+    def holding(self, bundles: Iterable[Bundle | None]) -> Iterator[None]:
+        names = [bundle.name for bundle in bundles if bundle]
+        for name in names:
+            self._held[name] += 1
+            self.in_use.set()
+        try:
+            yield
+        finally:
+            for name in names:
+                if count := self._held.pop(name) - 1:
+                    self._held[name] = count
+
+    async def adopt(self, bundle: Bundle) -> bool:
+        """Whether what a worker wrote is now synced."""
+        self.in_use.set()
+        try:
+            return await self.port.adopt(bundle)
+        except DiskError as error:
+            self._note(error)
+            return False
+
+    async def obtain(
+        self, bundle: Bundle, sources: Sequence[int], priority: Priority, is_wanted: Callable[[], bool] = lambda: True
+    ) -> Got:
+        """The first source is asked even if it is believed to be down."""
+        if self.has(bundle.name):
+            return Got.HERE
+        self.in_use.set()
+        new = _Want(bundle, priority, now(), asyncio.get_running_loop().create_future())
+        want = self._wants.setdefault(bundle.name, new)
+        want.priority, want.asked_at = min(want.priority, priority), now()
+        likely = dict.fromkeys([*sources[:1], *filter(self._members.is_alive, sources[1:])])
+        want.sources += [peer for peer in likely if peer != self._members.me and peer not in want.sources]
+        self._begin([want])
+        while not (await asyncio.wait([want.got], timeout=RENEW_S))[0]:
+            if not is_wanted():
+                return Got.UNWANTED
+            want.asked_at = now()
+        return want.got.result()
+
+    async def obtain_all(self, bundles: Collection[Bundle], source: int, priority: Priority) -> Got:
+        """A few at a time. It gives up once the source or this disk has failed."""
+        lacking, worst = iter([each for each in bundles if not self.has(each.name)]), Got.HERE
+
+        async def work() -> None:
+            nonlocal worst
+            while worst < Got.UNREACHED and (bundle := next(lacking, None)):
+                got = await self.obtain(bundle, [source], priority)
+                worst = max(worst, got)
+
+        if not self.has_all(bundles):
+            await asyncio.wait([self._spawn(work()) for _ in range(FETCHES // 3)])
+        return worst
+
+    def has_all(self, bundles: Iterable[Bundle]) -> bool:
+        return all(self.has(each.name) for each in bundles)
+
+    def _begin(self, wants: Iterable[_Want]) -> None:
+        running = [each.priority for each in self._wants.values() if each.has_begun]
+        for want in sorted(wants, key=lambda want: want.priority):
+            is_first_of_its_kind = want.priority not in running
+            if not want.has_begun and (is_first_of_its_kind or sum(p <= want.priority for p in running) < FETCHES):
+                want.has_begun = True
+                running.append(want.priority)
+                self._spawn(self._satisfy(want))
+
+    async def _satisfy(self, want: _Want) -> None:
+        try:
+            got = await self._try_the_sources(want)
+        except DiskError as error:
+            self._note(error)
+            got = Got.NO_ROOM
+        del self._wants[want.bundle.name]
+        want.got.set_result(got)
+        self._begin(self._wants.values())
+
+    async def _try_the_sources(self, want: _Want) -> Got:
+        name, got, who_has = want.bundle.name, Got.LOST if self.who_has else Got.ABSENT, self.who_has
+        short_bytes = want.bundle.size + RESERVE_BYTES - await self.port.free_bytes()
+        if short_bytes > 0 and short_bytes > (await self.port.names()).get(name, 0):
+            raise DiskError(f"the disk is too full for weights of {want.bundle.size:,} bytes")
+        while not self.has(name):
+            if want.is_abandoned:
+                return Got.UNWANTED
+            if want.sources:
+                turn = await self._borrow(want, want.sources[0])
+                source = want.sources.pop(0)
+                want.sources += [source] * (turn == Turn.WAIT)
+                got = Got.UNREACHED if turn is None else got
+            elif who_has:
+                (found, have_all_answered), who_has = await who_has(name), None
+                want.sources += found
+                got = max(got, Got.LOST if have_all_answered else Got.ABSENT)
+            else:
+                return got
+        return Got.HERE
+
+    async def _borrow(self, want: _Want, source: int) -> Turn | None:
+        """Fetches for as long as it has a turn. None if the source is silent, or nothing comes from it."""
+        number, arrived_bytes, moved_at = next(self._numbers), 0, now()
+
+        def progress(more_bytes: int) -> None:
+            nonlocal arrived_bytes, moved_at
+            arrived_bytes, moved_at = arrived_bytes + more_bytes, now()
+
+        def ask() -> asyncio.Future[Turn | None]:
+            request = Borrow(number, want.bundle, want.priority, now() - want.since, arrived_bytes)
+            return self._rpc.call(source, request, ASK_S, TRIES)
+
+        async def fetch(address: str) -> bool | DiskError:
+            try:
+                return await self.port.fetch(want.bundle, address, progress)
+            except DiskError as error:
+                return error
+
+        outcome: bool | DiskError | None = None
+        if (turn := await ask()) == Turn.GO:
+            fetching, began = self._spawn(fetch(self._address_of(source))), now()
+            while turn == Turn.GO and not (await asyncio.wait([fetching], timeout=RENEW_S))[0]:
+                if now() - began > QUANTUM_S:
+                    want.since = began = now()
+                has_stalled = now() - moved_at > STALLED_S + min(want.bundle.size / SYNC_BYTES_PER_S, 5 * STALLED_S)
+                if has_stalled or want.is_abandoned:
+                    turn = None
+                else:
+                    either: list[asyncio.Future[object]] = [asking := ask(), fetching]  # type: ignore[list-item]
+                    await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+                    turn = turn if asking.cancel() else asking.result()
+            fetching.cancel()
+            await asyncio.wait([fetching])
+            outcome = None if fetching.cancelled() else fetching.result()
+        if outcome is False:  # the source may have just found its copy damaged
+            turn = Turn.LACKS if await ask() == Turn.LACKS else Turn.WAIT if arrived_bytes else None
+        self._rpc.call(source, Return(number, arrived_bytes), ANSWER_S, tries=2)
+        if isinstance(outcome, DiskError):
+            raise outcome
+        return turn
+
+    def _address_of(self, peer: int) -> str:
+        row = self._members.rows.get(peer)
+        return peer.address if isinstance(peer, Stranger) else row.address if row else ""
+
+    def _note(self, error: DiskError) -> None:
+        self.no_room_at = now()
+        self._store.note_failure(error)

@@ -1,0 +1,121 @@
+"""Shares this peer's link among those that fetch its bundles.
+
+A borrower asks for a turn, and asks again for as long as it waits or fetches. So a turn ends by itself if the borrower
+dies, and can be taken away for a more urgent one: a fetch goes on later from where it stopped.
+
+The earliest deadline goes first. A deadline is the start of the wait, plus a step for each rank of priority, so nothing
+starves. Few turns run at once, since a copy counts only when it is whole.
+"""
+
+import asyncio
+import enum
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from evoring.model.record import Bundle
+from evoring.peer.copies.priority import Priority
+from evoring.peer.rpc.calls import Request, Rpc
+from evoring.peer.waiting import now, resolve
+
+ANSWER_S = 0.4
+LEASE_S = 2.0
+STEP_S = 1.0
+LEAST_TURNS = 3  # so that a borrower whose own link or disk is slow leaves the link in use
+MOST_TURNS = 8
+TURNS_BYTES = 16_000_000  # small bundles wait mostly for syncs, so more of them go at once
+HALF_LIFE_S = 3.0  # of the measured speed, while the link is in use
+
+
+class Turn(enum.IntEnum):
+    GO = 0
+    WAIT = 1
+    LACKS = 2
+
+
+class Borrow(Request[Turn], frozen=True):
+    traffic = "repair"
+    number: int
+    bundle: Bundle
+    priority: Priority
+    waited_s: float
+    arrived_bytes: int  # under this number
+
+
+class Return(Request[bool], frozen=True):
+    traffic = "repair"
+    number: int
+    arrived_bytes: int
+
+
+@dataclass
+class _Loan:
+    borrower: int
+    size_bytes: int
+    turn: asyncio.Future[None]  # done while it has one
+    deadline: float = 0.0
+    asked_at: float = 0.0
+    arrived_bytes: int = 0
+
+
+class Lender:
+    def __init__(self, rpc: Rpc, has: Callable[[bytes], bool]) -> None:
+        self.priority_of_copy: Callable[[int], Priority] = lambda holder: Priority.LATE_COPIES  # of the own islands
+        self._rpc = rpc
+        self._has = has
+        self._loans: dict[int, _Loan] = {}
+        self._asked_at: dict[int, float] = {}  # by borrower
+        self._carried_bytes = self._busy_s = self._measured_at = 0.0  # the earlier parts of both sums fade
+        rpc.serve(Borrow, self._on_borrow)
+        rpc.serve(Return, self._on_return)
+
+    @property
+    def bytes_per_s(self) -> float:
+        """To all borrowers together, while there were any. It is 0 until something has arrived."""
+        return self._carried_bytes / self._busy_s if self._busy_s else 0.0
+
+    def serves(self, peer: int) -> bool:
+        """Whether it is fetching from here, or waits for its turn. Another peer in its place would be no quicker."""
+        return now() - self._asked_at.get(peer, -math.inf) < LEASE_S
+
+    async def _on_borrow(self, request: Borrow, borrower: int) -> Turn:
+        number, priority = request.number, request.priority
+        self._measure(number, request.arrived_bytes)
+        if not self._has(request.bundle.name):
+            return Turn.LACKS
+        new = _Loan(borrower, request.bundle.size, asyncio.get_running_loop().create_future())
+        loan = self._loans.setdefault(number, new)
+        priority = self.priority_of_copy(borrower) if priority == Priority.LATE_COPIES else priority
+        loan.deadline = now() - request.waited_s + STEP_S * priority
+        loan.arrived_bytes = max(loan.arrived_bytes, request.arrived_bytes)
+        self._asked_at = {peer: time for peer, time in self._asked_at.items() if self.serves(peer)}
+        loan.asked_at = self._asked_at[borrower] = now()
+        self._share_out()
+        if loan.turn.done() or (not request.arrived_bytes and (await asyncio.wait([loan.turn], timeout=ANSWER_S))[0]):
+            return Turn.GO
+        return Turn.WAIT
+
+    def _on_return(self, request: Return, borrower: int) -> bool:
+        self._measure(request.number, request.arrived_bytes)
+        self._loans.pop(request.number, None)
+        self._share_out()
+        return True
+
+    def _share_out(self) -> None:
+        self._loans = {number: loan for number, loan in self._loans.items() if now() - loan.asked_at < LEASE_S}
+        served, used_bytes = list[int](), 0
+        for loan in sorted(self._loans.values(), key=lambda loan: loan.deadline):
+            fits = len(served) < MOST_TURNS and used_bytes + loan.size_bytes <= TURNS_BYTES
+            if fits or (len(served) < LEAST_TURNS and loan.borrower not in served):
+                served.append(loan.borrower)
+                used_bytes += loan.size_bytes
+                resolve(loan.turn, None)
+            elif loan.turn.done():
+                loan.turn = asyncio.get_running_loop().create_future()
+
+    def _measure(self, number: int, arrived_bytes: int) -> None:
+        busy_s, self._measured_at = min(now() - self._measured_at, LEASE_S) if self._loans else 0.0, now()
+        more_bytes = max(0, arrived_bytes - self._loans[number].arrived_bytes) if number in self._loans else 0
+        kept = 0.5 ** (busy_s / HALF_LIFE_S)
+        self._carried_bytes, self._busy_s = kept * self._carried_bytes + more_bytes, kept * self._busy_s + busy_s
+        self._rpc.sent_bytes["repair"] += more_bytes

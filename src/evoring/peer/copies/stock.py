@@ -1,0 +1,101 @@
+"""Looks after the bundles on this disk: deletes those that nothing names, and finds those that have come to harm.
+
+The collector takes one look at all that names a bundle, and deletes in the same step of the loop. Everything that is
+stored is also listed in memory, and whatever is on its way between two lists is held (`bundles.py`), so no commit,
+fetch or reader can be missed. It begins once the disk has been read and the state restored.
+
+A search without bundles costs one listing of an empty folder.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Callable, Iterable
+
+from evoring.model.errors import Unsure
+from evoring.model.record import Bundle, Record
+from evoring.peer.context import Context
+from evoring.peer.copies.bundles import Got
+from evoring.peer.copies.priority import Priority
+from evoring.peer.membership import peerset
+from evoring.peer.rpc.scatter_gather import Query, ScatterGather
+
+COLLECT_EVERY_S = 1.0
+SPARED_LOOKS = 2  # another peer may have just been given the name
+SPARED_PARTIAL_LOOKS = 15  # a fetch that broke off is usually taken up again
+SOURCES = 8
+SCRUB_AFTER_S = 3.0
+SCRUB_BYTES_PER_S = 20e6
+SCRUB_EVERY_S = 6 * 3600.0
+
+
+class WhoHas(Query[bytes], frozen=True):
+    name: bytes
+
+    def combine(self, answers: list[bytes]) -> bytes:
+        return peerset.union(answers)
+
+
+def likely_sources(ctx: Context, record: Record) -> list[int]:
+    """Its entry's holders and its maker, in any order, so that they share the load."""
+    members, origin = ctx.members, record.open().origin
+    holders = itertools.islice(members.holders(members.position_of(record.id)), ctx.run.archive.copies)
+    peers = list(dict.fromkeys([*holders, *filter(members.is_alive, [origin.peer] if origin else [])]))
+    ctx.rng.shuffle(peers)
+    return peers
+
+
+@contextlib.asynccontextmanager
+async def at_hand(ctx: Context, record: Record, priority: Priority = Priority.LEADERS) -> AsyncIterator[None]:
+    """Has any record's bundle on this disk for the length of the block, as for a download. Raises Unsure."""
+    with ctx.bundles.holding([bundle := record.bundle]):
+        if bundle and (
+            got := await ctx.bundles.obtain(bundle, ctx.members.others(2) + likely_sources(ctx, record), priority)
+        ):
+            why = "this peer's disk has no room for" if got == Got.NO_ROOM else "no peer in reach has"
+            raise Unsure(f"{why} the weights of {record.id.hex()}")
+        yield
+
+
+class Stock:
+    def __init__(self, ctx: Context, scatter: ScatterGather, named: Callable[[], Iterable[Bundle | None]]) -> None:
+        self._ctx = ctx
+        self._port = ctx.bundles.port
+        self._scatter = scatter
+        self._named: Callable[[], dict[bytes, Bundle]] = lambda: {bundle.name: bundle for bundle in named() if bundle}
+        ctx.rpc.serve(WhoHas, lambda query, _: peerset.pack(peerset.of([ctx.me] * self._port.has(query.name))))
+        ctx.bundles.who_has = self._who_has
+
+    async def run(self, all_is_read: asyncio.Event) -> None:
+        ctx, port = self._ctx, self._port
+        await all_is_read.wait()
+        if not await port.names():
+            await ctx.bundles.in_use.wait()
+        ctx.spawn(self._scrub())
+        unnamed: dict[bytes, int] = {}  # at how many looks in a row
+        while True:
+            had = [bundle for name, bundle in self._named().items() if port.has(name)]
+            on_disk = await port.names()
+            kept = self._named().keys() | ctx.bundles.held
+            unnamed = {name: unnamed.get(name, 0) + 1 for name in on_disk if name not in kept}
+            spared = {name: SPARED_LOOKS if port.has(name) else SPARED_PARTIAL_LOOKS for name in unnamed}
+            port.discard([name for name, looks in unnamed.items() if looks > spared[name]])
+            for bundle in had:
+                if bundle.name not in on_disk:
+                    await port.verify(bundle)
+            await asyncio.sleep(ctx.tick_in(COLLECT_EVERY_S))
+
+    async def _scrub(self) -> None:
+        while True:
+            bundles = list(self._named().values())
+            await asyncio.sleep(SCRUB_AFTER_S)
+            for bundle in bundles:
+                if self._port.has(bundle.name):
+                    await self._port.verify(bundle)
+                    await asyncio.sleep(bundle.size / SCRUB_BYTES_PER_S)
+            await asyncio.sleep(SCRUB_EVERY_S)
+
+    async def _who_has(self, name: bytes) -> tuple[list[int], bool]:
+        replies = await self._scatter.poll(WhoHas(name))
+        others = [peer for peer in peerset.unpack(replies.answer) if peer != self._ctx.me]
+        return self._ctx.rng.sample(others, min(len(others), SOURCES)), not replies.silent

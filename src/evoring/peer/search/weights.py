@@ -1,0 +1,160 @@
+"""Stands between the breeder and the evaluator where weights are bundles.
+
+A result is passed on only once its bundle is synced, so no commit names bytes that a power cut could take. An order
+is passed on only once its parents' bundles are here, so a migrant costs nothing until it is chosen.
+
+A member whose bytes no peer in reach has leaves its island, and a child that waits for it is evaluated without parents.
+A result leaves the outbox only when every member says that it lacks the bytes (P8).
+"""
+
+import asyncio
+from collections.abc import Callable, Iterator
+
+from msgspec.structs import replace
+
+from evoring.model.record import Bundle, Record
+from evoring.peer.context import Context
+from evoring.peer.copies.bundles import Got
+from evoring.peer.copies.priority import Priority
+from evoring.peer.copies.stock import likely_sources
+from evoring.peer.orders import WITHDRAWN, Breed, Evaluated, Failed, Job, Output, Parents
+from evoring.peer.ports import Evaluator
+from evoring.peer.search.state import State
+from evoring.peer.waiting import now
+
+LOOK_EVERY_S = 1.0
+PATIENCE_S = 15.0  # with peers that may have the bytes of this peer's own work
+NOT_SYNCED = "this machine's disk did not take the result's weights"
+
+
+class Weights:
+    def __init__(
+        self,
+        ctx: Context,
+        evaluator: Evaluator,
+        state: State,
+        holders: Callable[[], list[int]],
+        on_outputs: Callable[[list[Output]], None],
+    ) -> None:
+        """`holders()` have copies of the islands. `on_outputs` gets those that were held back."""
+        self.waiting: dict[int, Job] = {}  # orders, by their first job
+        self._ctx = ctx
+        self._bundles = ctx.bundles
+        self._evaluator = evaluator
+        self._state = state
+        self._holders = holders
+        self._on_outputs = on_outputs
+        self._mending: set[bytes] = set()
+
+    def submit(self, orders: list[Job]) -> None:
+        if self._bundles.in_use.is_set():
+            orders = [part for order in orders for part in self._ready_parts(order)]
+        if orders:
+            self._evaluator.submit(orders)
+
+    def withdraw(self) -> None:
+        self._evaluator.withdraw()
+        for order in self.waiting.values():
+            self._ctx.spawn(self._give_back(order))
+        self.waiting.clear()
+
+    def synced(self, outputs: list[Output]) -> list[Output]:
+        """Those that need not wait."""
+        ready = []
+        for output in outputs:
+            if isinstance(output, Evaluated) and output.kept and any(record.bundle for record in output.kept.values()):
+                for offset in range(len(output.jobs)):
+                    self._ctx.spawn(self._sync(_single(output, offset)))
+            else:
+                ready.append(output)
+        return ready
+
+    async def run(self) -> None:
+        """Gets back the bytes of this peer's own work, after a restore from a copy or after damage."""
+        await self._bundles.in_use.wait()
+        while True:
+            for bundle, record in self._state.owed().items():
+                if not self._bundles.has(bundle.name) and bundle.name not in self._mending:
+                    self._mending.add(bundle.name)
+                    self._ctx.spawn(self._mend(record, bundle))
+            await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
+
+    async def _sync(self, result: Evaluated) -> None:
+        with self._bundles.holding([bundle := result.record.bundle if result.kept else None]):
+            if bundle and not await self._bundles.adopt(bundle):
+                self._on_outputs([Failed(result.job, NOT_SYNCED, "", result.seconds[0], began=False)])
+            else:
+                self._state.note_spooled(bundle)
+                self._on_outputs([result])
+
+    def _are_here(self, parents: Parents) -> bool:
+        return self._bundles.has_all(filter(None, [parent.bundle for parent in parents]))
+
+    def _ready_parts(self, order: Job) -> Iterator[Job]:
+        if all(map(self._are_here, order.parents)):
+            yield order
+        elif isinstance(order, Breed) and len(order.jobs) > 1:
+            for job, parents in zip(order.jobs, order.parents, strict=True):
+                yield from self._ready_parts(Breed(job, self._ctx.rng.getrandbits(63), [parents]))
+        else:
+            self.waiting[order.job] = order
+            self._ctx.spawn(self._supply(order))
+
+    async def _supply(self, order: Job) -> None:
+        async def fetch(parent: Record, bundle: Bundle) -> Got:
+            sources = self._sources(parent, bundle)
+            got = await self._bundles.obtain(bundle, sources, Priority.FIRST_COPY, lambda: order.job in self.waiting)
+            if got not in (Got.HERE, Got.UNWANTED) and bundle not in self._state.owed():
+                self._state.islands.drop(parent)
+                return Got.HERE if got < Got.UNWANTED else got
+            return got
+
+        parents = {bundle: parent for some in order.parents for parent in some if (bundle := parent.bundle)}
+        fetches = [self._ctx.spawn(fetch(parent, bundle)) for bundle, parent in parents.items()]
+        if may_yet_come := any(await asyncio.gather(*fetches)):
+            await asyncio.sleep(LOOK_EVERY_S)
+        if self.waiting.pop(order.job, None) is None:
+            return
+        if all(map(self._are_here, order.parents)):
+            self._evaluator.submit([order])
+        elif may_yet_come or isinstance(order, Breed):
+            await self._give_back(order)
+        else:
+            self._evaluator.submit([replace(order, parents=[p if self._are_here(p) else () for p in order.parents])])
+
+    async def _give_back(self, order: Job) -> None:
+        self._on_outputs([Failed(job, WITHDRAWN, "", 0.0) for job in order.jobs])
+
+    async def _mend(self, record: Record, bundle: Bundle) -> None:
+        state, began, is_reported = self._state, now(), False
+        while bundle in state.owed():
+            sources = self._sources(record, bundle)
+            got = await self._bundles.obtain(bundle, sources, Priority.FURTHER_COPIES, lambda: bundle in state.owed())
+            if got == Got.HERE:
+                break
+            if got == Got.LOST or (got < Got.UNWANTED and now() - began > PATIENCE_S):
+                state.give_up(record, for_good=got == Got.LOST)
+                if not is_reported:
+                    self._ctx.log("weights_lost", id=record.id.hex())
+                is_reported = True
+                self._on_outputs([])
+            await asyncio.sleep(LOOK_EVERY_S)
+        self._mending.remove(bundle.name)
+
+    def _sources(self, record: Record, bundle: Bundle) -> list[int]:
+        if bundle.name in self._state.borrowed:
+            return likely_sources(self._ctx, record)
+        return self._ctx.rng.sample(holders := self._holders(), len(holders))
+
+
+def _single(output: Evaluated, offset: int) -> Evaluated:
+    one = slice(offset, offset + 1)
+    return replace(
+        output,
+        job=output.job + offset,
+        fitness=output.fitness[one],
+        began=output.began[one],
+        seconds=output.seconds[one],
+        metrics={0: output.metrics[offset]} if offset in output.metrics else {},
+        kept={0: output.kept[offset]} if offset in output.kept else {},
+    )

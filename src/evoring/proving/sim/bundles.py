@@ -1,0 +1,154 @@
+"""Simulated bundles: sizes without bytes, which take the time of the links and the disks.
+
+A power cut takes or tears what was not synced. Harm to a synced file shows only when somebody reads it.
+"""
+
+import asyncio
+import contextlib
+import sqlite3
+from collections.abc import Callable, Collection, Sequence
+
+from evoring.model.candidate import Result
+from evoring.model.record import Bundle, Record, seal
+from evoring.peer import ports
+from evoring.peer.orders import Job, Output
+from evoring.peer.ports import DiskError
+from evoring.peer.saved.store import read_everything
+from evoring.peer.storage import archive, blobs, meta
+from evoring.proving.faults import SlowDisk, StalledDisk, disk_error
+from evoring.proving.history import Unmatched
+from evoring.proving.sim.disk import Health, Medium
+from evoring.proving.sim.files import File
+from evoring.proving.sim.network import Socket
+from evoring.proving.sim.stage import Stage
+
+DISK_BYTES_PER_S = 400e6
+CHUNK_S = 0.04  # of a link's time
+LOOK_S = 0.25
+
+
+class Bundles(ports.Bundles):
+    """The Bundles port of one process. It also stands for the files that the workers read and write."""
+
+    def __init__(self, stage: Stage, medium: Medium, health: Health, socket: Socket) -> None:
+        self._stage = stage
+        self._medium = medium
+        self._files = medium.files
+        self._health = health
+        self._socket = socket
+        self._rng = stage.rng(f"bundles/{socket.address}/{stage.now()}")
+        self._had = {name for name, file in self._files.items() if file.is_synced}
+        self._drafts: set[bytes] = set()
+        self._parents: dict[int, list[bytes]] = {}  # by job
+        self._lost: Callable[[bytes], None] = lambda name: None
+        socket.serves = self._read
+
+    def attach(self, lost: Callable[[bytes], None]) -> None:
+        self._lost = lost
+
+    def has(self, name: bytes) -> bool:
+        return name in self._had
+
+    async def names(self) -> dict[bytes, int]:
+        return {name: file.size for name, file in self._files.items() if name not in self._drafts}
+
+    async def free_bytes(self) -> int:
+        return 2**60
+
+    async def adopt(self, bundle: Bundle) -> bool:
+        self._drafts.discard(bundle.name)
+        if (file := self._files.get(bundle.name)) and file.size == bundle.size and not file.is_synced:
+            await self._sync(bundle.name, file, bundle.size)
+        return self.has(bundle.name)
+
+    async def fetch(self, bundle: Bundle, address: str, progress: Callable[[int], None]) -> bool:
+        network, me, name = self._stage.network, self._socket, bundle.name
+        if (source := network.sockets.get(address)) is None:
+            return False
+        await asyncio.sleep(4 * network.latency_s(me.peer, source.peer))
+        file, chunk_bytes = self._files.get(name, File(0)), int(CHUNK_S * 1e6 * network.machines.bandwidth_mb_s)
+        while file.size < bundle.size:
+            if source.refuses or (source.open and not source.serves(name)):
+                return False
+            size_bytes = min(chunk_bytes, bundle.size - file.size)
+            wait_s = source.carry(me, size_bytes)
+            await asyncio.sleep(wait_s or LOOK_S)
+            if wait_s:
+                await self._write()
+                self._files[name], file.size = file, file.size + size_bytes
+                progress(size_bytes)
+        await self._sync(name, file, min(chunk_bytes, bundle.size))
+        return self.has(name)
+
+    async def verify(self, bundle: Bundle) -> bool:
+        await asyncio.sleep(bundle.size / DISK_BYTES_PER_S)
+        return self._read(bundle.name)
+
+    def discard(self, names: Collection[bytes]) -> None:
+        for name in names:
+            assert name not in self._had or all(name not in each for each in self._parents.values()), "a job needs it"
+            self._had.discard(name)
+            self._files.pop(name, None)
+
+    def written(self, record: Record) -> Record:
+        """By a worker. The record keeps its small weights, by which the checker knows it."""
+        if not (size_bytes := self._stage.scenario.workload.bundle_bytes):
+            return record
+        body, bundle = record.open(), Bundle(self._rng.randbytes(16), size_bytes, is_folder=True)
+        self._files[bundle.name] = File(size_bytes)
+        self._drafts.add(bundle.name)
+        result = Result(record.fitness, body.weights, body.metrics)
+        return seal(record.id, body.structure, body.parents, result, body.origin, body.traits, bundle)
+
+    def open_parents(self, order: Job) -> bool:
+        """Whether a worker can."""
+        names = [[bundle.name for each in parents if (bundle := each.bundle)] for parents in order.parents]
+        if order.job not in self._parents:
+            assert all(self._had.issuperset(some) for some in names), "an order came before its parents' bytes"
+        self._parents.update(zip(order.jobs, names, strict=True))
+        return all(self._read(name) for some in names for name in some)
+
+    def close_parents(self, outputs: Sequence[Output]) -> None:
+        for output in outputs:
+            for job in getattr(output, "jobs", [output.job]):
+                self._parents.pop(job, None)
+
+    def _read(self, name: bytes) -> bool:
+        if name in self._had and not self._files.is_whole(name):
+            self._had.remove(name)
+            self._files.pop(name, None)
+            self._socket.call_soon(self._lost, name)
+        return name in self._had
+
+    async def _write(self) -> None:
+        while any(isinstance(fault, StalledDisk) for fault in self._health.faults):
+            await asyncio.sleep(LOOK_S)
+        if error := disk_error(self._health.faults, self._rng, writes=True, of_twin=self._medium.of_twin):
+            raise DiskError(error)
+
+    async def _sync(self, name: bytes, file: File, unwritten_bytes: int) -> None:
+        sync_s = max(
+            [self._health.sync_s, *(each.sync_s for each in self._health.faults if isinstance(each, SlowDisk))]
+        )
+        await asyncio.sleep(sync_s + unwritten_bytes / DISK_BYTES_PER_S)
+        await self._write()
+        if self._files.get(name) is file:
+            file.is_synced = True
+            self._had.add(name)
+
+
+def unmatched(stage: Stage, medium: Medium, peer: int, with_leaks: bool = False) -> list[Unmatched]:
+    """Compares a folder's files with its database, as far as that can be read."""
+    connection, files = medium.connection, medium.files
+    with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+        manifests, refs = read_everything(connection)
+        best = meta.get(connection, "best", Record)
+        heads = [each.head for sessions in manifests.values() for each in sessions.values()]
+        due = [*archive.bundles(connection).values(), *(each for head in heads for each in head.bundles)]
+        names = {each.name for each in (*due, best and best.bundle) if each}
+        missing = sum(not files.is_whole(name) for name in names - stage.harmed)
+        records = (blobs.get(connection, owner, ref) for owner in refs if with_leaks for ref in refs[owner])
+        names.update(bundle.name for record in records if record and (bundle := record.bundle))
+        if (leaked := len(files.keys() - names) * with_leaks) or missing:
+            return [Unmatched(stage.now(), peer, missing, leaked)]
+    return []
