@@ -296,6 +296,15 @@ class Unmatched(Item, frozen=True):
     leaked: int  # long after the finish
 
 
+class GivenUp(Item, frozen=True):
+    """A simulated peer has dropped a member for want of its bundle."""
+
+    time: float
+    peer: int
+    id: str
+    holders: tuple[int, ...]  # whose disks have had it whole for a while
+
+
 class Copies(Item, frozen=True):
     """Soon after the loss of a zone: the entries on the disk of one peer that was up. A real peer locks its own."""
 
@@ -337,7 +346,8 @@ class BareLoop(Item, frozen=True):
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
     | Child | Evaluation | Unspooled
-    | Inherited | Call | Listing | Holdings | Unmatched | Copies | Usage | WrongMachine | BareLoop | ClockOffset
+    | Inherited | Call | Listing | Holdings | Unmatched | GivenUp | Copies | Usage | WrongMachine
+    | BareLoop | ClockOffset
 )  # fmt: skip
 ItemT = TypeVar("ItemT", bound=Item)
 

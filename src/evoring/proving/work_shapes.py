@@ -16,6 +16,7 @@ LONG_SHARE = 0.25  # of the rings of up to LONG_RING peers; an idle ring costs a
 LONG_RING = 10
 CONTINUED_SHARE = 0.2
 BUNDLED_SHARE = 0.15
+FILL_COPIES = 8  # of each first member, which costs no time to make. They cross the link before the faults begin
 MOST_BUNDLE_BYTES = 20e6
 MOST_EVALUATORS = 512
 MOST_EVALUATIONS_PER_S = 120.0
@@ -41,8 +42,10 @@ def with_bundles(scenario: Scenario, share: float = BUNDLED_SHARE) -> Scenario:
     link_bytes = 1e6 * scenario.machines.bandwidth_mb_s * workload.cost_s / max(scenario.ring.widths)
     bundle_bytes = int(min(rng.choice((0.005, 0.02, 0.1)) * link_bytes, MOST_BUNDLE_BYTES))
     disk_mb = round(search.archive.disk_mb * (1 + bundle_bytes / max(workload.weights_bytes + 200, 4096)), 3)
+    fill_s = FILL_COPIES * scenario.shape.members * bundle_bytes / (1e6 * scenario.machines.bandwidth_mb_s)
     return replace(
         scenario,
+        warm_up=round(scenario.warm_up_s + fill_s, 1),
         workload=replace(workload, bundle_bytes=bundle_bytes),
         search=replace(search, archive=replace(search.archive, disk_mb=disk_mb)),
     )

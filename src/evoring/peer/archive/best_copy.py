@@ -38,9 +38,10 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, archiv
                 )
                 fetched = fetched or await lookup.fetch_found(best.id, await lookup.find(best.id))
                 async with at_hand(ctx, fetched, Priority.BEST):
-                    with ctx.bundles.holding([kept.bundle] if kept else []):
+                    if not (kept and kept.bundle):  # which must stay for as long as the disk names it
                         kept = lookup.best_record = fetched
-                        await ctx.store.put(KEY, kept, commit_delay_s=2.0)
+                    if await ctx.store.put(KEY, fetched, commit_delay_s=2.0):
+                        kept = lookup.best_record = fetched
         if (
             kept
             and kept.id == best.id

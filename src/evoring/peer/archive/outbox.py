@@ -36,7 +36,7 @@ class Outbox:
         self.submitted: set[bytes] = set()  # these stay whatever their rank
         self.unacknowledged: set[bytes] = set()  # submitted ones that are on every disk with room, which are too few
         self.delivered: dict[bytes, Record] = {}
-        self.expected: dict[bytes, tuple[Rank, float]] = {}  # held by the evaluator's check, and since when
+        self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a check or a sync, and since when
         self.highest_score = -math.inf  # of all that were posted
         self.posted = AutoResetEvent()
         self._ctx = ctx
@@ -129,7 +129,7 @@ class Outbox:
         return now() - self._posted_at.get(id, now())
 
     def expect(self, record: Record) -> None:
-        self.expected[record.id] = self.rank(record), now()
+        self.expected[record.id] = self.rank(record), self.expected.get(record.id, (None, now()))[1]
 
     def post_again(self, leader: Record) -> None:
         """For one whose weights nobody holds."""

@@ -98,13 +98,13 @@ class Fetcher:
                     self._held[name] = count
 
     async def adopt(self, bundle: Bundle) -> bool:
-        """Whether what a worker wrote is now synced."""
+        """Whether what a worker wrote is now synced. Raises DiskError."""
         self.in_use.set()
         try:
             return await self.port.adopt(bundle)
         except DiskError as error:
             self._note(error)
-            return False
+            raise
 
     async def obtain(
         self, bundle: Bundle, sources: Sequence[int], priority: Priority, is_wanted: Callable[[], bool] = lambda: True

@@ -197,10 +197,9 @@ class Restart:
 
     async def _merge_with_spool(self, snapshot: SavedState, source: Literal["disk", "copy"], holder: int) -> None:
         try:
-            salvaged = await self._evaluator.salvage()
+            salvaged = [each for each in await self._evaluator.salvage() if await self._is_whole(each.outcome)]
         except DiskError:
             salvaged, self.evidence.lacks_results = [], True
-        salvaged = [each for each in salvaged if await self._is_whole(each.outcome)]
         self._merge(snapshot, source, holder)
         self.evidence.lacks_results |= not self._state.take_salvaged(snapshot.manifest, salvaged)
 

@@ -230,17 +230,14 @@ class SavedStateReplica(PassedOn):
         return self._offers.take(lambda: self._obtain_bundles(held, owner, sender))
 
     async def _obtain_bundles(self, manifest: Manifest, owner: int, sender: int) -> Stored:
-        """An owner that lacks one has moved on. What another holder and all others lack can only be left out."""
-        got = await self._ctx.bundles.obtain_all(
-            manifest.head.bundles, sender, Priority.LATE_COPIES if sender == owner else Priority.FURTHER_COPIES
-        )
-        if got >= Got.UNREACHED:
+        """A sender that lacks one has moved on, unless it still holds this version. What nobody has is left out."""
+        ctx, priority = self._ctx, Priority.LATE_COPIES if sender == owner else Priority.FURTHER_COPIES
+        if (got := await ctx.bundles.obtain_all(manifest.head.bundles, sender, priority)) >= Got.UNREACHED:
             return Stored.CANNOT
-        return (
-            Stored.YES
-            if (got == Got.HERE or sender != owner) and self._ctx.members.stays(self._ctx.me)
-            else Stored.NOT_YET
-        )
+        if got != Got.HERE and sender != owner:
+            held = await ctx.rpc.call(sender, GetManifest(owner, manifest.version.session), 1.0, tries=2)
+            got = Got.HERE if manifest in (held or ()) else got
+        return Stored.YES if got == Got.HERE and ctx.members.stays(ctx.me) else Stored.NOT_YET
 
     async def _store(self, owner: int, manifest: Manifest, records: list[Record], sender: int) -> Stored:
         plan, unwritten = self._snapshots.plan(owner, manifest), [record for record in records if record.is_intact()]

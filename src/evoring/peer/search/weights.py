@@ -8,6 +8,7 @@ A result leaves the outbox only when every member says that it lacks the bytes (
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
@@ -17,13 +18,14 @@ from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.priority import Priority
 from evoring.peer.copies.stock import likely_sources
-from evoring.peer.orders import WITHDRAWN, Breed, Evaluated, Failed, Job, Output, Parents
-from evoring.peer.ports import Evaluator
+from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluated, Failed, Held, Job, Output, Parents
+from evoring.peer.ports import DiskError, Evaluator
 from evoring.peer.search.state import State
 from evoring.peer.waiting import now
 
 LOOK_EVERY_S = 1.0
 PATIENCE_S = 15.0  # with peers that may have the bytes of this peer's own work
+SYNC_TRIES = 120
 NOT_SYNCED = "this machine's disk did not take the result's weights"
 
 
@@ -44,6 +46,7 @@ class Weights:
         self._state = state
         self._holders = holders
         self._on_outputs = on_outputs
+        self._last_held: asyncio.Task[None] | None = None
         self._mending: set[bytes] = set()
 
     def submit(self, orders: list[Job]) -> None:
@@ -59,15 +62,17 @@ class Weights:
         self.waiting.clear()
 
     def synced(self, outputs: list[Output]) -> list[Output]:
-        """Those that need not wait."""
-        ready = []
+        """Those that need not wait. Outcomes keep their order, since a session's count means its first so many."""
+        results = [record for output in outputs if isinstance(output, Evaluated) for record in output.kept.values()]
+        if self._last_held is None and not [record for record in results if record.bundle]:
+            return outputs
         for output in outputs:
-            if isinstance(output, Evaluated) and output.kept and any(record.bundle for record in output.kept.values()):
+            if isinstance(output, Evaluated):
                 for offset in range(len(output.jobs)):
-                    self._ctx.spawn(self._sync(_single(output, offset)))
-            else:
-                ready.append(output)
-        return ready
+                    self._last_held = self._ctx.spawn(self._pass_on(_single(output, offset), self._last_held))
+            elif isinstance(output, Failed):
+                self._last_held = self._ctx.spawn(self._pass_on(output, self._last_held))
+        return [output for output in outputs if isinstance(output, Bred | Held)]
 
     async def run(self) -> None:
         """Gets back the bytes of this peer's own work, after a restore from a copy or after damage."""
@@ -79,13 +84,26 @@ class Weights:
                     self._ctx.spawn(self._mend(record, bundle))
             await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
 
-    async def _sync(self, result: Evaluated) -> None:
-        with self._bundles.holding([bundle := result.record.bundle if result.kept else None]):
-            if bundle and not await self._bundles.adopt(bundle):
-                self._on_outputs([Failed(result.job, NOT_SYNCED, "", result.seconds[0], began=False)])
-            else:
-                self._state.note_spooled(bundle)
-                self._on_outputs([result])
+    async def _pass_on(self, output: Output, before: asyncio.Task[None] | None) -> None:
+        record = output.record if isinstance(output, Evaluated) and output.kept else None
+        with self._bundles.holding([bundle := record.bundle if record else None]):
+            if record and bundle:
+                self._state.outbox.expect(record)
+                if not await self._sync(bundle):
+                    output = Failed(output.job, NOT_SYNCED, "", 0.0, began=False)
+            if before:
+                await before
+            if self._last_held is asyncio.current_task():
+                self._last_held = None
+            self._state.note_spooled(bundle)
+            self._on_outputs([output])
+
+    async def _sync(self, bundle: Bundle) -> bool:
+        for _ in range(SYNC_TRIES):
+            with contextlib.suppress(DiskError):
+                return await self._bundles.adopt(bundle)
+            await asyncio.sleep(LOOK_EVERY_S)
+        return False
 
     def _are_here(self, parents: Parents) -> bool:
         return self._bundles.has_all(filter(None, [parent.bundle for parent in parents]))
@@ -104,9 +122,11 @@ class Weights:
         async def fetch(parent: Record, bundle: Bundle) -> Got:
             sources = self._sources(parent, bundle)
             got = await self._bundles.obtain(bundle, sources, Priority.FIRST_COPY, lambda: order.job in self.waiting)
-            if got not in (Got.HERE, Got.UNWANTED) and bundle not in self._state.owed():
-                self._state.islands.drop(parent)
-                return Got.HERE if got < Got.UNWANTED else got
+            if Got.HERE < got < Got.UNWANTED and bundle not in self._state.owed():
+                if parent.id in self._state.islands:
+                    self._state.islands.drop(parent)
+                    self._ctx.log("migrant_dropped", id=parent.id.hex(), bundle=bundle.name.hex())
+                return Got.HERE
             return got
 
         parents = {bundle: parent for some in order.parents for parent in some if (bundle := parent.bundle)}
@@ -135,7 +155,7 @@ class Weights:
             if got == Got.LOST or (got < Got.UNWANTED and now() - began > PATIENCE_S):
                 state.give_up(record, for_good=got == Got.LOST)
                 if not is_reported:
-                    self._ctx.log("weights_lost", id=record.id.hex())
+                    self._ctx.log("weights_lost", id=record.id.hex(), bundle=bundle.name.hex())
                 is_reported = True
                 self._on_outputs([])
             await asyncio.sleep(LOOK_EVERY_S)

@@ -17,7 +17,7 @@ from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import SAVE_S, held, surely_held
-from evoring.proving.history import Call, Evaluation, Event, Unspooled
+from evoring.proving.history import Call, Evaluation, Event, GivenUp, Unspooled
 
 FRESH_S = 15.0
 STATE_COPIES = 3
@@ -344,17 +344,21 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     if not reports or reports[-1] is not process.events["restart"][-1]:
         return
     members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
+    given_up = {each.id[: facts.id_digits] for each in facts.history.all(GivenUp)}  # see `storage`
     scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
     # A candidate that was given up as unreadable may have been one of those that outdid a result.
     told = (report for each in facts.machines.of_peer[process.peer] for report in each.events.get("restart", [])[-1:])
     rivals = int(min(facts.values_of("islands.population", facts.setup.population))) - sum(
         report.fields.get("unreadable", 0) for report in told
     )
+    rivals -= sum(each.peer == process.peer and each.time < call.end for each in facts.history.all(GivenUp))
     floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
     for earlier in facts.machines.lives_of(process):
         for each in () if earlier is process else surely_held(reports[-1], earlier, facts.setup, facts.conditions):
             entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
-            missing = entered and each.id not in members and _worst_score(facts, each.id) > floor
+            missing = (
+                entered and each.id not in members and each.id not in given_up and _worst_score(facts, each.id) > floor
+            )
             if missing and not (may_be_torn(facts, each.peer, each.end) or _lost_to_migrants(facts, each, rivals)):
                 message = f"reported that it had kept {each.id}, from {facts.when(each.end)}, but its islands lack it"
                 yield facts.breach(call.end, process.peer, message)

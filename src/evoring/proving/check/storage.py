@@ -6,10 +6,10 @@ from collections.abc import Iterator
 
 from evoring.peer.membership.config import KEYS
 from evoring.proving.check.conditions import HARMLESS
-from evoring.proving.check.facts import Facts
+from evoring.proving.check.facts import QUIET_S, Facts
 from evoring.proving.check.restarts import STATE_COPIES
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Holdings, Listing, Unmatched
+from evoring.proving.history import GivenUp, Holdings, Listing, Unmatched
 
 MOST_SHARES = 3
 MOST_SHARES_FOR_A_ZONE = 5  # outside a zone that has over three quarters of the peers, as P9 allows
@@ -20,7 +20,7 @@ SPARE_ENTRIES = 4
 
 def check_storage(facts: Facts) -> Verdict:
     disks = facts.history.all(Holdings)
-    kinds = (_too_few_copies, _on_one_machine, _swamped, _over_budget, _unmatched)
+    kinds = (_too_few_copies, _on_one_machine, _swamped, _over_budget, _unmatched, _needlessly_given_up)
     entries = max((len(listing.candidates) for listing in facts.history.all(Listing)), default=0)
     return verdict(
         "storage",
@@ -35,6 +35,14 @@ def _unmatched(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
     for each in facts.history.all(Unmatched):
         what = f"names {each.missing} bundles that it lacks" if each.missing else f"keeps {each.leaked} unnamed bundles"
         yield facts.breach(each.time, each.peer, what)
+
+
+def _needlessly_given_up(facts: Facts, disks: list[Holdings]) -> Iterator[Breach]:
+    for each in facts.history.all(GivenUp):
+        span = each.time - QUIET_S, each.time
+        for holder in sorted(set(each.holders).intersection(facts.members(each.time))):
+            if facts.serving(holder, *span) and facts.reachable(each.peer, holder, *span):
+                yield facts.breach(each.time, each.peer, f"gave up {each.id}, though peer {holder} had its bundle")
 
 
 def _entry_holders(facts: Facts, disks: list[Holdings]) -> dict[str, list[int]]:

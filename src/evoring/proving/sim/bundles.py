@@ -25,6 +25,7 @@ from evoring.proving.sim.stage import Stage
 DISK_BYTES_PER_S = 400e6
 CHUNK_S = 0.04  # of a link's time
 LOOK_S = 0.25
+SOUGHT_S = 10.0  # a search of the ring may have begun this long ago
 
 
 class Bundles(ports.Bundles):
@@ -41,6 +42,7 @@ class Bundles(ports.Bundles):
         self._drafts: set[bytes] = set()
         self._parents: dict[int, list[bytes]] = {}  # by job
         self._lost: Callable[[bytes], None] = lambda name: None
+        stage.folders[socket] = medium.files
         socket.serves = self._read
 
     def attach(self, lost: Callable[[bytes], None]) -> None:
@@ -103,8 +105,7 @@ class Bundles(ports.Bundles):
     def open_parents(self, order: Job) -> bool:
         """Whether a worker can."""
         names = [[bundle.name for each in parents if (bundle := each.bundle)] for parents in order.parents]
-        if order.job not in self._parents:
-            assert all(self._had.issuperset(some) for some in names), "an order came before its parents' bytes"
+        assert set().union(*names) <= self._had | self._stage.harmed, "an order came before its parents' bytes"
         self._parents.update(zip(order.jobs, names, strict=True))
         return all(self._read(name) for some in names for name in some)
 
@@ -133,8 +134,13 @@ class Bundles(ports.Bundles):
         await asyncio.sleep(sync_s + unwritten_bytes / DISK_BYTES_PER_S)
         await self._write()
         if self._files.get(name) is file:
-            file.is_synced = True
+            file.is_synced, file.synced_at = True, self._stage.now()
             self._had.add(name)
+
+
+def holders_of(stage: Stage, name: bytes) -> tuple[int, ...]:
+    whole = ((socket, files[name]) for socket, files in stage.folders.items() if socket.open and files.is_whole(name))
+    return tuple(socket.peer for socket, file in whole if file.synced_at < stage.now() - SOUGHT_S)
 
 
 def unmatched(stage: Stage, medium: Medium, peer: int, with_leaks: bool = False) -> list[Unmatched]:

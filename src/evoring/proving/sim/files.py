@@ -8,6 +8,7 @@ from random import Random
 class File:
     size: int
     is_synced: bool = False  # and renamed into its place
+    synced_at: float = 0.0
     is_damaged: bool = False
 
 

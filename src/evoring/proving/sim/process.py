@@ -17,7 +17,7 @@ from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
 from evoring.peer.ports import PeerStopped, Ports
 from evoring.proving import history
-from evoring.proving.sim.bundles import Bundles
+from evoring.proving.sim.bundles import Bundles, holders_of
 from evoring.proving.sim.cpu import MEMBER_S, REQUEST_S, ROW_S, Thread
 from evoring.proving.sim.disk import Disk, Health, Medium
 from evoring.proving.sim.evaluator import Checked, Evaluator, FitnessLog, Installation
@@ -118,6 +118,9 @@ class Process:
         if not self.loop.dead:
             stage = self._stage
             self._place.record(history.Event(stage.now(), self._place.id, self.pid, event, msgspec.to_builtins(fields)))
+            if event in ("weights_lost", "migrant_dropped"):
+                holders = holders_of(stage, bytes.fromhex(str(fields["bundle"])))
+                self._place.record(history.GivenUp(stage.now(), self._place.id, str(fields["id"]), holders))
             if event == "boot" and self.peer and self.loop.thread:
                 self._charge_for(self.peer.node.ctx.members)
 

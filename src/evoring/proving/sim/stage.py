@@ -10,8 +10,9 @@ from evoring.proving.history import History, Item
 from evoring.proving.scenario import Scenario
 from evoring.proving.sim.cpu import Cores
 from evoring.proving.sim.evaluator import Costed, Logged, reference_of
+from evoring.proving.sim.files import Files
 from evoring.proving.sim.loop import Clock
-from evoring.proving.sim.network import Network, Tap
+from evoring.proving.sim.network import Network, Socket, Tap
 from evoring.proving.sim.old_run import OldRun, fork_of
 from evoring.proving.workload import Landscape
 
@@ -27,6 +28,7 @@ class Stage:
         self.errors: list[str] = []
         self.network = Network(self.clock, scenario.machines, scenario.ring, self.rng("network"), tap)
         self.pids = 0
+        self.folders: dict[Socket, Files] = {}  # of each process
         self.harmed: set[bytes] = set()  # bundles of which a fault has spoilt some copy
         self.places: dict[str, int] = {}  # by address
         cores = scenario.machines.cores
