@@ -64,7 +64,7 @@ class Weights:
     def synced(self, outputs: list[Output]) -> list[Output]:
         """Those that need not wait. Outcomes keep their order, since a session's count means its first so many."""
         results = [record for output in outputs if isinstance(output, Evaluated) for record in output.kept.values()]
-        if self._last_held is None and not [record for record in results if record.bundle]:
+        if (self._last_held is None or self._last_held.done()) and not [record for record in results if record.bundle]:
             return outputs
         for output in outputs:
             if isinstance(output, Evaluated):
@@ -93,8 +93,6 @@ class Weights:
                     output = Failed(output.job, NOT_SYNCED, "", 0.0, began=False)
             if before:
                 await before
-            if self._last_held is asyncio.current_task():
-                self._last_held = None
             self._state.note_spooled(bundle)
             self._on_outputs([output])
 
