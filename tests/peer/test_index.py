@@ -9,6 +9,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from evoring.model.elites import pack, unpack
+from evoring.model.record import Traits
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import exact_ranks
@@ -21,7 +23,7 @@ from evoring.peer.waiting import now
 from evoring.proving.faults import Fault
 from evoring.proving.history import Call, Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.watched import calm, events, watch
+from tests.peer.watched import calm, context, events, watch
 
 TINY = IslandSettings(count=1, population=2)
 labels = st.builds(
@@ -30,11 +32,12 @@ labels = st.builds(
     st.sampled_from([bytes([byte]) * 16 for byte in (1, 2, 3)]),
     st.just(4096),
     st.sampled_from(Retention),
+    st.just(b""),
 )
 
 
 def index_of(found):
-    ctx = SimpleNamespace(rpc=SimpleNamespace(serve=lambda *_: None))
+    ctx = context(rpc=SimpleNamespace(serve=lambda *_: None))
     index = Index(ctx, SimpleNamespace(run_state=RunState(), listeners=[]), SimpleNamespace(subscribe=lambda *_: None))
     for label in found:
         index.add([label])
@@ -55,6 +58,16 @@ def test_the_index_is_the_same_in_any_order(found, rng):
     assert (one.ranking, one.digest) == (other.ranking, other.digest)
     assert {each.id: each.score for each in one.ranking} == {each.id: each.score for each in sorted(found)}
     assert {each.id for each in one.ranking if each.is_archived} == {each.id for each in found if each.is_archived}
+
+
+@settings(deadline=None)
+@given(st.lists(st.tuples(labels, st.integers(0, 3))), st.randoms())
+def test_no_niche_is_lost_to_another_result_of_the_same_structure(placed, rng):
+    found = [label._replace(traits=pack(Traits(niche=(cell,)))) for label, cell in placed]
+    one, other = index_of(found), index_of(rng.sample(found * 2, 2 * len(found)))
+    assert one._ctx.elites.digest == other._ctx.elites.digest
+    bests = {unpack(one.get(id).traits).niche: one.get(id).score for id in one._ctx.elites.niches}
+    assert bests == {(cell,): label.score for label, cell in sorted(placed)}
 
 
 @pytest.mark.parametrize(
@@ -104,7 +117,7 @@ def test_a_source_that_has_restarted_since_the_poll_does_not_vouch_for_the_index
 
         source, index = index_of([]), index_of([])
         source._began, index._register.merge = now() - began_ago_s, lambda run_state: None
-        index._ctx = SimpleNamespace(rpc=SimpleNamespace(call=call), run=SimpleNamespace(archive=ArchiveSettings()))
+        index._ctx = context(rpc=SimpleNamespace(call=call))
         index._ctx.ring_time = now
         return await index.pull(1, as_of=now() - 1)
 

@@ -26,7 +26,7 @@ def run_to_the_end(scenario):
         held_bytes.append(max((boot.archive.size_bytes for boot in evolving(machines).values()), default=0))
         final.clear()
         for machine in machines:
-            for id, _, _, retention in archive.labels(machine.medium.connection) if held_bytes[-1] else ():
+            for id, _, _, retention, *_ in archive.labels(machine.medium.connection) if held_bytes[-1] else ():
                 final.setdefault(id.hex(), []).append(retention)
         floors.extend(boot.register.run_state.floor for boot in evolving(machines).values())
 

@@ -8,10 +8,11 @@ from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, Search
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.quorum.run_state import Floor, RunState
+from tests.peer.watched import context
 
 
 def outbox(floor):
-    return Outbox(None, SimpleNamespace(run_state=RunState(floor=floor)), SimpleNamespace(has=lambda rank: False))
+    return Outbox(context(), SimpleNamespace(run_state=RunState(floor=floor)), SimpleNamespace(has=lambda rank: False))
 
 
 def test_no_list_is_exact_below_a_floor_that_a_restored_state_was_cut_by():
@@ -25,7 +26,7 @@ def test_no_list_is_exact_below_a_floor_that_a_restored_state_was_cut_by():
 
 def test_without_a_floor_more_is_sent_as_soon_as_the_index_has_the_first():
     async def sent_in_turn():
-        ctx = SimpleNamespace(run=Search(archive=ArchiveSettings(size=5)), sign=1, members=SimpleNamespace(size=10))
+        ctx = context(run=Search(archive=ArchiveSettings(size=5)), sign=1, members=SimpleNamespace(size=10))
         ctx.config, indexed = SimpleNamespace(spans=range(10)), []
         box = Outbox(ctx, SimpleNamespace(run_state=RunState()), SimpleNamespace(has=indexed.__contains__))
         for number in range(8):
@@ -43,7 +44,7 @@ def outrun(check):
     """Calls `check(box, register)` with an outbox whose own results 1 to 6 outdo a floor of 0, on a board of two."""
 
     async def run():
-        ctx = SimpleNamespace(run=Search(archive=ArchiveSettings(size=2)), sign=1)
+        ctx = context(run=Search(archive=ArchiveSettings(size=2)), sign=1)
         register = SimpleNamespace(run_state=RunState(floor=Floor(0.0, b"", 2)))
         box = Outbox(ctx, register, SimpleNamespace(has=lambda rank: False))
         for number in (1, 2, 3, 3, 3, 4, 5, 6):

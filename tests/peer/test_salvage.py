@@ -16,6 +16,7 @@ from evoring.peer.ports import History
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Head, Manifest, Waiting
 from evoring.peer.search.state import State
+from tests.peer.watched import context
 
 
 def result(job, previous=0):
@@ -24,7 +25,7 @@ def result(job, previous=0):
 
 def state_of(life):
     members = SimpleNamespace(mine=SimpleNamespace(incarnation=life), listeners=[])
-    ctx = SimpleNamespace(
+    ctx = context(
         run=Search(),
         sign=1,
         rng=Random(life),

@@ -1,12 +1,21 @@
 """Simulated rings that a test can look into while they run."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from evoring.model.elites import Elites
+from evoring.model.search import Search
 from evoring.proving.history import Event
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate, world
 from evoring.proving.sim.machine import Machine
+
+
+def context(**parts):
+    """Stands in for that of a peer with one objective."""
+    return SimpleNamespace(**{"run": Search(), "elites": Elites(()), "has_elites": False, **parts})
 
 
 def calm(peers=6, islands=None, archive=None, stop=None, spare=0, **changes):

@@ -18,6 +18,7 @@ _WAITING = 3  # its place in a head, and that of the parents in each
 
 def make_room(connection: sqlite3.Connection, source: Source) -> None:
     connection.execute("ALTER TABLE archive ADD COLUMN digest BLOB DEFAULT x''")
+    connection.execute("ALTER TABLE archive ADD COLUMN traits BLOB DEFAULT x''")
     connection.execute("DROP INDEX IF EXISTS labels")  # it is made again, with the digests
     rows = connection.execute("SELECT rowid, ref FROM blobs WHERE typeof(ref) = 'blob'").fetchall()
     connection.executemany("UPDATE blobs SET ref = ? WHERE rowid = ?", [(_padded(ref), row) for row, ref in rows])

@@ -7,20 +7,32 @@ The front is thinned on a fixed grid. One result *covers* another if it is no wo
 lies in no worse a step of each other objective. The steps are those of a float with a short mantissa, so they need no
 scale: each doubling of a value has `2 ** GRID_BITS` of them. Ties go by the exact objectives in their order, and then
 by id, so no result that was ever added dominates a member. See journal/elites.md.
+
+A structure that is evaluated twice may have two results, of which neither covers the other. Its id names only the
+better (P3), and dropping the other would make a front or a niche worse. So that one stays as a *repeat*, under an id of
+its own. A repeat can be an elite, and nothing else.
 """
 
+import hashlib
 import struct
 from collections.abc import Sequence
+from typing import Literal
 
-from evoring.model.candidate import ID_BYTES
+from msgspec.structs import replace
+
+from evoring.model.candidate import ID_BYTES, Result, structure_id
+from evoring.model.errors import InvalidInput
 from evoring.model.maxima import Maxima, Point
-from evoring.model.record import Traits
+from evoring.model.record import Record, Traits, seal
+from evoring.model.search import ProblemSettings
 
-GRID_BITS = {2: 8, 3: 5, 4: 3}  # by the number of objectives
+GRID_BITS = {2: 10, 3: 5, 4: 3}  # by the number of objectives
 
 Cell = tuple[int, ...]
+Kind = Literal["front", "niches"]
 
 _HEAD_BYTES = 2
+_KEY_BYTES = 8  # the start of an id, which decides its holders
 _SIGN_BIT = 1 << 63
 
 
@@ -42,9 +54,33 @@ def is_repeat(packed: bytes) -> bool:
     return packed.startswith(b"\x01")
 
 
-def resolution(objectives: int) -> float:
-    """The widest step of the grid, as a share of the values in it."""
-    return 0.5 ** GRID_BITS[objectives]
+def as_repeat(score: float, id: bytes, traits: bytes) -> tuple[bytes, bytes]:
+    """Gives the repeat's id and its traits, which are the same wherever they are computed."""
+    return id[:_KEY_BYTES] + _fingerprint(score, id, traits), b"\x01" + traits[1:]
+
+
+def repeat_of(record: Record, sign: float) -> Record:
+    return _renamed(record, as_repeat(record.fitness * sign, record.id, pack(record.traits))[0], is_repeat=True)
+
+
+def original_of(repeat: Record) -> Record:
+    return _renamed(repeat, structure_id(repeat.candidate().structure), is_repeat=False)
+
+
+def _renamed(record: Record, id: bytes, is_repeat: bool) -> Record:
+    body = record.open()
+    assert body.traits
+    result, traits = Result(record.fitness, body.weights, body.metrics), replace(body.traits, is_repeat=is_repeat)
+    return seal(id, body.structure, body.parents, result, body.origin, traits, body.bundle)
+
+
+def resolution(problem: ProblemSettings, kind: Kind) -> float:
+    """The widest step of a front's grid, as a share of its values. Raises InvalidInput if the run lacks that kind."""
+    if kind == "front" and len(problem.signs) < 2:
+        raise InvalidInput("this run has no front, since it has one objective; `problem.objectives` names several")
+    if kind == "niches" and not problem.niches:
+        raise InvalidInput("this run has no niches; `problem.niches` gives the shape of their grid")
+    return 0.5 ** GRID_BITS[len(problem.signs)] if kind == "front" else 0.0
 
 
 class Elites:
@@ -54,6 +90,8 @@ class Elites:
         """An objective times its sign is better when higher. There is no front with fewer than two."""
         self.front: dict[bytes, Point] = {}  # by id
         self.niches: dict[bytes, Cell] = {}  # likewise
+        self.digest = 0  # of all members
+        self._fingerprints: dict[bytes, int] = {}
         self._signs = signs
         self._shift = 52 - GRID_BITS.get(len(signs), 0)
         self._maxima = Maxima(len(signs))
@@ -89,9 +127,16 @@ class Elites:
             for covered in self._maxima.add(point):
                 beaten.append(_id_in(covered[0]))
                 del self.front[beaten[-1]]
-        return [each for each in dict.fromkeys(beaten) if each not in self]
+        if id in self:
+            self._fingerprints[id] = int.from_bytes(_fingerprint(score, id, traits))
+            self.digest ^= self._fingerprints[id]
+        gone = [each for each in dict.fromkeys(beaten) if each not in self]
+        for each in gone:
+            self.discard(each)
+        return gone
 
     def discard(self, id: bytes) -> None:
+        self.digest ^= self._fingerprints.pop(id, 0)
         if id in self.niches:
             del self._cells[self.niches.pop(id)]
         if id in self.front:
@@ -111,6 +156,11 @@ def _ordered(value: float) -> int:
     """A positive integer that sorts as the float does. A magnitude's step is the same for either sign."""
     magnitude = int.from_bytes(struct.pack(">d", abs(value)))
     return _SIGN_BIT + magnitude if value >= 0 else _SIGN_BIT - 1 - magnitude
+
+
+def _fingerprint(score: float, id: bytes, traits: bytes) -> bytes:
+    """A result and its repeat have the same."""
+    return hashlib.blake2b(struct.pack("<d", score + 0.0) + id[:_KEY_BYTES] + traits[1:], digest_size=8).digest()
 
 
 def _id_in(standing: int) -> bytes:

@@ -95,6 +95,14 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return _decode_descent(self.body).traits
 
     @property
+    def violation(self) -> float:
+        return traits.violation if (traits := self.traits) else 0.0
+
+    @property
+    def is_repeat(self) -> bool:
+        return (traits := self.traits) is not None and traits.is_repeat
+
+    @property
     def bundle(self) -> Bundle | None:
         """A body that has one ends with its `is_folder`, so hardly any other is decoded."""
         return _decode_descent(self.body).bundle if self.body.endswith(_BOOLEANS) else None

@@ -9,7 +9,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
-from evoring.model import limits, views
+from evoring.model import elites, limits, views
 from evoring.model.candidate import Metrics, Origin, Structure, parse_id, structure_id
 from evoring.model.checks import check_k
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound, Unsure
@@ -221,6 +221,18 @@ class PeerApi:
         listed = [views.Listed(each.id.hex(), self._fitness(each.score), each.is_archived) for each in top.labels]
         is_restoring = self.node.ctx.run.fork.restores and self.node.register.owes_imports
         return views.Top(listed, top.unreachable, 0 if is_restoring else top.exact_to)
+
+    async def front(self, partial: bool = False) -> views.Elites:
+        return await self._elites("front", partial)
+
+    async def niches(self, partial: bool = False) -> views.Elites:
+        return await self._elites("niches", partial)
+
+    @_in_the_node
+    async def _elites(self, kind: elites.Kind, partial: bool) -> views.Elites:
+        is_importing = self.node.register.owes_imports
+        found = await self._restored(partial).elite_lists.read(kind, partial)
+        return msgspec.structs.replace(found, complete=found.complete and not is_importing)
 
     @_sheddable
     @_in_the_node

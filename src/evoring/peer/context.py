@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+from evoring.model.elites import Elites
 from evoring.model.search import Run
 from evoring.peer.copies.bundles import Fetcher
 from evoring.peer.membership.config import Config
@@ -25,6 +26,8 @@ class Context:
         self.me = me
         self.is_applicant = True  # until it has a config that gives it its id, and has read its disk
         self.sign = run.problem.sign
+        self.elites = Elites(run.problem.signs)  # among the leaders; only `archive/index.py` changes them
+        self.has_elites = len(run.problem.signs) > 1 or bool(run.problem.niches)
         self.rng = ports.rng
         self.log = ports.log
         self.has_passed = ports.evaluator.has_passed

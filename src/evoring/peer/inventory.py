@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
@@ -39,6 +40,7 @@ class Held(NamedTuple):
     fitness: float
     size_bytes: int
     retention: Retention | None  # None if it is no entry of this disk's archive
+    traits: bytes = b""  # packed; only of entries and of the results in an outbox
 
 
 class Inventory(Message, frozen=True):
@@ -56,16 +58,19 @@ class Inventory(Message, frozen=True):
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     """Raises sqlite3.DatabaseError if it meets damage."""
     entry_refs = archive.refs(connection)
-    rows: list[object] = [(*row, None) for row in connection.execute("SELECT ref, fitness, length(body) FROM blobs")]
+    states = [(owner, each) for owner, versions in read_everything(connection)[0].items() for each in versions.values()]
+    unsent = (blobs.get(connection, owner, ref) for owner, each in states for ref in each.head.outbox)
+    traits = {record.ref: elites.pack(record.traits) for record in unsent if record}
+    saved = connection.execute("SELECT ref, fitness, length(body) FROM blobs")
+    rows: list[object] = [(*row, None, traits.get(row[0], b"")) for row in saved]
     if best := meta.get(connection, best_copy.KEY, Record):
-        rows.append((best.ref, best.fitness, len(best.body), Retention.LEADER))
+        rows.append((best.ref, best.fitness, len(best.body), Retention.LEADER, elites.pack(best.traits)))
     try:
-        for id, fitness, size_bytes, retention in archive.labels(connection):
-            rows.append((entry_refs[id], fitness, size_bytes, retention))
+        for id, *label in archive.labels(connection):
+            rows.append((entry_refs[id], *label))
         held = msgspec.convert(rows, list[Held], builtin_types=(bytes,))
     except (msgspec.ValidationError, KeyError):
         raise sqlite3.DatabaseError("a column has a value of another type") from None
-    states = [(owner, each) for owner, versions in read_everything(connection)[0].items() for each in versions.values()]
     index, healed = leaders.read(connection), healing.read(connection)
     return Inventory(peer, *stored.read(connection), index, held, states, healed=healed)
 

@@ -9,6 +9,8 @@ from evoring.model.record import Bundle
 from evoring.model.search import Run
 from evoring.model.views import Obstacle
 from evoring.peer.archive.catalogue import Catalogue
+from evoring.peer.archive.editions import Editions
+from evoring.peer.archive.elite_lists import EliteLists
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.index_heirs import IndexHeirs
 from evoring.peer.archive.leaderboard import Leaderboard
@@ -166,6 +168,8 @@ class Node:
             self._take_stock,
         )
         self.leaderboard = Leaderboard(ctx, self.register, self.index, self.leader_poll, self.listing, self.best)
+        editions = Editions(ctx, self.register, scatter, self.index, self.leader_poll, self.leaderboard)
+        self.elite_lists = EliteLists(ctx, editions, self.lookup)
 
     def _wire_the_progress(self) -> None:
         ctx = self.ctx

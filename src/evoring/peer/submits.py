@@ -81,6 +81,8 @@ class Submit:
             refuse_if_stopping(node)
             with node.breeder.submits.holding_up_the_finish():
                 result = earlier or await self._evaluate()
+                if result.violation:
+                    raise EvaluationFailed(f"it breaks a constraint by {result.violation:g}, so it is not archived")
                 async with at_hand(node.ctx, result, Priority.ENTRIES):
                     await node.room.reserve(id, result.size)
         except EvoringError:

@@ -69,6 +69,8 @@ class Clients:
         self._known: set[str] = set()
         self._submitted: list[object] = []
         self._best_score = 0.0
+        has: dict[Operation, object] = {"front": scenario.shape.signs, "niches": scenario.shape.niches}
+        self._reads_of_elites = list(filter(has.get, has))
 
     async def call(self, peer: int, operation: Operation, argument: Any = None, timeout_s: float = 0.0) -> object:
         """Make and record one request. Returns the answer, or the error."""
@@ -90,10 +92,21 @@ class Clients:
         next_at = loop.time()
         until = next_at + for_s
         async with asyncio.TaskGroup() as requests:
+            if load.per_second and self._reads_of_elites:
+                requests.create_task(self._read_elites(until))
             while load.per_second and (next_at := next_at + self._gap_s()) < until:
                 await asyncio.sleep(next_at - loop.time())
                 operation = self._rng.choices(operations, cum_weights=weights)[0]
                 requests.create_task(self._use(self._popular(self._peers), operation))
+
+    async def _read_elites(self, until: float) -> None:
+        """They have their own random stream, so the other requests of a seed stay as they are."""
+        rng, loop = Random(f"{self._scenario.seed}/elites/{self._machine}"), asyncio.get_running_loop()
+        per_second = self._scenario.clients.elites_per_second / self._machines
+        async with asyncio.TaskGroup() as requests:
+            while loop.time() + (gap_s := rng.expovariate(per_second)) < until:
+                await asyncio.sleep(gap_s)
+                requests.create_task(self.call(rng.choice(self._peers), rng.choice(self._reads_of_elites)))
 
     async def flood(self, flood: Flood, victims: Sequence[int]) -> None:
         """Submit poor structures for as long as the flood lasts. Each machine makes its share."""
@@ -197,6 +210,8 @@ class Clients:
         asked = self._rng.sample(live, min(3, len(live)))
         for peer in asked:
             await self.call(peer, "top", min(self._scenario.search.archive.size, limits.TOP_K))
+            for operation in self._reads_of_elites:
+                await self.call(peer, operation)
         for peer in asked:
             if (listing := await self._list(peer)) is not None:
                 self._record(listing)

@@ -41,6 +41,8 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         targets=scenario.targets,
         zones=tuple(ring.zone_of(peer).partition("/")[0] for peer in range(ring.places)) if ring.zones else (),
         site_round_trip_s=machines.site_round_trip_s,
+        signs=scenario.shape.signs,
+        has_niches=bool(scenario.shape.niches),
     )
 
 

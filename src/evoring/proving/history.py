@@ -22,6 +22,7 @@ import msgspec
 
 from evoring.model import errors, views
 from evoring.model.candidate import structure_id
+from evoring.model.record import Traits
 from evoring.model.search import StopRules
 from evoring.proving.faults import Time
 
@@ -37,14 +38,14 @@ FaultKind = Literal[
 ]  # fmt: skip
 Operation = Literal[
     "ticket", "start", "stop", "retire", "recover", "drain", "stop_rules", "continue", "configure", "submit",
-    "best", "top", "page", "get", "weights", "status", "peer", "islands",
+    "best", "top", "page", "get", "weights", "status", "peer", "islands", "front", "niches",
 ]  # fmt: skip
 Recipe = tuple[str, int, int]  # the kind, age and n of a structure of the workload
 Scored = tuple[str, float]  # a candidate's id and fitness
 
 OK, NO_ANSWER = 200, 0
 COPIED_ID_BYTES = 8
-_READS = ("best", "top", "page", "get", "weights", "status", "peer", "islands")
+_READS = ("best", "top", "page", "get", "weights", "status", "peer", "islands", "front", "niches")
 
 
 class Item(msgspec.Struct, array_like=True, frozen=True, gc=False, tag=str.lower):
@@ -87,6 +88,8 @@ class Setup(Item, frozen=True, kw_only=True):
     zones: tuple[str, ...] = ()  # of each place, if they are told
     site_round_trip_s: float = 0.0
     bundle_bytes: int = 0  # of each simulated result, beside its weights
+    signs: tuple[float, ...] = ()  # of the objectives, if there are several
+    has_niches: bool = False
 
     def slots_of(self, peer: int) -> int:
         return self.slots[peer] if isinstance(self.slots, tuple) else self.slots
@@ -213,6 +216,11 @@ class Evaluation(Item, frozen=True):
     recipe: Recipe | None = None  # the id follows from it, so a drill can pack its logs tightly
     weights: str = ""  # their `digest`, if they do not follow from the id
     found: float | None = None  # when it really ended, if the evaluator's check then held it until `end`
+    traits: Traits | None = None
+
+    @property
+    def violation(self) -> float:
+        return self.traits.violation if self.traits else 0.0
 
 
 class Unspooled(Item, frozen=True):
@@ -232,6 +240,15 @@ class Inherited(Item, frozen=True):
     archived: bool
     is_leader: bool  # surely above that run's floor
     is_settled: bool  # it was made long enough before that run's end to be on its disks, unless it was dropped
+    traits: Traits | None = None  # as the old run scored it
+
+
+class Elite(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    id: str
+    fitness: float
+    traits: Traits
+    archived: bool
+    proof: str  # the id that its structure hashes to, if that was shown
 
 
 class Call(Item, frozen=True):
@@ -258,6 +275,8 @@ class Call(Item, frozen=True):
     evaluations: int = 0
     settings: dict[str, Any] = {}  # those that were configured, and the stop rules as `stop.NAME`
     obstacles: tuple[str, ...] = ()  # their kinds
+    elites: tuple[Elite, ...] = ()
+    complete: bool = False
 
     @property
     def ids(self) -> list[int]:
@@ -385,6 +404,8 @@ def _essentials(answer: object) -> dict[str, Any]:
         case views.Top() | views.Page():
             exact_to = answer.exact_to if isinstance(answer, views.Top) else 0
             found.update(candidates=scored(answer.candidates), unreachable=answer.unreachable, exact_to=exact_to)
+        case views.Elites():
+            found.update(elites=tuple(map(_elite, answer.candidates)), complete=answer.complete)
         case views.Status():
             found.update(candidates=scored([answer.best] if answer.best else []), state=answer.state)
             found.update(epoch=answer.epoch, down=tuple(answer.down), evaluations=answer.evaluations)
@@ -403,6 +424,11 @@ def _essentials(answer: object) -> dict[str, Any]:
         case BaseException():
             found["message"] = (str(answer) or type(answer).__name__)[:200]
     return found
+
+
+def _elite(view: views.Elite) -> Elite:
+    proof = "" if view.structure is msgspec.UNSET else structure_id(view.structure).hex()
+    return Elite(view.id, view.fitness, Traits(view.objectives, view.niche), view.archived, proof)
 
 
 def dotted(rules: dict[str, Any]) -> dict[str, Any]:

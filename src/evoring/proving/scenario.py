@@ -144,6 +144,7 @@ class Load(Section, frozen=True):
     top: Share = 0.1
     submit: Share = 0.01
     status: Share = 0.0
+    elites_per_second: Annotated[float, Meta(gt=0, le=1e6)] = 0.5  # further reads, if there is a front or niches
     zipf: Annotated[float, Meta(ge=0, le=10)] = 1.0  # the exponent; 0 is uniform
     top_k: Annotated[int, Meta(ge=1, le=limits.TOP_K)] = 10
     timeout_s: Span = 10.0
@@ -185,6 +186,8 @@ class Scenario(Section, frozen=True):
             force_setattr(self, "search", replace(self.search, islands=islands))
         if self.real_problem and (self.clients.submit or any(fault.kind == "flood" for fault in self.faults)):
             raise ValueError("clients submit the workload's structures, so a real problem needs clients.submit = 0")
+        if self.real_problem and (self.shape.signs or self.shape.niches):
+            raise ValueError("only the workload logs objectives and niches, so a real problem can have neither")
         for number, fault in enumerate(self.faults, 1):
             where = f"fault {number} ({fault.kind})"
             if fault.at_s + (fault.repeat - 1) * fault.every_s >= self.duration_s:
@@ -203,7 +206,8 @@ class Scenario(Section, frozen=True):
     def shape(self) -> Shape:
         """The workload, with what follows from the search filled in."""
         islands, problem = self.search.islands, self.search.problem
-        return replace(self.workload, members=islands.count * islands.population, minimize=problem.sign < 0)
+        shape = replace(self.workload, members=islands.count * islands.population, minimize=problem.sign < 0)
+        return replace(shape, signs=problem.signs * (len(problem.signs) > 1), niches=problem.niches)
 
     @property
     def problem(self) -> ProblemSettings:

@@ -4,6 +4,7 @@ The draws have a stream of their own, so the ring and the faults of a seed stay 
 """
 
 from random import Random
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -18,8 +19,11 @@ CONTINUED_SHARE = 0.2
 BUNDLED_SHARE = 0.15
 FILL_COPIES = 8  # of each first member, which costs no time to make. They cross the link before the faults begin
 MOST_BUNDLE_BYTES = 20e6
+TRAITS_SHARE = 0.25
 MOST_EVALUATORS = 512
 MOST_EVALUATIONS_PER_S = 120.0
+
+_DIRECTIONS: tuple[Literal["maximize", "minimize"], ...] = ("maximize", "minimize")
 
 
 def with_other_work(scenario: Scenario) -> Scenario:
@@ -102,3 +106,23 @@ def _continued(scenario: Scenario, rng: Random) -> Scenario:
 def _needs_a_best(fault: faults.Fault) -> bool:
     """A finite space has no cheap first results."""
     return isinstance(fault, faults.Aimed) and fault.victims == "best_holders"
+
+
+def with_traits(scenario: Scenario, share: float = TRAITS_SHARE) -> Scenario:
+    """Gives that share of scenarios several objectives, niches, constraints, or some of each."""
+    rng = Random(f"traits/{scenario.seed}")
+    if rng.random() >= share:
+        return scenario
+    problem, workload = scenario.search.problem, scenario.workload
+    has_front, has_niches = rng.choice(((1, 0), (1, 0), (1, 0), (0, 1), (0, 1), (1, 1), (0, 0)))
+    if has_front:
+        directions = [problem.direction, *rng.choices(_DIRECTIONS, k=rng.choice((1, 1, 2, 3)))]
+        problem = replace(problem, objectives=dict(zip("abcd", directions, strict=False)))
+    if has_niches:
+        problem = replace(problem, niches=rng.choice(((3,), (4, 4), (12, 12), (50, 50, 40))))
+    workload = replace(workload, violation_share=rng.choice((0.0, 0.3)) if has_front or has_niches else 0.3)
+    if has_front or has_niches:  # elites are kept whatever the budget, so they must be light to stay within a tiny one
+        workload = replace(
+            workload, weights_bytes=min(workload.weights_bytes, int(10 * scenario.search.archive.disk_mb))
+        )
+    return replace(scenario, search=replace(scenario.search, problem=problem), workload=workload)

@@ -29,6 +29,7 @@ from evoring.evaluate import spool
 from evoring.evaluate.protocol import CHECKING
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
+from evoring.model.record import Traits
 from evoring.model.search import Count, Seconds
 from evoring.proving.faults import Share
 from evoring.proving.history import SUFFIX, Child, Evaluation, Item, Recipe, Unspooled, Writer
@@ -59,6 +60,9 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     bonus: Annotated[float, Meta(ge=-1e6, le=1e6)] = 0.0  # added to every score
     minimize: bool = False
     space: Annotated[int, Meta(ge=0, le=2**53)] = 0  # how many structures there are; 0: no end
+    signs: tuple[float, ...] = ()  # of the objectives, if there are several
+    niches: tuple[int, ...] = ()
+    violation_share: Share = 0.0  # of structures; these break a constraint
 
     def with_real_bytes(self) -> "Shape":
         return msgspec.structs.replace(self, weights_bytes=self.weights_bytes + self.bundle_bytes, bundle_bytes=0)
@@ -126,6 +130,7 @@ class Landscape:
         fitness = self.fitness(id, structure)
         if fitness is not None and self.shape.noise:
             fitness += Random(f"{id.hex()} {self._process} {begin}").gauss(0, self.shape.noise)
+        traits = None if fitness is None else self._traits(id, fitness)
         weights = weights_of(id, self.shape.weights_bytes)
         work_s = round(spend(), 6)
         self.worked_s += work_s
@@ -133,10 +138,24 @@ class Landscape:
         kind = self._kind(structure)
         recipe = None if kind == "submitted" else _recipe(structure)
         if CHECKING not in os.environ:
-            self._log(Evaluation(*times, *self._process, id.hex(), kind, fitness, work_s, recipe))
+            self._log(Evaluation(*times, *self._process, id.hex(), kind, fitness, work_s, recipe, traits=traits))
         if fitness is None:
             raise PlannedFailure(f"structure {id.hex()} is meant to fail")
+        if traits:
+            return Result(traits.objectives or fitness, weights, violation=traits.violation, niche=traits.niche)
         return Result(fitness, weights)
+
+    def _traits(self, id: bytes, fitness: float) -> Traits | None:
+        """Further objectives trade off against the first. With noise, they and the niche differ between evaluations."""
+        shape = self.shape
+        if not (shape.signs or shape.niches or shape.violation_share):
+            return None
+        rng, luck = Random(f"{id.hex()} {fitness if shape.noise else ''}"), -math.log(_uniform(id[10:]))
+        others = (rng.gauss(0, 0.3) - luck for _ in shape.signs[1:])
+        others = (round(each / shape.step) * shape.step if shape.step else each for each in others)
+        objectives = (fitness, *(each * sign + 0.0 for each, sign in zip(others, shape.signs[1:], strict=True)))
+        violation = max(0.0, shape.violation_share - Random(id).random())
+        return Traits(objectives if shape.signs else (), tuple(map(rng.randrange, shape.niches)), violation)
 
     def fitness(self, id: bytes, structure: Structure) -> float | None:
         """Without noise; None for a structure that fails."""

@@ -16,6 +16,7 @@ from evoring.client import Client
 from evoring.host.stopped import untouched
 from evoring.model import limits
 from evoring.model.candidate import Candidate
+from evoring.model.elites import is_repeat
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
@@ -122,7 +123,7 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     seal, sign = source.seal, run.problem.sign
     found: dict[bytes, Candidate] = {}
     best: dict[bytes, Record] = {}
-    for record in source.records(seal.entries()):
+    for record in source.records([ref for ref in seal.entries() if not is_repeat(seal.results[ref].traits)]):
         if record.id not in found or record.fitness * sign > found[record.id].fitness * sign:
             found[record.id], best[record.id] = replace(record.candidate(), weights=b""), record
             if len(best) > 2 * top:

@@ -21,6 +21,7 @@ from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
 from evoring.results.collect import agreed_on, lineages_of, saved_records, top_of
+from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
 
 
@@ -69,6 +70,14 @@ class FinishedRing:
             e for e in top.candidates if (e.fitness * sign, e.id) < (best.fitness * sign, best.id) and e.id != best.id
         ]
         return views.Top([head, *below][:k], top.unreachable, top.exact_to)
+
+    def front(self, *, partial: bool = False) -> views.Elites:
+        with Folders(self._run, list(self._folders.values())) as source:
+            return elites_of(self._run, source, "front")
+
+    def niches(self, *, partial: bool = False) -> views.Elites:
+        with Folders(self._run, list(self._folders.values())) as source:
+            return elites_of(self._run, source, "niches")
 
     def lineages(self, k: int) -> views.Lineages:
         if not 1 <= k <= limits.TOP_K:

@@ -20,7 +20,7 @@ def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -
     """They come first, and no rank is exact until they are confirmed."""
     listed = {each.id for each in collected.candidates}
     held = [each.candidate() for each in held_records(_awaited(run, folders)) if each.id.hex() not in listed]
-    if not held:
+    if not (held := [each for each in held if not each.violation]):
         return collected
     return collected._replace(
         candidates=sorted([*held, *collected.candidates], key=lambda each: -each.fitness * run.problem.sign),

@@ -12,15 +12,16 @@ from collections import Counter
 from collections.abc import Sequence
 
 from evoring.model import limits
-from evoring.model.search import ArchiveSettings
+from evoring.model.search import ArchiveSettings, Run
 from evoring.peer.context import Context
 from evoring.peer.membership.config import EVER_WIDEST_SHARES, Span
 from evoring.peer.quorum.run_state import Floor
-from evoring.peer.storage.leaders import Leader
+from evoring.peer.storage.leaders import Label
 
 LEAST_CHARGE_BYTES = 4096  # so that the budget also bounds the index of tiny candidates
 LEADERS_SHARE = 0.9
 GROWTH = 1.5  # candidates tend to grow as a search goes on
+FRONT_MEMBERS = 1000  # for each objective after the first; see journal/elites.md
 FREE_SHARE = 0.1
 PACED_SHARE = 0.4
 HALF_PACED_S = 7 * 86400.0
@@ -64,11 +65,17 @@ class Budget:
         return min(entries, math.ceil(mean + math.sqrt(2 * mean * surprise) + surprise / 3))
 
 
+def expected_elites(run: Run) -> int:
+    """For planning only. No elite is dropped for lack of room."""
+    problem = run.problem
+    return (math.prod(problem.niches) if problem.niches else 0) + FRONT_MEMBERS * max(0, len(problem.signs) - 1)
+
+
 def budget_of(ctx: Context) -> Budget:
     return Budget(ctx.run.archive, len(ctx.config.spans))
 
 
-def floor_for(ctx: Context, leaders: Sequence[Leader], floor: Floor, most_segments: int) -> Floor | None:
+def floor_for(ctx: Context, leaders: Sequence[Label], floor: Floor, most_segments: int) -> Floor | None:
     """At the last of `archive.size` leaders, or the last that fits. They are given best first.
 
     A leader cannot be computed again, so a ring that has shrunk keeps as many as before, though that takes more than
@@ -77,15 +84,15 @@ def floor_for(ctx: Context, leaders: Sequence[Leader], floor: Floor, most_segmen
     budget, used_bytes = budget_of(ctx), Counter[Span]()
     leaders = leaders[: budget.leaders]
     count = len(leaders)
-    if sum(size_bytes for _, _, size_bytes, _ in leaders) > budget.leader_bytes:
-        for before, (_, id, size_bytes, _) in enumerate(leaders):
+    if sum(each.size_bytes for each in leaders) > budget.leader_bytes:
+        for before, (_, id, size_bytes, *_) in enumerate(leaders):
             used_bytes[segment := ctx.config.span_of(id)] += size_bytes
             if before and used_bytes[segment] > budget.leader_bytes:
                 count = before
                 break
     if count < len(leaders) and len(ctx.config.spans) < most_segments:
         room_bytes = most_segments * Budget(ctx.run.archive, most_segments).leader_bytes
-        fitted = bisect.bisect(list(itertools.accumulate(size_bytes for _, _, size_bytes, _ in leaders)), room_bytes)
+        fitted = bisect.bisect(list(itertools.accumulate(each.size_bytes for each in leaders)), room_bytes)
         count = max(count, min(fitted, floor.leaders if floor.disk_mb >= ctx.run.archive.disk_mb else fitted))
     disk_mb = ctx.run.archive.disk_mb if count < budget.leaders else 0.0
     return Floor(*leaders[count - 1][:2], count, disk_mb) if count else None

@@ -29,14 +29,17 @@ class Holdings:
         for id in self._changed:
             self._look_at(id)
         self._changed.clear()
-        self._unindexed = {id: label for id, label in self._unindexed.items() if label >= floor}
+        outdone = [label for label in self._unindexed.values() if not self._index.would_keep(label)]
+        for label in outdone:
+            del self._unindexed[label.id]
+        self._archive.follow_the_elites(outdone)
         return int(self._index.is_held or b"0", 2), self._archive.settled(sorted(self._unindexed.values()))
 
     def _look_at(self, id: bytes) -> None:
         own, known = self._archive.label(id), self._index.get(id)
         if known:
             digit = "1" if own and known.score <= own.score else "0"
-            self._index.is_held[bisect.bisect_left(self._index.ranking, known)] = ord(digit)
+            self._index.is_held[bisect.bisect_left(self._index.labels, known)] = ord(digit)
         if own and self._index.is_news(own):
             self._unindexed[id] = own
         else:

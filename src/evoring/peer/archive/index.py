@@ -1,13 +1,18 @@
 """Which results are the leaders (P8). Every peer keeps the whole list, without the weights.
 
-It holds each result at or above the floor that has had all its copies. Like the floor it merges in any order, so it is
-forgotten only if a majority forget it. It says nothing of where the weights are, or whether they still exist.
+Of the results that have had all their copies, it holds those at or above the floor, and the elites (`model/elites.py`).
+Like the floor it merges in any order, so it is forgotten only if a majority forget it. It says nothing of where the
+weights are, or whether they still exist.
 """
 
+import asyncio
 import bisect
+import itertools
 import math
+from collections import deque
 from collections.abc import Callable, Iterable
 
+from evoring.peer.archive.budget import expected_elites
 from evoring.peer.archive.store import Label, Rank, Segment, bucket_of
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
@@ -16,13 +21,16 @@ from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.storage import leaders
 from evoring.peer.storage.archive import Retention
-from evoring.peer.storage.leaders import LOWEST, Coverage
+from evoring.peer.storage.leaders import LOWEST, Coverage, Edition
+from evoring.peer.storage.leaders import Proof as Proof
 from evoring.peer.waiting import now
 
 LABEL_BYTES = 40
 PEERS_TOLD = (2, 4)  # of a new leader, at least and at most
 PARTS = 100  # on disk, before they are written again as one
 COMMIT_DELAY_S = 0.5
+DIGESTS_REMEMBERED = 16
+MERGED_AT_A_TIME = 2000
 
 
 class Leaders(Request[None], frozen=True):
@@ -32,6 +40,7 @@ class Leaders(Request[None], frozen=True):
     coverage: Coverage
     labels: list[Label]
     best: Best | None  # with any labels, so that none is above the receiver's best
+    proof: Proof | None = None
 
 
 class Delivered(Request[None], frozen=True):
@@ -48,9 +57,10 @@ class PullLeaders(Request[tuple[Leaders, float]], frozen=True):
 
 class Index:
     def __init__(self, ctx: Context, register: Register, scatter: ScatterGather) -> None:
-        self.ranking: list[Label] = []  # worst first; replaced, never changed
+        self.labels: list[Label] = []  # worst first; replaced, never changed
         self.is_held = bytearray()  # a digit for each of those, which `holdings` sets
         self.coverage = Coverage()
+        self.covers = Edition()  # its elites are no worse than any that were shown up to this one
         self.saved_digest: int | None = None
         self.listeners: list[Callable[[bytes], None]] = []  # told the id of each label that is added or changed
         self._ctx = ctx
@@ -62,12 +72,25 @@ class Index:
         self._saved_coverage = self.coverage
         self._parts = 0
         self._began = math.inf
-        self._is_saving = False
+        self._saving: asyncio.Task[None] | None = None
+        self._saved_covers = self.covers
+        self._elite_digests = deque([ctx.elites.digest], DIGESTS_REMEMBERED)
+        self._ranking = self.labels, self.labels  # with the labels that it was taken from
         self._floor = LOWEST
         register.listeners.append(self._follow_the_floor)
         scatter.subscribe(Leaders, self._on_leaders)
         ctx.rpc.serve(Delivered, lambda delivered, _: self._told.append(delivered.label))
         ctx.rpc.serve(PullLeaders, self._on_pull)
+
+    @property
+    def ranking(self) -> list[Label]:
+        """The labels without those that lead only as elites."""
+        if not self._ctx.has_elites:
+            return self.labels
+        if self._ranking[0] is not self.labels:
+            above = self.labels[bisect.bisect_left(self.labels, self._floor) :]
+            self._ranking = self.labels, [label for label in above if not label.is_repeat]
+        return self._ranking[1]
 
     @property
     def digest(self) -> int:
@@ -82,35 +105,81 @@ class Index:
         return known is not None and known.score >= rank[0]
 
     def is_news(self, label: Label) -> bool:
-        known = self._all.entries.get(label.id)
-        return known is None or known.score < label.score or label.is_archived > known.is_archived
+        if (known := self._all.entries.get(label.id)) is None or known == label:
+            return known is None
+        if label.is_a_repeat_beside(known):
+            return self.is_news(repeat := label.as_repeat()) and self.would_keep(repeat)
+        return label.outdoes(known) or label.is_archived > known.is_archived
+
+    def would_keep(self, label: Label) -> bool:
+        return label.leads(self._register.run_state.floor.rank, self._ctx.elites)
+
+    def lacks_the_elite(self, label: Label) -> bool:
+        label = label._replace(retention=Retention.LEADER)
+        return self.is_news(label) and self._ctx.elites.would_keep(label.score, label.id, label.traits)
+
+    def has_covered(self, edition: Edition) -> bool:
+        if all(digest in self._elite_digests for digest in edition.digests):
+            self.covers = self.covers.merge(edition)
+        return self.covers.includes(edition)
+
+    def take_proof(self, proof: Proof | None) -> None:
+        if proof and proof[1] in self._elite_digests:
+            self.covers = self.covers.merge(proof[0])
+
+    @property
+    def _proof(self) -> Proof | None:
+        return (self.covers, self._ctx.elites.digest) if self.covers.number else None
 
     def part(self, labels: list[Label]) -> Leaders:
         run_state = self._register.run_state
-        return Leaders(run_state.floor, self.coverage, labels, run_state.best if labels else None)
+        return Leaders(run_state.floor, self.coverage, labels, run_state.best if labels else None, self._proof)
 
     def merge(self, part: Leaders) -> list[Label]:
         """Gives what was new."""
         self._register.merge(RunState(best=part.best, floor=part.floor))
         self.coverage = self.coverage.merge(part.coverage)
-        return self.add(part.labels)
+        added = self.add(part.labels)
+        self.take_proof(part.proof)
+        return added
 
     def add(self, labels: Iterable[Label]) -> list[Label]:
         floor, added = self._register.run_state.floor.rank, dict[bytes, Label]()
-        ranking = self.ranking
         for label in labels:
-            if label >= floor and self.is_news(label):
-                ranking = ranking if added else list(ranking)
-                known = self.get(label.id)
-                is_archived = label.is_archived or (known and known.is_archived)
-                retention = Retention.ARCHIVED if is_archived else Retention.LEADER
-                added[label.id] = Label(*max(label, known or label)[:3], retention)
-                self._put(ranking, added[label.id], known)
-                for listener in self.listeners:
-                    listener(label.id)
-        self.ranking = ranking
-        self._unsaved += added.values()
-        return list(added.values())
+            if self.is_news(label):
+                label = label.as_repeat() if label.is_a_repeat_beside(self.get(label.id)) else label
+                if label.leads(floor, self._ctx.elites):
+                    self.labels = self.labels if added else list(self.labels)
+                    self._enter(label, added)
+        if self._ctx.elites.digest != self._elite_digests[-1]:
+            self._elite_digests.append(self._ctx.elites.digest)
+        news = [label for id, label in added.items() if id in self._all.entries]
+        self._unsaved += news
+        return news
+
+    def _enter(self, label: Label, added: dict[bytes, Label]) -> None:
+        elites, known = self._ctx.elites, self.get(label.id)
+        retention = Retention.ARCHIVED if label.is_archived or (known and known.is_archived) else Retention.LEADER
+        is_new = known is None or label.outdoes(known)
+        score, id, size_bytes, _, traits = known if known and not is_new else label
+        added[id] = Label(score, id, size_bytes, retention, traits)
+        self._put(self.labels, added[id], known)
+        for listener in self.listeners:
+            listener(id)
+        if traits and is_new:
+            repeat = known.as_repeat() if known and id in elites else None
+            elites.discard(id)
+            for beaten in [self._all.entries[each] for each in elites.add(score, id, traits)]:
+                if beaten < self._floor or beaten.is_repeat:
+                    del self.labels[(place := bisect.bisect_left(self.labels, beaten))], self.is_held[place]
+                    self._forget(beaten)
+            if repeat and self.is_news(repeat) and self.would_keep(repeat):
+                self._enter(repeat, added)
+
+    def _forget(self, label: Label) -> None:
+        self._all.remove(label)
+        for listener in self.listeners if label.traits else ():
+            listener(label.id)
 
     def _put(self, ranking: list[Label], label: Label, known: Label | None) -> None:
         """One that has only been archived keeps its place."""
@@ -141,50 +210,73 @@ class Index:
 
     def announced(self) -> list[Label]:
         """Those that this index still lacks."""
-        floor = self._register.run_state.floor.rank
-        self._told = [label for label in self._told if label >= floor and self.is_news(label)]
+        self._told = [label for label in self._told if self.is_news(label) and self.would_keep(label)]
         return self._told
 
     async def pull(self, peer: int, as_of: float = math.inf) -> list[Label] | None:
         """What was new. Unless that is None, this index now has all that the peer's had at that ring time."""
-        timeout_s = transfer_timeout_s(LABEL_BYTES * self._ctx.run.archive.size) / 4
+        timeout_s = transfer_timeout_s(LABEL_BYTES * (self._ctx.run.archive.size + expected_elites(self._ctx.run))) / 4
         reply = await self._ctx.rpc.call(peer, PullLeaders(list(self._all.digests)), timeout_s, tries=2)
-        return self.merge(reply[0]) if reply and self._ctx.ring_time() - reply[1] <= as_of else None
+        if not reply or self._ctx.ring_time() - reply[1] > as_of:
+            return None
+        part = reply[0]
+        news = self.merge(Leaders(part.floor, Coverage(), part.labels[:MERGED_AT_A_TIME], part.best))
+        for start in range(MERGED_AT_A_TIME, len(part.labels), MERGED_AT_A_TIME):
+            await asyncio.sleep(0)
+            news += self.add(part.labels[start : start + MERGED_AT_A_TIME])
+        self.coverage = self.coverage.merge(part.coverage)
+        self.covers = self.covers.merge(part.proof[0]) if part.proof else self.covers
+        return news
 
     async def load(self) -> None:
         self._began = now()
         if saved := await self._ctx.store.read(leaders.read):
             self.coverage = self.coverage.merge(saved[0])
-            self.add(map(Label._make, saved[1]))
+            self.add(sorted(saved[1]))
+        if self._ctx.has_elites:
+            self.take_proof(await self._ctx.store.read(leaders.read_proof))
 
-    def save_soon(self) -> None:
-        if not self._is_saving and (self.saved_digest, self._saved_coverage) != (self.digest, self.coverage):
-            self._is_saving = True
-            self._ctx.spawn(self._save())
+    def save_soon(self, delay_s: float = COMMIT_DELAY_S) -> None:
+        saved = self.saved_digest, self._saved_coverage, self._saved_covers
+        if not self._saving and saved != (self.digest, self.coverage, self.covers):
+            self._saving = self._ctx.spawn(self._save(delay_s))
 
-    async def _save(self) -> None:
-        number, digest, coverage = self._parts % PARTS, self.digest, self.coverage
-        part, self._unsaved = (coverage, list[leaders.Leader](self._unsaved if number else self.ranking)), []
+    async def save_with(self, edition: Edition) -> bool:
+        """Whether the disk now has an index that covers it. A write that is under way may be too early for that."""
+        for _ in range(2):
+            if not self._saved_covers.includes(edition):
+                self.save_soon(0.0)
+                assert self._saving
+                await asyncio.shield(self._saving)
+        return self._saved_covers.includes(edition)
+
+    async def _save(self, delay_s: float) -> None:
+        number, state, proof = self._parts % PARTS, (self.digest, self.coverage, self.covers), self._proof
+        part, self._unsaved = (self.coverage, self._unsaved if number else self.labels), []
         is_saved = await self._ctx.store.write(
-            lambda connection: leaders.write(connection, number, part), COMMIT_DELAY_S
+            lambda connection: leaders.write(connection, number, part, proof), delay_s
         )
-        self._parts, self._is_saving = number + 1 if is_saved else 0, False
+        self._parts, self._saving = number + 1 if is_saved else 0, None
         if is_saved:
-            self.saved_digest, self._saved_coverage = digest, coverage
+            self.saved_digest, self._saved_coverage, self._saved_covers = state
 
     def _follow_the_floor(self) -> None:
         before, self._floor = self._floor, self._register.run_state.floor.rank
         if self._floor < before:  # it was a fork's, and that side has dropped the results below it
             self.coverage = self.coverage.merge(Coverage(gap=leaders.just_below(before)))
-        if below := bisect.bisect_left(self.ranking, self._floor):
-            for label in self.ranking[:below]:
-                self._all.remove(label)
-            self.ranking = self.ranking[below:]
-            del self.is_held[:below]
+        start, end = (bisect.bisect_left(self.labels, rank) for rank in (before, self._floor))
+        if start != end:
+            end = max(start, end)
+            passed = self.labels[start:end]
+            stays = [label.id in self._ctx.elites for label in passed]
+            for label in (each for each in passed if each.id not in self._ctx.elites):
+                self._forget(label)
+            self.labels = [*self.labels[:start], *itertools.compress(passed, stays), *self.labels[end:]]
+            self.is_held[start:end] = itertools.compress(self.is_held[start:end], stays)
 
     def _on_leaders(self, part: Leaders, sender: int) -> None:
         self.merge(part)
 
     def _on_pull(self, request: PullLeaders, sender: int) -> tuple[Leaders, float]:
         differs = [mine != theirs for mine, theirs in zip(self._all.digests, request.digests, strict=True)]
-        return self.part([label for label in self.ranking if differs[bucket_of(label.id)]]), now() - self._began
+        return self.part([label for label in self.labels if differs[bucket_of(label.id)]]), now() - self._began

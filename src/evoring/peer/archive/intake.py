@@ -221,7 +221,7 @@ class Intake:
         return is_stored or not self._is_wanted(label)
 
     def _is_wanted(self, label: Label) -> bool:
-        return self._archive.lacks(label.score, label.id) and not self._archive.is_displaced(label)
+        return self._archive.wants(label)
 
     def _segment(self, span: Span) -> HeldSegment:
         return self._archive.segments.get(span) or HeldSegment()

@@ -7,6 +7,7 @@ import asyncio
 import bisect
 import contextlib
 import itertools
+from collections.abc import Callable
 from typing import NamedTuple
 
 from evoring.model.errors import Unsure
@@ -45,8 +46,8 @@ class Leaderboard:
         self._listing = listing
         self._best = best
 
-    async def top(self, count: int, partial: bool = False) -> Top:
-        """Its head is the register's best (P4). Raises Unsure, unless a `partial` list will do."""
+    async def refresh(self) -> Callable[[Outcome], bool]:
+        """Has a poll made if the last is old. Gives the test of whether an outcome is recent enough for this read."""
         ctx, asked = self._ctx, now()
         epoch = ctx.config.epoch if self._register.finished else 0  # after the finish no earlier poll will do
         is_slow = ctx.health.loss_s or ctx.health.slack_s > SLOW_S
@@ -57,17 +58,22 @@ class Leaderboard:
             is_worth_waiting = self._register.finished or not ctx.members.suspects
             if is_worth_waiting and not self._is_fresh(self._polls.outcome, EXACT_FOR_S, asked, epoch):
                 await asyncio.wait([refresh], timeout=None if self._register.finished else REFRESH_WAIT_S)
+        return lambda outcome: self._is_fresh(outcome, EXACT_FOR_S, asked, epoch)
+
+    async def top(self, count: int, partial: bool = False) -> Top:
+        """Its head is the register's best (P4). Raises Unsure, unless a `partial` list will do."""
+        ctx, is_exact = self._ctx, await self.refresh()
         outcome, indexed, floor = self._polls.outcome, self._index.ranking, self._register.run_state.floor
         # The floor may have come before the leaders that raised it.
         ranking = self._polls.ranking if len(indexed) < floor.leaders else indexed
-        unsure = outcome.unsure if self._is_fresh(outcome, EXACT_FOR_S, asked, epoch) else HIGHEST
+        unsure = outcome.unsure if is_exact(outcome) else HIGHEST
         try:
             best = await self._best.best()
         except Unsure:
             if not partial:
                 raise
             best, unsure = self._register.run_state.best, HIGHEST
-        if unsure < HIGHEST and not self._is_fresh(outcome, EXACT_FOR_S, asked, epoch):
+        if unsure < HIGHEST and not is_exact(outcome):
             return await self.top(count, partial)  # time has passed that this peer did not see
         labels = [*{*ranking[-count - 1 :], *indexed[-count - 1 :]}]
         if floor.leaders and count > len(ranking):

@@ -28,14 +28,15 @@ class Entry(NamedTuple):
     size_bytes: int
     archived: bool
     holders: tuple[int, ...]  # of this evaluation
+    traits: bytes = b""
 
     @classmethod
     def of(cls, label: Label, holder: int) -> "Entry":
-        return cls(*label[:3], label.is_archived, (holder,))
+        return cls(*label[:3], label.is_archived, (holder,), label.traits)
 
     @property
     def label(self) -> Label:
-        return Label(*self[:3], Retention.ARCHIVED if self.archived else Retention.LEADER)
+        return Label(*self[:3], Retention.ARCHIVED if self.archived else Retention.LEADER, self.traits)
 
 
 def merged(entries: Iterable[Entry]) -> dict[bytes, Entry]:
@@ -43,9 +44,10 @@ def merged(entries: Iterable[Entry]) -> dict[bytes, Entry]:
     by_id: dict[bytes, Entry] = {}
     for entry in entries:
         if (other := by_id.get(entry.id)) is not None:
-            best = max(entry, other)
-            holders = tuple({*entry.holders, *other.holders}) if entry.score == other.score else best.holders
-            entry = Entry(best.score, best.id, best.size_bytes, entry.archived or other.archived, holders)
+            best = max((entry.score, entry.traits, entry), (other.score, other.traits, other))[2]
+            is_same = entry.score == other.score and entry.traits == other.traits
+            holders = tuple({*entry.holders, *other.holders}) if is_same else best.holders
+            entry = Entry(best.score, best.id, best.size_bytes, entry.archived or other.archived, holders, best.traits)
         by_id[entry.id] = entry
     return by_id
 
@@ -103,11 +105,13 @@ class Listing:
 
     def _on_ask_archived(self, query: AskArchived, sender: int) -> list[Entry]:
         end = bisect.bisect_left(self._archive.ranking, query.below)
-        return [Entry.of(label, self._ctx.me) for label in self._archive.ranking[max(0, end - query.count) : end]]
+        labels = self._archive.ranking[max(0, end - query.count) : end]
+        return [Entry.of(label, self._ctx.me) for label in labels if not label.is_repeat]
 
     def _on_ask_page(self, query: AskPage, sender: int) -> list[Entry]:
         first, last = (int.from_bytes(id[:8].ljust(8, b"\0")) for id in (query.after, query.last))
         held = self._archive.segments.items()
         segments = (each for (start, end), each in held if end <= start or (start <= last and first < end))
         labels = (label for segment in segments for label in segment.entries.values())
-        return query.combine([[Entry.of(each, self._ctx.me) for each in labels if query.after < each.id <= query.last]])
+        asked = (each for each in labels if query.after < each.id <= query.last and not each.is_repeat)
+        return query.combine([[Entry.of(each, self._ctx.me) for each in asked]])

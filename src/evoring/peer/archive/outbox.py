@@ -8,6 +8,8 @@ leaderboard that is made larger would count on it.
 
 The floor is seconds old, and a quick search may pass it with nearly every result. So a peer also drops, likewise, what
 is below twice as many of its own results as the leaderboard holds. Its evaluators do that, and send no weights.
+
+Whatever its rank, a result stays while it would be an elite, both in the index and among the others here.
 """
 
 import heapq
@@ -15,14 +17,14 @@ import math
 from collections.abc import Collection, Iterable
 
 from evoring.model import limits
+from evoring.model.elites import Elites, repeat_of
 from evoring.model.record import Record
-from evoring.peer.archive.budget import budget_of, charge
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import Label, Rank
+from evoring.peer.archive.store import Label, Rank, label_of
 from evoring.peer.context import Context
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Floor
-from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import AutoResetEvent, now
 
@@ -47,6 +49,12 @@ class Outbox:
         self._own: list[Rank] = []  # a heap of the best that this process has made and posted
         self._own_ids: set[bytes] = set()
         self._own_floor, self._own_room = -math.inf, 0  # as they were when that was last used
+        self._elites = Elites(ctx.run.problem.signs)  # of the results here
+        self._wanted: dict[bytes, tuple[Label, float]] = {}  # those, with when each was posted
+        self._beaten: set[bytes] = set()  # wanted a little longer, or a search that improves quickly would send none
+        self._gave_up_at = -math.inf  # on one of those. What has beaten it was posted before, and is as late
+        self._repeats: set[bytes] = set()
+        self._pruned_for = ctx.elites.digest
 
     def __len__(self) -> int:
         return len(self.records)
@@ -62,24 +70,34 @@ class Outbox:
 
     @property
     def floor_score(self) -> float:
+        """No result up to this score is kept."""
+        return -math.inf if self._ctx.has_elites else self._floor
+
+    @property
+    def _floor(self) -> float:
         return self._register.run_state.floor.score
 
     def bar(self) -> float:
         """The score that a new result must reach to be worth posting."""
-        floor, room = self.floor_score, OUTDONE_BY * min(self._ctx.run.archive.size, limits.TOP_K)
+        floor, room = self._floor, OUTDONE_BY * min(self._ctx.run.archive.size, limits.TOP_K)
         if floor < self._own_floor or room != self._own_room:  # the ring may have dropped some that would now rank
             self._own, self._own_ids = [], set()
         self._own_floor, self._own_room = floor, room
+        if self._ctx.has_elites:
+            return -math.inf
         return max(floor, self._own[0][0]) if len(self._own) == room else floor
 
     def post_own(self, record: Record, waited_s: float) -> None:
-        """A new result of this peer that is above the floor."""
+        """A new result of this peer that is above `floor_score`."""
         own, rank = self._own, self.rank(record)
+        if record.violation:
+            return
         if own and len(own) == self._own_room and rank[0] < own[0][0]:
-            self.note_dropped(rank, waited_s)
+            if not self._post_if_elite(record, now() - waited_s):
+                self.note_dropped(rank, waited_s)
             return
         self.post(record, waited_s=waited_s)
-        if record.id not in self._own_ids:
+        if record.id not in self._own_ids and rank[0] > self._floor:
             self._own_ids.add(record.id)
             heapq.heappush(own, rank)
             if len(own) > self._own_room:
@@ -87,7 +105,7 @@ class Outbox:
 
     def note_dropped(self, rank: Rank, waited_s: float) -> None:
         since, dropped = now() - waited_s, self._dropped
-        if rank[0] > self.floor_score and not (dropped and dropped[-1][0] >= rank and dropped[-1][1] <= since):
+        if rank[0] > self._floor and not (dropped and dropped[-1][0] >= rank and dropped[-1][1] <= since):
             dropped.append((rank, since))
 
     def saved(self) -> list[Record]:
@@ -99,7 +117,7 @@ class Outbox:
         So a peer sends only twice its share of the leaders, best first, and more as the index takes those in.
         """
         share = 2 + 2 * budget_of(self._ctx).leaders // self._ctx.members.size
-        if self.floor_score > -math.inf:
+        if self._floor > -math.inf:
             return self.records.values()
         unindexed = (rank for rank in self._ranks(self.saved()) if not self._index.has(rank))
         best = heapq.nlargest(share, unindexed)
@@ -116,14 +134,59 @@ class Outbox:
 
     def post(self, record: Record, submitted: bool = False, late: bool = False, waited_s: float = 0.0) -> None:
         """A result that ties with the floor is left out, or a plateau would go on replacing its leaders."""
+        if record.violation:
+            assert not submitted
+            return
         self.highest_score = max(self.highest_score, self.rank(record)[0])
+        since = -math.inf if late else self.expected.get(record.id, (None, now() - waited_s))[1]
+        is_settled = self._post_if_elite(record, since)
         if submitted:
             self.submitted.add(record.id)
-        if submitted or self.rank(record)[0] > self.floor_score:
+        if submitted or (self.rank(record)[0] > self._floor and not is_settled):
             if not submitted and self._index.has(self.rank(record)):
                 self.delivered[record.id] = record
             else:
-                self._add(record, -math.inf if late else self.expected.get(record.id, (None, now() - waited_s))[1])
+                self._add(record, since)
+
+    def _post_if_elite(self, record: Record, since: float) -> bool:
+        """False if it is left to its rank whether the result is kept."""
+        ctx, id = self._ctx, record.id
+        if not ctx.has_elites:
+            return False
+        label, rival = label_of(record, ctx.sign), self.records.get(id) or self.delivered.get(id)
+        other = label_of(rival, ctx.sign) if rival else None
+        if label.is_a_repeat_beside(other):
+            return self._post_if_elite(repeat_of(record, ctx.sign), since)
+        if rival and other and label.outdoes(other):  # it takes the other's place
+            since = min(since, self._wanted.get(id, (None, since))[1])
+            self._unwant(id)
+            self.delivered.pop(id, None)
+            self._add(record, since)
+            if other.is_a_repeat_beside(label):
+                self._post_if_elite(repeat_of(rival, ctx.sign), since)
+        if not all(each.would_keep(label.score, id, label.traits) for each in (ctx.elites, self._elites)):
+            return label.is_repeat
+        if self._index.is_news(label):
+            self._add(record, since)
+        else:
+            self.delivered[id] = record
+        self._beaten.update(self._elites.add(label.score, id, label.traits))
+        self._wanted.setdefault(id, (label, since))
+        self._repeats.update([id] * label.is_repeat)
+        return True
+
+    def _unwant(self, id: bytes) -> None:
+        if self._wanted.pop(id, None):
+            self._elites.discard(id)
+            self._beaten.discard(id)
+
+    def has_overdue_elites(self) -> bool:
+        if not self._ctx.has_elites:
+            return False
+        due = now() - OVERDUE_S
+        late = max(due, self._gave_up_at)
+        waiting = (label for label, since in self._wanted.values() if since <= late and label.id in self.records)
+        return any(since < due for _, since in self.expected.values()) or any(map(self._index.lacks_the_elite, waiting))
 
     def waited_s(self, id: bytes) -> float:
         return now() - self._posted_at.get(id, now())
@@ -134,6 +197,7 @@ class Outbox:
     def post_again(self, leader: Record) -> None:
         """For one whose weights nobody holds."""
         if (label := self._index.get(leader.id)) and label[:2] == self.rank(leader):
+            self._post_if_elite(leader, -math.inf)
             self._add(leader, -math.inf)
 
     def note_delivered(self, record: Record) -> None:
@@ -141,13 +205,15 @@ class Outbox:
         self.delivered[record.id] = record
 
     def delivered_labels(self) -> list[Label]:
-        return [Label(*self.rank(each), charge(each.size), Retention.LEADER) for each in self.delivered.values()]
+        return [label_of(each, self._ctx.sign) for each in self.delivered.values()]
 
     def release(self, ids: Iterable[bytes]) -> None:
         """A majority has saved an index with these."""
         for id in ids:
             if id in self.delivered and self._index.has(self.rank(self.delivered[id])):
                 del self.delivered[id]
+                if id not in self.records:
+                    self._unwant(id)
 
     def remove(self, id: bytes) -> None:
         del self.records[id], self._posted_at[id]
@@ -161,9 +227,14 @@ class Outbox:
         """Whether any result that waited for its copies was dropped."""
         floor, room = self._register.run_state.floor.rank, budget_of(self._ctx).leaders
 
+        repeats, waiting = self._repeats, len(self.records)
+        if self._ctx.has_elites:
+            self._prune_the_elites()
+
         def not_kept(ranks: list[Rank]) -> list[Rank]:
+            ranks = [rank for rank in ranks if rank[1] not in repeats] if repeats else ranks
             least = max(floor, heapq.nlargest(room, ranks)[-1]) if len(ranks) > room else floor
-            return [rank for rank in ranks if rank < least]
+            return [rank for rank in ranks if rank < least and rank[1] not in self._wanted]
 
         for _, id in not_kept(self._ranks(self.delivered.values())):
             del self.delivered[id]
@@ -173,7 +244,25 @@ class Outbox:
         self._dropped = [(rank, since) for rank, since in self._dropped if rank >= overdue]
         for _, id in dropped:
             self.remove(id)
-        return bool(dropped)
+        return len(self.records) < waiting
+
+    def _prune_the_elites(self) -> None:
+        if self._pruned_for != (elites := self._ctx.elites).digest:
+            self._pruned_for = elites.digest
+            for label, _ in list(self._wanted.values()):
+                if label.id not in elites and not elites.would_keep(label.score, label.id, label.traits):
+                    self._unwant(label.id)
+        for id in list(self._beaten):
+            if id not in self.records:
+                self._unwant(id)
+            elif self._wanted[id][1] < now() - OVERDUE_S:
+                self._unwant(id)
+                self._gave_up_at = now()
+        for id in [id for id in self._repeats if id not in self._wanted and id not in self.submitted]:
+            self._repeats.remove(id)
+            self.delivered.pop(id, None)
+            if id in self.records:
+                self.remove(id)
 
     def best_overdue(self) -> Rank:
         """No list is exact from this rank down."""
@@ -185,7 +274,9 @@ class Outbox:
         return max((rank for rank, since in waiting if since < due and not self._index.has(rank)), default=LOWEST)
 
     def _add(self, record: Record, since: float) -> None:
-        self.records[record.id] = max(self.records.get(record.id, record), record, key=self.rank)
+        known, sign = self.records.get(record.id), self._ctx.sign
+        if known is None or label_of(record, sign).outdoes(label_of(known, sign)):
+            self.records[record.id] = record
         self._posted_at.setdefault(record.id, since)
         self.posted.set()
 

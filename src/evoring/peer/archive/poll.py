@@ -53,6 +53,7 @@ SOURCES = 8
 ROUNDS_IF_OVERTAKEN = 2  # by another poll, whose news has reached some indexes and not others
 MISSING_NAMED = 16  # this and the next keep an outcome within a datagram
 NEWS_LABELS = 18
+ELITES_AT_A_TIME = 4000  # that one poll takes in, beside the others
 
 
 class Findings(Message, frozen=True):
@@ -68,6 +69,7 @@ class Findings(Message, frozen=True):
     wants_a_round: bool
     lowest_best: Rank
     rows: list[bytes]  # the answers to the heartbeat's `census`
+    lacks_elites: bool = False  # one is stuck in an outbox
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -94,6 +96,7 @@ class PollLeaders(Query[Findings], frozen=True):
             any(answer.wants_a_round for answer in answers),
             min((answer.lowest_best for answer in answers), default=HIGHEST),
             list(dict.fromkeys(rows for answer in answers for rows in answer.rows)),
+            any(answer.lacks_elites for answer in answers),
         )
 
 
@@ -113,6 +116,7 @@ class Outcome(Request[None], frozen=True):
     began: float = -math.inf  # by the ring's clock
     era: int = 0  # of that clock
     overdue: float = -math.inf  # the best score that waits for its copies, or for its check
+    has_all_elites: bool = False
 
 
 class AskToPoll(Request[Outcome], frozen=True):
@@ -190,7 +194,7 @@ class LeaderPoll:
         news = await self._learn_from(replies)
         self._raise_floor(replies.answered, by=0 if any(endings) or not self._register.awaited else RAISE_BY)
         run_state = self._register.run_state
-        news = [label for label in news if label >= run_state.floor.rank]
+        news = [label for label in news if index.get(label.id)]
         is_behind = replies.answered != peerset.unpack(first.agreed) or first.lowest_best < run_state.best_rank
         if len(news) > NEWS_LABELS or (is_behind and index.digest != digest):
             ranking, _, replies = await self._round(news, awaited=replies.answered)
@@ -205,9 +209,13 @@ class LeaderPoll:
         under_way = (entry[:2] for entry in first.entries if not index.has(entry[:2]))
         coverage = index.coverage.settled(index.ranking)
         unsure = max(first.overdue, coverage.gap, *under_way, *(label[:2] for label in missing[:1]))
+        has_all_elites = ctx.has_elites and not self._lacks_elites(first, missing)
+        if replies.answered != agreed:  # the others have not said which elites they hold
+            self.missing = missing = [label for label in missing if label >= run_state.floor.rank]
         if not (is_complete := not members.up & ctx.config.everyone - answered):
             is_recent = self._complete.era == era and began - self._complete.began < SILENT_S
             unsure = max(unsure, self._complete.unsure if is_recent else HIGHEST)
+            has_all_elites &= is_recent and self._complete.has_all_elites
         is_short = len(index.ranking) < run_state.floor.indexed  # the floor has come first, or disks were lost
         is_sure = members.is_majority(agreed) and index.coverage.is_built and not is_short
         if is_sure and unsure == coverage.gap:  # nothing above it is still to come
@@ -220,22 +228,37 @@ class LeaderPoll:
             unsure if is_sure else HIGHEST,
             len(ctx.config.everyone - replies.answered),
             tuple(label.id for label in self._some(missing, MISSING_NAMED if self._register.awaited else len(missing))),
-            any(not label.is_archived and label.id not in lost for label in index.ranking),
+            any(not label.is_archived and label.id not in lost for label in index.labels),
             is_complete,
             committed,
             epoch,
             began,
             era,
             first.overdue[0],
+            has_all_elites and is_sure,
         )
         self._scatter.broadcast(outcome)
         self._accept(outcome)
         return outcome
 
+    @property
+    def _most(self) -> int:
+        return 2 * budget_of(self._ctx).leaders + ELITES_AT_A_TIME * self._ctx.has_elites
+
+    def _lacks_elites(self, found: Findings, missing: list[Label]) -> bool:
+        is_cut_short = max(len({label.id for label in found.copied}), len(found.entries)) >= self._most
+        return (
+            found.lacks_elites
+            or is_cut_short
+            or self._index.coverage.lacks_elites
+            or any(label.id in self._ctx.elites for label in missing)
+            or any(self._index.lacks_the_elite(entry.label) for entry in found.entries)
+        )
+
     async def _round(
         self, news: list[Label], awaited: PeerSet, heartbeat: Heartbeat | None = None
     ) -> tuple[list[Label], int, Replies[Findings]]:
-        ranking, digest, most = self._index.ranking, self._index.digest, 2 * budget_of(self._ctx).leaders
+        ranking, digest, most = self._index.labels, self._index.digest, self._most
         query = PollLeaders(self._index.part(news), digest, self._register.run_state.best_rank, heartbeat, most)
         return ranking, digest, await self._scatter.poll(query, lambda replies: not awaited - replies.answered)
 
@@ -281,7 +304,8 @@ class LeaderPoll:
             self._indexed = dict([*self._indexed.items(), (query.digest, indexed)][-4:])
             copied = list(filter(index.is_news, copied))
         else:
-            held, here = 0, archive.settled_from(run_state.floor.rank)
+            below = [label for label in here if label < run_state.floor.rank]
+            held, here = 0, below + archive.settled_from(run_state.floor.rank)
             copied += [label for each in here if (label := index.get(each.id))]
         only_me = peerset.pack(peerset.of([me]))
         return Findings(
@@ -297,6 +321,7 @@ class LeaderPoll:
             query.heartbeat is not None and self._hear(query.heartbeat),
             run_state.best_rank,
             self._give_rows(query.heartbeat) if query.heartbeat else [],
+            self._outbox.has_overdue_elites(),
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:

@@ -121,7 +121,7 @@ class Promoter:
         peers = self._repair.holders(span)
         holders = await self._writer.raise_retention([label[:2] for label in labels], peers, Retention.PINNED)
         archived = [label for label in labels if self._repair.are_enough(span, holders.get(label.id, []))]
-        for score, id, *_ in archived:
+        for score, id, *_ in (each for each in archived if not each.is_repeat):
             self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
         if archived:
             await self._writer.raise_retention([label[:2] for label in archived], peers, Retention.ARCHIVED)

@@ -1,7 +1,8 @@
 """The entries on this peer's disk, with an index in memory. The index shows only what is synced.
 
-A leader that the floor has passed is *displaced*. It belongs to no segment any more, so nobody lists or repairs it,
-but it can still be read until its room is needed.
+A leader that the floor has passed, and that the index has no use for as an elite, is *displaced*. What displaces it has
+therefore had all its copies. It belongs to no segment any more, so nobody lists or repairs it, but it can still be
+read until its room is needed.
 
 An entry is here only with its bundle. One whose bundle is lost counts as damaged.
 """
@@ -13,10 +14,11 @@ import functools
 import math
 import sqlite3
 import struct
+import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import NamedTuple
 
+from evoring.model import elites
 from evoring.model.record import Bundle, Record
 from evoring.peer.archive.budget import charge
 from evoring.peer.context import Context
@@ -28,6 +30,7 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import Floor
 from evoring.peer.storage import archive, schema
 from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.leaders import Label as Label
 from evoring.peer.storage.leaders import Rank as Rank
 from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import AutoResetEvent, now
@@ -42,15 +45,9 @@ SCRUB_PAUSE_S = 0.1
 SCRUB_EVERY_S = 6 * 3600.0
 
 
-class Label(NamedTuple):
-    score: float
-    id: bytes
-    size_bytes: int
-    retention: Retention
-
-    @property
-    def is_archived(self) -> bool:
-        return self.retention == Retention.ARCHIVED
+def label_of(record: Record, sign: float, retention: Retention = Retention.LEADER) -> Label:
+    size_bytes = charge(record.size)
+    return Label(record.fitness * sign + 0.0, record.id, size_bytes, retention, elites.pack(record.traits))
 
 
 def bucket_of(id: bytes) -> int:
@@ -82,7 +79,7 @@ class Segment:
         self._count(label, -1)
 
     def _count(self, label: Label, change: int) -> None:
-        odd = int.from_bytes(struct.pack("<Bd", label.retention, label.score)) * 2 + 1
+        odd = int.from_bytes(struct.pack("<IBd", zlib.crc32(label.traits), label.retention, label.score)) * 2 + 1
         self._toggle(label, int.from_bytes(label.id[7:15]) * odd % (2**61 - 1))
         self.pinned_bytes += change * label.size_bytes * (label.retention > Retention.LEADER)
 
@@ -175,7 +172,21 @@ class ArchiveStore:
         return held is None or held.score < score
 
     def is_displaced(self, label: Label) -> bool:
-        return label.retention == Retention.LEADER and label[:2] < self._floor
+        return label.retention == Retention.LEADER and not label.leads(self._floor, self._ctx.elites)
+
+    def wants(self, label: Label) -> bool:
+        """Whether to fetch an entry of another peer."""
+        if label.is_a_repeat_beside(held := self._labels.get(label.id)):
+            return self.wants(label.as_repeat())
+        return (held is None or label.outdoes(held)) and not self.is_displaced(label)
+
+    def follow_the_elites(self, outdone: Sequence[Label]) -> None:
+        """Given entries that are no leaders any more."""
+        displaced = [each for each in outdone if each.retention == Retention.LEADER and each.id not in self._displaced]
+        for label in displaced:
+            self._add(label)
+        if displaced:
+            self._make_room()
 
     def top(self, count: int) -> list[Label]:
         return self.ranking[: -count - 1 : -1]
@@ -270,7 +281,7 @@ class ArchiveStore:
                 promoted = await self._ctx.store.write(lambda c: archive.promote(c, lower, retention), commit_delay_s)
                 for label in filter(None, map(self._labels.get, promoted or ())):
                     if label.retention < retention:
-                        self._raise(label, Label(label.score, label.id, label.size_bytes, retention))
+                        self._raise(label, label._replace(retention=retention))
         return [id for id in ids if id in self._labels and self._labels[id].retention >= retention]
 
     async def follow_retentions(self, labels: Sequence[Label]) -> bool:
@@ -387,8 +398,8 @@ class ArchiveStore:
             self._ctx.spawn(self.drop(evicted))
 
     def _from_disk(self, stored: archive.LabelRow) -> Label:
-        id, fitness, size_bytes, retention = stored
-        return Label(fitness * self._ctx.sign + 0.0, id, charge(size_bytes), retention)
+        id, fitness, size_bytes, retention, traits = stored
+        return Label(fitness * self._ctx.sign + 0.0, id, charge(size_bytes), retention, traits)
 
     def _add(self, label: Label) -> None:
         if before := self._labels.get(label.id):

@@ -155,7 +155,7 @@ class Writer:
     def offer(self, record: Record) -> None:
         """Put forward as the best an entry that is known to have all the copies that it can get."""
         score = record.fitness * self._ctx.sign + 0.0
-        if (score, record.id) > self._register.run_state.best_rank:
+        if (score, record.id) > self._register.run_state.best_rank and not record.is_repeat:
             self._register.merge(RunState(best=Best(score, record.id, record.open().structure)))
 
     async def raise_retention(

@@ -19,6 +19,7 @@ from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.quorum.agreement import Agreement
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.rpc.calls import Message
+from evoring.peer.storage.leaders import Edition
 
 STOPS_KEPT = 16
 NO_ORDER = 0.0, b""
@@ -72,6 +73,7 @@ class RunState(Message, frozen=True):
     # The standing order's retirements in this epoch, with their ring time. Two sides' could add up to two zones, so the
     # later replaces the earlier.
     overdue: tuple[float, bytes] = NO_ORDER
+    edition: Edition = Edition()
 
     @property
     def given_up(self) -> PeerSet:
@@ -109,6 +111,7 @@ class RunState(Message, frozen=True):
             peerset.union(run_state.ran_out for run_state in same_rules),
             tuple(sorted({id for run_state in same_continuation for id in run_state.stop_ids})[-STOPS_KEPT:]),
             max(self.overdue, other.overdue),
+            self.edition.merge(other.edition),
         )
 
     def merge_across_epochs(self, other: "RunState") -> "RunState":
@@ -119,7 +122,9 @@ class RunState(Message, frozen=True):
 
     def without_conclusions(self, continuation: int) -> "RunState":
         """What holds under any rules, settings and ids."""
-        kept = RunState(self.agreement, self.best, continuation=continuation, imports=self.imports)
+        kept = RunState(
+            self.agreement, self.best, continuation=continuation, imports=self.imports, edition=self.edition
+        )
         if self.continuation != continuation:
             return kept
         return msgspec.structs.replace(kept, stop_asked=self.stop_asked, stop_ids=self.stop_ids)
@@ -138,7 +143,9 @@ class RunState(Message, frozen=True):
             lapsed = msgspec.structs.replace(self, retired=peerset.pack(retired), overdue=NO_ORDER)
             return lapsed.carried_over(before, config, settings, takes_part)
         if before.is_started and config.generation != before.generation and not takes_part:
-            return RunState(self.agreement, self.best, self.floor.under(settings), imports=self.imports)
+            return RunState(
+                self.agreement, self.best, self.floor.under(settings), imports=self.imports, edition=self.edition
+            )
         if config.everyone and not config.everyone - peerset.unpack(self.retired):  # `recover` has left only them
             return self.among(NOBODY).carried_over(before, config, settings)
         floor = self.floor.under(settings)  # or else this peer has missed more room, and the ring's floor is lower

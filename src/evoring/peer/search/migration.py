@@ -18,7 +18,7 @@ from collections.abc import Callable
 from evoring.model.record import Record
 from evoring.peer.archive.budget import charge
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import ArchiveStore, Label
+from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
@@ -180,8 +180,8 @@ class Migration:
         self._note_delivery(size_bytes)
         is_archived = submitted and not kept.is_short
         retention = Retention.ARCHIVED if is_archived else Retention.LEADER
-        self._index.announce(Label(*outbox.rank(record), size_bytes, retention), kept.holders)
-        if not kept.is_short:
+        self._index.announce(label_of(record, self._ctx.sign, retention), kept.holders)
+        if not (kept.is_short or record.is_repeat):
             event = "archived" if submitted else "replicated"
             self._ctx.log(event, id=id.hex(), fitness=record.fitness, holders=kept.holders)
         if outbox.records.get(id) is record and submitted == (id in outbox.submitted):
@@ -198,7 +198,7 @@ class Migration:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
     def _take_in(self, record: Record) -> None:
-        if self.takes_migrants and record.id not in self.imported:
+        if self.takes_migrants and record.id not in self.imported and not record.is_repeat:
             self._state.add_migrant(record)
 
     async def _fill_from(self, group: range | None) -> None:

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
+from evoring.model import elites
 from evoring.model.record import Bundle, Record, ref_of
 from evoring.peer.storage.rows import intact_record
 
@@ -14,52 +15,62 @@ from evoring.peer.storage.rows import intact_record
 class Retention(enum.IntEnum):
     """How long an entry stays. It only rises. The values are such that no flipped bit turns one into another."""
 
-    LEADER = 0x11  # until it is below the floor and its room is needed
+    LEADER = 0x11  # until it is displaced and its room is needed
     PINNED = 0x22  # for ever, on this disk
     ARCHIVED = 0x44  # known to be pinned on enough disks (P1)
 
 
-LabelRow = tuple[bytes, float, int, Retention]  # id, fitness, size in bytes
+LabelRow = tuple[bytes, float, int, Retention, bytes]  # id, fitness, size in bytes, and the packed traits
 
 ROWS_AT_ONCE = 500
 
 _RETENTIONS = {each.value: each for each in Retention}
 
 
-def put(connection: sqlite3.Connection, record: Record, sign: float, retention: Retention) -> LabelRow:
-    """Of two evaluations of one id the better stays. Gives the label of what is now stored."""
+def put(connection: sqlite3.Connection, record: Record, sign: float, retention: Retention) -> list[LabelRow]:
+    """Of two evaluations of one id the better stays. If their traits differ, the other stays too, as a repeat.
+
+    Gives the labels of what is now stored.
+    """
     kept = get(connection, record.id)
     retention = max(retention, retention_of(connection, record.id) or retention)
-    if kept is None or record.fitness * sign > kept.fitness * sign:
-        kept = record
+    other: Record | None = record
+    if kept is None or (record.fitness * sign, _traits(record)) > (kept.fitness * sign, _traits(kept)):
+        kept, other = record, kept
         _replace(connection, [record], {record.id: retention})
     else:
         promote(connection, [record.id], retention)
-    return kept.id, kept.fitness, kept.size, retention
+    stored = [(kept.id, kept.fitness, kept.size, retention, _traits(kept))]
+    if other and _traits(other) not in (b"", _traits(kept)):
+        stored += put(connection, elites.repeat_of(other, sign), sign, Retention.LEADER)
+    return stored
 
 
 def put_all(
     connection: sqlite3.Connection, records: Sequence[Record], sign: float, retentions: Mapping[bytes, Retention]
 ) -> list[LabelRow]:
     """As `put`, for records with distinct ids. Each statement waits for the interpreter's lock, so they are few."""
-    stored = []
+    stored: list[LabelRow] = []
     for start in range(0, len(records), ROWS_AT_ONCE):
         some = records[start : start + ROWS_AT_ONCE]
         query = f"SELECT id FROM archive WHERE id IN ({','.join('?' * len(some))})"
         held = {id for (id,) in connection.execute(query, [each.id for each in some])}
         if new := [each for each in some if each.id not in held]:
             _replace(connection, new, retentions)
-        stored += [(each.id, each.fitness, each.size, retentions[each.id]) for each in new]
-        stored += [put(connection, each, sign, retentions[each.id]) for each in some if each.id in held]
+        stored += [(each.id, each.fitness, each.size, retentions[each.id], _traits(each)) for each in new]
+        for each in some:
+            stored += put(connection, each, sign, retentions[each.id]) if each.id in held else ()
     return stored
 
 
 def _replace(connection: sqlite3.Connection, records: Sequence[Record], retentions: Mapping[bytes, Retention]) -> None:
     values: list[object] = []
     for record in records:
-        label = record.id, record.fitness, record.size
-        values += *label, _checksum(label), record.checksum, record.body, int(retentions[record.id]), record.digest
-    connection.execute("REPLACE INTO archive VALUES " + ",".join(["(?, ?, ?, ?, ?, ?, ?, ?)"] * len(records)), values)
+        label, retention, traits = (record.id, record.fitness, record.size), retentions[record.id], _traits(record)
+        values += *label, _checksum(label, traits), record.checksum, record.body, int(retention), record.digest, traits
+    connection.execute(
+        "REPLACE INTO archive VALUES " + ",".join(["(?, ?, ?, ?, ?, ?, ?, ?, ?)"] * len(records)), values
+    )
 
 
 def promote(connection: sqlite3.Connection, ids: Iterable[bytes], retention: Retention) -> list[bytes]:
@@ -96,10 +107,10 @@ def delete(connection: sqlite3.Connection, ids: Iterable[bytes]) -> int:
 
 
 def labels(connection: sqlite3.Connection) -> list[LabelRow]:
-    rows = connection.execute("SELECT id, fitness, size, label_checksum, retention FROM archive").fetchall()
-    if any(row[3] != _checksum(row[:3]) for row in rows):
+    rows = connection.execute("SELECT id, fitness, size, label_checksum, retention, traits FROM archive").fetchall()
+    if any(not isinstance(row[5], bytes) or row[3] != _checksum(row[:3], row[5]) for row in rows):
         raise sqlite3.DatabaseError("an archive label is damaged")
-    return [(id, fitness, size, decode_retention(retention)) for id, fitness, size, _, retention in rows]
+    return [(id, fitness, size, decode_retention(kept), traits) for id, fitness, size, _, kept, traits in rows]
 
 
 def refs(connection: sqlite3.Connection) -> dict[bytes, bytes]:
@@ -134,5 +145,9 @@ def decode_retention(stored: int) -> Retention:
     return _RETENTIONS.get(stored, Retention.PINNED)
 
 
-def _checksum(label: tuple[bytes, float, int]) -> int:
-    return zlib.crc32(msgspec.msgpack.encode(label))
+def _traits(record: Record) -> bytes:
+    return elites.pack(record.traits)
+
+
+def _checksum(label: tuple[bytes, float, int], traits: bytes) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(label) + traits)

@@ -14,7 +14,7 @@ _TABLES = {
     "meta": "key TEXT PRIMARY KEY, checksum INTEGER, value BLOB",
     "archive": (
         "id BLOB UNIQUE, fitness REAL, size INTEGER, label_checksum INTEGER, checksum INTEGER, body BLOB,"
-        " retention INTEGER, digest BLOB DEFAULT x''"
+        " retention INTEGER, digest BLOB DEFAULT x'', traits BLOB DEFAULT x''"
     ),
     "blobs": "owner INTEGER, ref BLOB, fitness REAL, body BLOB, UNIQUE (owner, ref)",
 }
@@ -63,7 +63,7 @@ def create(connection: sqlite3.Connection) -> None:
     for table, columns in _TABLES.items():
         connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")
     # Lets a start read the archive's labels, and an inventory its refs, without touching its weights.
-    indexed = "id, fitness, size, label_checksum, retention, checksum, digest"
+    indexed = "id, fitness, size, label_checksum, retention, checksum, digest, traits"
     connection.execute(f"CREATE INDEX IF NOT EXISTS labels ON archive ({indexed})")
     connection.execute("CREATE INDEX IF NOT EXISTS bundled ON archive (id) WHERE size > length(body)")
     set_version(connection, VERSION)

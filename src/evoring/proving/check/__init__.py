@@ -16,6 +16,7 @@ from evoring.proving.check.answers import check_answers
 from evoring.proving.check.archive import check_survival, check_uniqueness
 from evoring.proving.check.best import check_best
 from evoring.proving.check.departures import check_departures
+from evoring.proving.check.elites import check_elites
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.finish import check_ending, check_partitions
 from evoring.proving.check.fork import check_fork
@@ -45,6 +46,7 @@ _CHECKS = (
     check_partitions,
     check_leaders,
     check_zones,
+    check_elites,
     check_members,
     check_departures,
     check_rules,

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from functools import cache
 from itertools import pairwise
+from math import inf
 
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -78,7 +79,7 @@ def _refusals(facts: Facts) -> Iterator[Breach]:
         if call.message.startswith(SERVER_BUG):
             yield facts.breach(call.end, call.peer, f"answered {call.operation} with: {call.message}")
     refused = [call for call in facts.calls("submit") if call.status == 422]
-    failed = {each.id for each in facts.history.all(Evaluation) if each.fitness is None} if refused else set()
+    failed = {each.id for each in facts.history.all(Evaluation) if facts.score(each) == -inf} if refused else set()
     for call in refused:
         if call.argument[: facts.id_digits] not in failed:
             yield facts.breach(call.end, call.peer, f"said that {call.argument} failed, but no evaluation of it did")

@@ -165,7 +165,7 @@ class Facts:
         return not any(each.cuts(one, other) for each in faults for one in side for other in side)
 
     def score(self, evaluation: Evaluation) -> float:
-        return -inf if evaluation.fitness is None else evaluation.fitness * self.sign
+        return -inf if evaluation.fitness is None or evaluation.violation else evaluation.fitness * self.sign
 
     @cached_property
     def shown(self) -> dict[str, list[Evaluation]]:

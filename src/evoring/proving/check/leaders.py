@@ -36,7 +36,7 @@ LEADERS_SHARE = 0.5  # of a segment's budget, at least
 
 
 def check_leaders(facts: Facts) -> Verdict:
-    truth, breaches = _Truth(facts), []
+    truth, breaches = Truth(facts), []
     for call, results in truth.at_each_top():
         missed = next((each for each in absent(facts, call, results) if truth.is_owed(each, call)), None)
         missed = missed or next(absent(facts, call, truth.held_too_long(call)), None)
@@ -75,10 +75,10 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
     for call in facts.answered("top"):
         if not listed or not call.candidates or not facts.finished_at < facts.mark("audit") <= call.begin:
             continue
-        can_archive = not (_has_too_few_holders(facts, facts.finished_at) and _has_too_few_holders(facts, call.end))
+        is_due = can_archive(facts, call)
         # The head is the best that the ring remembers (P4), even if every copy of it is gone.
         leaders = [id for id, _ in call.candidates[: call.exact_to]][call.candidates[0][0] not in listed :]
-        for id in [id for id in leaders if id not in listed or (can_archive and id not in call.archived)][:1]:
+        for id in [id for id in leaders if id not in listed or (is_due and id not in call.archived)][:1]:
             what = "archived" if id in listed else "listed"
             yield facts.breach(call.end, call.peer, f"showed {id} as a leader after the finish, but it is not {what}")
         last = call.candidates[: call.exact_to][-1:]
@@ -89,6 +89,10 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
                     and min(map(facts.score, facts.results_of(id)), default=-inf) > last[0][1] * facts.sign
                 ):
                     yield facts.breach(disk.time, disk.peer, f"holds {id}, which would be a leader but is not listed")
+
+
+def can_archive(facts: Facts, call: Call) -> bool:
+    return not (_has_too_few_holders(facts, facts.finished_at) and _has_too_few_holders(facts, call.end))
 
 
 def _has_too_few_holders(facts: Facts, time: float) -> bool:
@@ -139,7 +143,7 @@ def _merged(ordered: list[Evaluation], new: list[Evaluation], key: Callable[[Eva
     return merged + ordered[taken:]
 
 
-class _Truth:
+class Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
         self._sure_copies = SureCopies(facts)
@@ -162,17 +166,17 @@ class _Truth:
     def at_each_top(self) -> Iterator[tuple[Call, list[Evaluation]]]:
         """With the results that are old enough to be in it, best first."""
         facts, results = self._facts, list[Evaluation]()
-        coming = sorted((e for e in facts.history.all(Evaluation) if e.fitness is not None), key=attrgetter("end"))
+        coming = sorted((e for e in facts.history.all(Evaluation) if facts.score(e) > -inf), key=attrgetter("end"))
         coming.reverse()
         for call in facts.answered("top"):
-            as_of, new = self._as_of(call), []
+            as_of, new = self.as_of(call), []
             while coming and coming[-1].end <= as_of:
                 new.append(coming.pop())
             yield call, (results := _merged(results, new, lambda each: -facts.score(each)))
 
     def held_too_long(self, call: Call) -> list[Evaluation]:
         """Wild records that are old enough to be in it, but for their check. Best first."""
-        as_of = self._as_of(call)
+        as_of = self.as_of(call)
         due = ((found, each) for found, each in self._held if found <= as_of < each.end)
         return [each for found, each in due if self._is_finder_in_reach(each, call, found - QUIET_S)]
 
@@ -194,7 +198,7 @@ class _Truth:
         the ring can tell that it may lack something. So can the rest of a ring in which only its holders have failed,
         even with their disks, and any ring of which a majority has heard of it.
         """
-        facts, as_of = self._facts, self._as_of(call)
+        facts, as_of = self._facts, self.as_of(call)
         # The ring has had time to settle after a start or a heal. A finish is proof of that.
         span = (as_of if facts.finished_since(call.begin, call.end) < inf else as_of - SETTLE_S), call.end
         if not facts.is_connected(call.peer, *span):
@@ -221,6 +225,16 @@ class _Truth:
             and is_in_state(facts, result, finder, as_of)
         )
 
+    def has_no_reason_to_doubt(self, call: Call) -> bool:
+        """The ring was calm, and held no wild record, which P4 forbids showing before its check."""
+        facts = self._facts
+        configs = facts.epochs.during(call.begin - SETTLE_S, call.end)
+        limits = {(each.settings.get("archive.size"), each.settings.get("archive.disk_mb")) for each in configs}
+        if not facts.is_calm(call.begin - QUIET_S, call.end) or len(limits) > 1:
+            return False
+        holds = ((found, min(each.end, facts.checked_by(each.peer, found))) for found, each in self._held)
+        return not any(found + NEWS_S < min(call.end, until) and self.as_of(call) < until for found, until in holds)
+
     def ranks_due(self, call: Call, results: list[Evaluation]) -> int:
         """As many of the best as fit into the leaders' least share of each segment, down to one that has been lost.
 
@@ -228,13 +242,8 @@ class _Truth:
         for. But a ring that shrinks keeps as many as it had.
         """
         facts = self._facts
-        configs = facts.epochs.during(call.begin - SETTLE_S, call.end)
-        limits = {(each.settings.get("archive.size"), each.settings.get("archive.disk_mb")) for each in configs}
-        if not facts.is_calm(call.begin - QUIET_S, call.end) or len(limits) > 1:
+        if not self.has_no_reason_to_doubt(call):
             return 0
-        holds = ((found, min(each.end, facts.checked_by(each.peer, found))) for found, each in self._held)
-        if any(found + NEWS_S < min(call.end, until) and self._as_of(call) < until for found, until in holds):
-            return 0  # P4 forbids showing a wild record before its check
         decided = sorted(each.time for each in facts.epochs.decided.values())
         # A real process knows a config only a moment after it has decided it.
         times = [time for time in (facts.began, *decided, call.end) if time <= call.end]
@@ -246,7 +255,7 @@ class _Truth:
             had = [each.exact_to for each in facts.answered("top") if each.end < shrunk[0]][-1:]
             before = self._that_fit(call, results, [time for time in sizes if time < shrunk[0]])
             owed = max(owed, before[: max(had, default=0)], key=len)
-        lost = self._best_lost(call) if len(owed) > call.exact_to else -inf
+        lost = self.best_lost(call) if len(owed) > call.exact_to else -inf
         return min(sum(score > max(lost, self._old_floor) for score in owed), self.size)
 
     def _that_fit(self, call: Call, results: list[Evaluation], times: list[float]) -> list[float]:
@@ -296,17 +305,17 @@ class _Truth:
             and facts.is_steady(begin, end)
             and all(each.fault.kind in HARMLESS for each in facts.conditions.during(begin, end))
             and facts.is_majority([peer for peer in facts.members(end) if facts.serving(peer, begin, end)], end)
-            and not self._may_have_lost_the_index(copied.time, call.end)
+            and not self.may_have_lost_the_index(copied.time, call.end)
         )
 
-    def _may_have_lost_the_index(self, since: float, until: float) -> bool:
+    def may_have_lost_the_index(self, since: float, until: float) -> bool:
         """Disks that are lost one after another do not take it with them."""
         return self._first_loss < until and self._facts.may_have_forgotten(since, until)
 
-    def _best_lost(self, call: Call) -> float:
+    def best_lost(self, call: Call) -> float:
         """The score of a leader that may be lost with all its disks. Without the index, the ring cannot tell which."""
         facts = self._facts
-        has_forgotten = self._may_have_lost_the_index(facts.began, call.end)
+        has_forgotten = self.may_have_lost_the_index(facts.began, call.end)
         if not has_forgotten and not may_have_lost_all_copies(facts, call.end):
             return -inf
         if has_forgotten and self._has_lost_an_empty_index(call):
@@ -316,7 +325,7 @@ class _Truth:
             best = max(each.fitness * facts.sign for each in of_id)
             copied = [each for each in of_id if each.fitness * facts.sign == best]
             # Copies that are made of it again count once a list has had the time to show them.
-            copied = [each for each in copied if each.time <= max(copied[0].time + NEWS_S, self._as_of(call))]
+            copied = [each for each in copied if each.time <= max(copied[0].time + NEWS_S, self.as_of(call))]
             if of_id[0].time < call.end and self._is_gone(copied, call):
                 return inf if has_forgotten else best
         return -inf
@@ -324,7 +333,7 @@ class _Truth:
     def _has_lost_an_empty_index(self, call: Call) -> bool:
         """A stand-in began before any result had its copies. It cannot know that the lost members had found none."""
         first = min((of_id[0].time for of_id in self._copied.values()), default=inf)
-        is_refilled = sum(of_id[0].time < self._as_of(call) for of_id in self._copied.values()) >= self.size
+        is_refilled = sum(of_id[0].time < self.as_of(call) for of_id in self._copied.values()) >= self.size
         return not is_refilled and any(each.first("boot") < min(first, call.end) for each in self._facts.stand_ins)
 
     def _is_gone(self, copied: list[Acknowledgement], call: Call) -> bool:
@@ -357,6 +366,6 @@ class _Truth:
         up = (peer for peer in peers if self._facts.serving(peer, begin, end))
         return any(self._facts.conditions.clear(call.peer, peer, begin, end) for peer in up)
 
-    def _as_of(self, call: Call) -> float:
+    def as_of(self, call: Call) -> float:
         finished = self._facts.finished_since(call.begin, call.end)
         return max(call.begin - BEHIND_S, finished if finished < call.begin else -inf) - self._facts.skew_s

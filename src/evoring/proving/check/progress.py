@@ -195,7 +195,7 @@ def service(facts: Facts, audit: float) -> Iterator[Breach]:
             message = f"gave {call.candidates[0]} as the best; the archive lists {top * facts.sign}"
             yield facts.breach(call.end, call.peer, message)
         nothing_to_give = call.status == 404 and not (call.argument in listed if call.argument else listed)
-        may_refuse = call.operation in ("best", "top") and not is_readable
+        may_refuse = call.operation in ("best", "top", "front", "niches") and not is_readable
         # A command that is still being retried may name peers of a ring that has been started anew since.
         may_refuse |= call.operation in ("retire", "drain") and call.status == 400 and bool(facts.started_anew)
         if call.status != OK and not nothing_to_give and not may_refuse:

@@ -339,7 +339,9 @@ def _in_state_by(facts: Facts, process: Process, time: float) -> set[str]:
 
 def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     """Hold a report against the islands. An island only ever drops its worst member, so a result that the report
-    counts is either there or outdone by a whole population."""
+    counts is either there or outdone by a whole population. With a front or niches, the fitness does not say which."""
+    if facts.setup.signs or facts.setup.has_niches:
+        return
     reports = [report for report in process.events.get("restart", ()) if report.time < call.begin]
     if not reports or reports[-1] is not process.events["restart"][-1]:
         return
@@ -355,7 +357,7 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
     for earlier in facts.machines.lives_of(process):
         for each in () if earlier is process else surely_held(reports[-1], earlier, facts.setup, facts.conditions):
-            entered = each.fitness is not None and each.kind in ("new", "fill") and each.fitness * facts.sign > floor
+            entered = each.kind in ("new", "fill") and facts.score(each) > floor
             missing = (
                 entered and each.id not in members and each.id not in given_up and _worst_score(facts, each.id) > floor
             )

@@ -88,7 +88,9 @@ class _Oracle:
     def gives_back(self, row: Child | Evaluation) -> bool:
         if row.recipe is None or row.recipe[0] not in KINDS or self.id(row.recipe) != row.id:
             return False
-        return isinstance(row, Child) or (row.kind, row.fitness) == (row.recipe[0], self.fitness(row.recipe, row.id))
+        if isinstance(row, Child):
+            return True
+        return (row.kind, row.fitness, row.traits) == (row.recipe[0], self.fitness(row.recipe, row.id), None)
 
 
 def _structure(recipe: Recipe) -> dict[str, object]:

@@ -24,6 +24,8 @@ _ROUTES: dict[Operation, tuple[str, str, type | None]] = {
     "submit": ("POST", "/v1/candidates", views.Acknowledged),
     "best": ("GET", "/v1/best", views.Best),
     "top": ("GET", "/v1/top?k={}", views.Top),
+    "front": ("GET", "/v1/front", views.Elites),
+    "niches": ("GET", "/v1/niches", views.Elites),
     "page": ("GET", "/v1/candidates", views.Page),
     "get": ("GET", "/v1/candidates/{}", views.Entry),
     "weights": ("GET", "/v1/candidates/{}/weights", bytes),

@@ -27,7 +27,7 @@ from evoring.evaluate.protocol import (
 )
 from evoring.evaluate.samples import Sample
 from evoring.evaluate.spool import KEEP_S
-from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, structure_id
+from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, fitness_of, structure_id
 from evoring.model.record import SETUP, Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference
 from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output, Spooled
@@ -87,7 +87,7 @@ class Logged:
         fitness, now = None, self._now()
         try:
             result = self._problem.evaluate(structure, parents)
-            fitness = float(result.fitness) if math.isfinite(result.fitness) else None
+            fitness = fitness_of(result) if math.isfinite(fitness_of(result)) else None
             return result
         finally:
             id, cost_s = structure_id(structure).hex(), self._cost_s
@@ -115,6 +115,8 @@ class _Installed:
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         result, error = self._problem.evaluate(structure, parents), self._installation.error
+        if error and isinstance(result.fitness, tuple):
+            return msgspec.structs.replace(result, fitness=tuple(each + error for each in result.fitness))
         return msgspec.structs.replace(result, fitness=result.fitness + error) if error else result
 
 
@@ -127,7 +129,7 @@ def reference_of(problem: Costed, settings: ProblemSettings, hash: str = Install
             seconds = problem.cost_s(msgspec.json.decode(structure))
             if settings.noisy or seconds >= SLOW_REFERENCE_S:
                 return Reference(hashes, seconds=min(seconds, SLOW_REFERENCE_S))
-            fitness = user_code.evaluate(problem, id, structure, (), Origin(0, 0.0, "")).fitness
+            fitness = user_code.evaluate(problem, id, structure, (), Origin(0, 0.0, ""), settings).fitness
             return Reference(hashes, (), seconds, structure.decode(), fitness)
     return Reference()
 
@@ -184,6 +186,7 @@ class Evaluator:
         self.problem = _Installed(problem, self.installation)
         self.unlogged = _Installed(checked.unlogged, self.installation)
         self.tolerance, self.sign = checked.settings.tolerance, checked.settings.sign
+        self.settings = checked.settings
         self.has_passed = self.check.has_passed if self.check else asyncio.Event()
         if self.check:
             self.check.pass_on = lambda failure: self.emit([failure], at_once=True)
@@ -308,6 +311,7 @@ def _joined(one: Output, other: Output) -> Output | None:
             seconds=[*one.seconds, *other.seconds],
             metrics=one.metrics | {shift + offset: each for offset, each in other.metrics.items()},
             kept=one.kept | {shift + offset: each for offset, each in other.kept.items()},
+            traits=one.traits | {shift + offset: each for offset, each in other.traits.items()},
         )
     return None
 
@@ -434,7 +438,7 @@ class _Worker:
         problem, origin = self._pool.unlogged, claimed.open().origin or Origin(0, 0.0, "")
         try:
             structure, cached = claimed.open().structure, [*map(user_code.Parent, parents)]
-            found = user_code.evaluate(problem, claimed.id, structure, cached, origin)
+            found = user_code.evaluate(problem, claimed.id, structure, cached, origin, self._pool.settings)
             agrees = user_code.reproduces(problem, claimed, found, self._pool.tolerance, scale)
             answer.set_result(Repeat(found, self._pool.installation.inputs, agrees))
         except Exception as error:
@@ -472,7 +476,7 @@ class _Worker:
         problem, parents = self._pool.problem, [*map(user_code.Parent, job.parents[0])]
         try:
             origin = Origin(job.peer, self._loop.clock.now - self._evaluation_s, "simulated")
-            record = user_code.evaluate(problem, job.ids[0], job.structures[0], parents, origin)
+            record = user_code.evaluate(problem, job.ids[0], job.structures[0], parents, origin, self._pool.settings)
         except Exception as error:
             self._unlogged = self._pool.log.take(self._began)
             self._spool(
@@ -507,13 +511,12 @@ class _Worker:
         self._pool.evaluation_s = self._evaluation_s
         self._pool.best = max(self._pool.best, record.fitness * self._pool.sign)
         self._may_lead = record.fitness * self._pool.sign > job.floor
-        is_loser = record is found and record.fitness * self._pool.sign < job.bars[0]
+        is_loser = record is found and record.fitness * self._pool.sign < job.bars[0] and not record.traits
         self._spool(job, record.fitness if is_loser else record)
         body = record.open()
         began, metrics = body.origin.time if body.origin else 0.0, {0: body.metrics} if body.metrics else {}
-        result = Evaluated(
-            job.job, [record.fitness], [began], [self._evaluation_s], metrics, {} if is_loser else {0: record}
-        )
+        kept, traits = {} if is_loser else {0: record}, {0: body.traits} if body.traits else {}
+        result = Evaluated(job.job, [record.fitness], [began], [self._evaluation_s], metrics, kept, traits=traits)
         if (check := self._pool.check) and check.note(job, result):
             self.spawn(check.recheck(self))
         return result

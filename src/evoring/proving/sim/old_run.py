@@ -44,7 +44,9 @@ def old_scenario(new: Scenario) -> Scenario:
 def fork_of(new: Scenario) -> Fork:
     if not new.fork.peers:
         return Fork()
-    return Fork("old", new.fork.peers, POPULATION, new.search.problem.sign, new.fork.fitness == "declared")
+    problem = new.search.problem
+    fork = Fork("old", new.fork.peers, POPULATION, problem.sign, new.fork.fitness == "declared")
+    return replace(fork, objectives=problem.objectives, niches=problem.niches)
 
 
 class OldRun:
@@ -53,12 +55,12 @@ class OldRun:
         sign, fork = new.search.problem.sign, new.fork
         bonus = 0.0 if fork.fitness == "same" else OLD_BONUS * sign
         archived = {event.fields["id"] for event in history.all(Event) if event.event == "archived"}
-        results = {e.id: (e.fitness, e.end) for e in reversed(history.all(Evaluation)) if e.fitness is not None}
-        floor = sorted((fitness * sign for fitness, _ in results.values()), reverse=True)[:LEADERS][-1]
+        results = {e.id: (e.fitness, e) for e in reversed(history.all(Evaluation)) if e.fitness is not None}
+        floor = sorted((fitness * sign for fitness, e in results.values() if not e.violation))[-LEADERS:][0]
         self.results = {
-            id: Inherited(id, fitness - bonus, not bonus, id in archived, fitness * sign > floor, is_old)
-            for id, (fitness, end) in results.items()
-            for is_old in [end < ended_s - BEHIND_S]
+            id: Inherited(id, fitness - bonus, not bonus, id in archived, fitness * sign > floor, is_old, each.traits)
+            for id, (fitness, each) in results.items()
+            for is_old in [each.end < ended_s - BEHIND_S and not each.violation]
         }
 
 

@@ -7,13 +7,13 @@ A leader that came later is in neither the counts nor the history, so the backup
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from evoring.peer.storage.leaders import Rank
-from evoring.results.seal.seal import Progress, Seal
+from evoring.peer.storage.leaders import Label, Rank
+from evoring.results.seal.seal import Progress, Seal, elites_among
 
 
 class Cut(NamedTuple):
@@ -21,11 +21,15 @@ class Cut(NamedTuple):
     progress: Progress
     unread_files: list[str]  # of the history
     leaders: list[Rank]  # that this round has listed
+    elites: Sequence[Label] = ()  # likewise
 
     def with_its_gap(self, seal: Seal, fetched: Container[bytes]) -> Seal:
         held, board = _held(seal, fetched), seal.board
         missed = (rank for rank in self.leaders if rank >= board.floor and held.get(rank[1], -math.inf) < rank[0])
-        return replace(seal, board=replace(board, gap=max([board.gap, *missed])))
+        labels = (seal.results[ref].label(ref, seal.sign) for ref in seal.entries() if ref in fetched)
+        kept, _ = elites_among(labels, seal.signs)
+        lacks_elites = board.lacks_elites or any(each.is_lacked_by(kept) for each in self.elites)
+        return replace(seal, board=replace(board, gap=max([board.gap, *missed]), lacks_elites=lacks_elites))
 
     def without_the_unfetched(self, seal: Seal, fetched: Container[bytes]) -> Seal:
         """For a whole backup, which names no leader that it does not hold."""

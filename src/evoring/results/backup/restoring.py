@@ -90,5 +90,6 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
 def _without_the_lost(seal: Seal, held: list[bytes]) -> Seal:
     """The restored ring calls no rank exact at or below a leader that is lost."""
     lost = [each[:2] for each in seal.unheld(seal.scores(held)) if each >= seal.board.floor]
-    board = replace(seal.board, gap=max([seal.board.gap, *lost]))
+    lacks_elites = seal.board.lacks_elites or not set(held).issuperset(seal.elites()[1].values())
+    board = replace(seal.board, gap=max([seal.board.gap, *lost]), lacks_elites=lacks_elites)
     return replace(seal, board=board, is_half_imported=False)

@@ -28,7 +28,6 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.model import views
-from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.gaps import Count
 from evoring.model.history import Store, catalogue
@@ -87,7 +86,7 @@ def from_ring(
             ring.look(offers)
         if is_cutting:
             files += [stores[peer].label for peer in offers if stores[peer].label in found.silent]
-            cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())])
+            cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())], list(seal.elites()[1]))
         if cut:
             unread = set(seal.members).difference(answering).union(seal.unread)
             seal = replace(seal, progress=cut.progress)
@@ -98,7 +97,9 @@ def from_ring(
             deadline = deadline or time.monotonic() + patience_s
             if not lacks:
                 whole = cut.without_the_unfetched(seal, writer)
-                if turn >= cut.turn + MORE_ROUNDS or _exact_to(whole) >= _exact_to(seal):
+                if turn >= cut.turn + MORE_ROUNDS or (
+                    _exact_to(whole) >= _exact_to(seal) and whole.board.lacks_elites <= seal.board.lacks_elites
+                ):
                     return replace(whole, unread=sorted(unread)), []
             elif time.monotonic() >= deadline:
                 return replace(cut.with_its_gap(seal, writer), unread=sorted(unread)), lacks
@@ -222,11 +223,11 @@ def _exact_to(seal: Seal) -> int:
 
 def _with_earlier(seal: Seal, writer: Writer) -> Seal:
     """An entry that an earlier backup has stays in the folder, even if the run has lost it since."""
-    results = dict(seal.results)
+    results, (kept, _) = dict(seal.results), seal.elites()
     for earlier in writer.earlier:
         for ref in earlier.entries():
             before, now = earlier.results[ref], results.get(ref)
-            is_kept = before.retention != Retention.LEADER or (earlier.score(ref), ref[:ID_BYTES]) >= seal.board.floor
+            is_kept = before.retention != Retention.LEADER or before.label(ref, seal.sign).leads(seal.board.floor, kept)
             if is_kept and not (now and (now.retention or 0) >= (before.retention or 0)):
                 results[ref] = before
     return replace(seal, results=results)

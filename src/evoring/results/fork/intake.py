@@ -20,7 +20,8 @@ from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
-from evoring.peer.storage.leaders import Coverage, Rank
+from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.leaders import LOWEST, Coverage, Label, Rank
 from evoring.peer.waiting import until
 from evoring.results.seal.seal import Seal
 
@@ -55,7 +56,9 @@ class Intake:
         self.peer = node.ctx.me
         self.slots = node.breeder.slots
         self.scored_here = node.migration.imported
-        self.expected: set[Rank] = set()  # the leaders that the present part names, if their scores are kept
+        # The leaders that the present part names, if their scores are kept. Each elite is also there with its packed
+        # traits after its id.
+        self.expected: set[Rank] = set()
         self.needs_disk_mb = 0  # while it waits for room
         # By part: how many items are left, and a digest of their order. It is saved with the islands, so a restart
         # from any disk or copy goes on from where that state was saved.
@@ -144,10 +147,10 @@ class Intake:
             await until(self._node.register.listeners, lambda: budgets() <= OLD_ARCHIVE_SHARE)
             self.needs_disk_mb = 0
 
-    def doubt_up_to(self, rank: Rank) -> None:
+    def doubt_up_to(self, rank: Rank, lacks_elites: bool = False) -> None:
         """No list is exact from there down."""
         index = self._node.index
-        index.coverage = index.coverage.merge(Coverage(gap=rank))
+        index.coverage = index.coverage.merge(Coverage(gap=rank, lacks_elites=lacks_elites))
         index.save_soon()
 
     def remember_the_absent(self) -> set[Rank]:
@@ -155,7 +158,14 @@ class Intake:
         node = self._node
         least = max(node.index.coverage.gap, (node.register.run_state.floor.score, b"\xff" * ID_BYTES))
         named, self.expected = node.state.old_leaders | self.expected, set()
-        node.state.old_leaders = {rank for rank in named if rank > least and not node.index.get(rank[1])}
+
+        def is_absent(score: float, name: bytes) -> bool:
+            if traits := name[ID_BYTES:]:
+                label = Label(score, name[:ID_BYTES], 0, Retention.LEADER, traits)
+                return not node.index.coverage.lacks_elites and node.index.lacks_the_elite(label)
+            return (score, name) > least and not node.index.get(name)
+
+        node.state.old_leaders = {rank for rank in named if is_absent(*rank)}
         return node.state.old_leaders
 
     async def doubt_the_absent(self) -> None:
@@ -163,9 +173,11 @@ class Intake:
         node, ended = self._node, self.ctx.ring_time()
         while (absent := self.remember_the_absent()) and not self.is_open:
             outcome, best = node.leader_poll.outcome, max(absent)
-            if outcome.began > ended and (outcome.unsure < best or outcome.missing):  # so it is not on its way
-                self.log("import_lacks", leaders=len(absent), best=best[1].hex())
-                self.doubt_up_to(best)
+            is_elite = len(best[1]) > ID_BYTES
+            is_passed = outcome.has_all_elites if is_elite else outcome.unsure < best
+            if outcome.began > ended and (is_passed or outcome.missing):  # so it is not on its way
+                self.log("import_lacks", leaders=len(absent), best=best[1][:ID_BYTES].hex())
+                self.doubt_up_to(LOWEST if is_elite else best, is_elite)
                 await node.leader_poll.poll()
             await asyncio.sleep(LOOK_S)
             await self.await_a_turn()
@@ -221,9 +233,9 @@ class Intake:
         for owner, island in homes:
             if not await self._pass_on(self._heir(owner), Inherit(island, record), len(record.body)):
                 node.state.islands.inherit(island, record)
-        if not homes:
+        if not homes and not record.is_repeat:
             node.state.islands.inherit(None, record)
-        if archived:
+        if archived and not record.violation:
             await asyncio.shield(node.migration.send_with_receipt(record))
             return "added"
         node.outbox.post(record, late=rescore is None)  # a new score has its usual time to get its copies

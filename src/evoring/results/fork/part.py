@@ -109,7 +109,9 @@ class Part:
         complete: list[tuple[Record, ...]] = []
         any_one = complete[:]
         for record in filter(None, map(self.read, self.items)):
-            if record.snapshot == snapshot and not self.is_dropped(record) and not self.is_doubted(record):
+            if record.snapshot == snapshot and not (
+                self.is_dropped(record) or self.is_doubted(record) or record.is_repeat
+            ):
                 any_one = [probe := self.with_parents(record)]
                 complete += [probe] * (len(probe) > len(record.open().parents))
             if len(complete) == PROBES:

@@ -10,6 +10,7 @@ import functools
 from collections import Counter, deque
 
 from evoring.evaluate.problem import is_close
+from evoring.model.elites import original_of
 from evoring.model.errors import InvalidInput
 from evoring.model.history import WITH_ROWS, catalogue, inherited
 from evoring.model.record import Record
@@ -48,8 +49,11 @@ class Reader:
         intake.note(Imports(keeps=bool(left) and self._may_keep(part)))
         if self._keeps_the_ranking(part):
             board = part.seal.board  # the old ring dropped what was below its floor, though this one may have room
-            intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])))
+            intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])), board.lacks_elites)
             intake.expected.update(each[:2] for each in part.seal.ranking() if part.has_copies)
+            has_the_same_rule = self._run.fork.objectives == self._run.problem.objectives
+            elites = part.seal.elites()[1] if part.has_copies and has_the_same_rule else ()
+            intake.expected.update((each.score, each.id + each.traits) for each in elites)
         intake.log("importing", folder=where, results=left, rescoring=not self._may_keep(part))
         largest = max((each.size_bytes for each in part.seal.results.values()), default=1)
         to_feed = 2 * intake.slots * len(intake.members) // max(1, readers)  # its share of the ring's evaluators
@@ -103,13 +107,14 @@ class Reader:
             return
 
         async def rescore() -> Record | None:
-            scored = await self._scoring.score(await self._source.call(lambda: part.with_parents(record)))
+            scored = await self._scoring.score(await self._source.call(lambda: part.with_parents(old)))
             self._counts["rescored"] += scored is not None
             return scored
 
         is_alike = (record.snapshot, _code(record)) == (self._run.snapshot, self._codes.get(part.id))
         is_kept = self._may_keep(part) and bool(is_alike or self._run.fork.restores) and not part.is_doubted(record)
-        outcome = await self._intake.add(record, item.homes, item.archived, None if is_kept else rescore)
+        old = original_of(record) if record.is_repeat and not is_kept else record
+        outcome = await self._intake.add(old, item.homes, item.archived, None if is_kept else rescore)
         self._counts[outcome] += 1
         self._counts["kept"] += is_kept and outcome != "known"
 

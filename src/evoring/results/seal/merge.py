@@ -10,6 +10,7 @@ from collections.abc import Container, Iterable
 
 from msgspec.structs import replace
 
+from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
@@ -23,7 +24,7 @@ from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Session, Stamp, Trace
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
-from evoring.results.seal.seal import Board, Islands, Listed, Seal
+from evoring.results.seal.seal import Board, Islands, Listed, Seal, elites_among
 
 
 class Merge:
@@ -61,11 +62,11 @@ class Merge:
         self._agreed[version] = agreed.merge(self._agreed.get(version, agreed))
         self._imports = self._imports.merge(run_state.imports)
         self._coverage = self._coverage.merge(disk.index[0])
-        self._leaders.update(Label(score, id, 0, retention) for score, id, _, retention in disk.index[1])
+        self._leaders.update(Label(*each[:2], 0, *each[3:]) for each in disk.index[1])
         self._leaders.update([Label(*run_state.best_rank, 0, Retention.LEADER)] if run_state.best else [])
-        for ref, fitness, size_bytes, retention in disk.held:
-            if (known := self.held.get(ref)) is None or (retention or 0) > (known.retention or 0):
-                self.held[ref] = Listed(fitness, size_bytes, retention)
+        for ref, fitness, size_bytes, retention, traits in disk.held:
+            if (known := self.held.get(ref)) is None or (retention or 0, traits) > (known.retention or 0, known.traits):
+                self.held[ref] = Listed(fitness, size_bytes, retention, traits=traits)
         for owner, manifest in disk.states:
             if owner != disk.peer:
                 self.latest[owner] = max(trace := manifest.head.stamp.trace, self.latest.get(owner, trace))
@@ -93,8 +94,9 @@ class Merge:
         """Their results count as those of an outbox."""
         for each in made:
             if isinstance(record := each.outcome, Record):
-                self.held.setdefault(record.ref, Listed(record.fitness, len(record.body)))
-                self._spooled.add(record.ref)
+                known = self.held.get(record.ref) or Listed(record.fitness, len(record.body))
+                self.held[record.ref] = replace(known, traits=elites.pack(record.traits))
+                self._spooled.update([] if record.violation else [record.ref])
             elif isinstance(record, float):
                 self._losers.append((record * self._run.problem.sign + 0.0, each.id))
 
@@ -127,15 +129,20 @@ class Merge:
         floor = max((self._floor_under(version, config, run) for version in line), default=Floor())
         versions = self.versions()
         islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
-        leaders = sorted(each for each in self._leaders if each >= floor.rank or each.is_archived)
         read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
         missing = len(unread) - sum(disk.peer is None and disk.is_sound for disk in self._disks.values())
         unsent = self._spooled.union(*(each.head.outbox for _, each in versions))
+        held = ((ref, each) for ref, each in self.held.items() if each.traits and (each.retention or ref in unsent))
+        labels = [*self._leaders, *(each.label(ref, run.problem.sign) for ref, each in held)]
+        kept, _ = elites_among(labels, run.problem.signs)
+        leaders = sorted(each for each in self._leaders if _leads(each, floor, kept) or each.is_archived)
         seal = Seal(
             run.problem.sign,
-            self._results(islands, leaders, floor, unsent),
+            self._results(islands, leaders, floor, kept, unsent),
             islands,
-            Board(leaders, floor.rank, floor.indexed, self._coverage.gap, run.archive.size),
+            Board(
+                leaders, floor.rank, floor.indexed, self._coverage.gap, run.archive.size, self._coverage.lacks_elites
+            ),
             config.epoch,
             members,
             config.stop,
@@ -146,6 +153,7 @@ class Merge:
             self._imports.is_open(run.fork),
             len(config.origins),
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
+            signs=run.problem.signs,
         )
         dropped = (each for each in self._losers if each[0] > floor.rank[0])
         gap = max([self._coverage.settled(seal.ranking()).gap, *dropped])
@@ -168,7 +176,7 @@ class Merge:
         return [(owner, each) for owner in sorted(found) for each in found[owner]]
 
     def _results(
-        self, islands: list[Islands], leaders: list[Label], floor: Floor, unsent: Iterable[bytes]
+        self, islands: list[Islands], leaders: list[Label], floor: Floor, kept: elites.Elites, unsent: Iterable[bytes]
     ) -> dict[bytes, Listed]:
         """A leader whose entries are lost or not yet written is taken from an island or an outbox."""
         members = {ref for each in islands for refs in (*each.members, each.lineage_bests) for ref in refs}
@@ -178,8 +186,8 @@ class Merge:
             rank = each.fitness * self._run.problem.sign + 0.0, ref[:ID_BYTES]
             claims = each.retention, indexed.get(rank), Retention.LEADER if ref in outboxes else None
             retention = max(filter(None, claims), default=None)
-            if retention == Retention.LEADER and rank < floor.rank and rank[1] not in pinned:
-                retention = None
+            if retention == Retention.LEADER and rank[1] not in pinned:
+                retention = retention if _leads(each.label(ref, self._run.problem.sign), floor, kept) else None
             if retention or ref in members or ref in outboxes or each.is_doubted:
                 results[ref] = each if retention == each.retention else replace(each, retention=retention)
         return results
@@ -213,6 +221,11 @@ class Merge:
         may_be_old = 2 * read < len(members)  # the others may have gone on
         may_lack = may_be_old or count >= copies  # any peers may hold an entry's copies, as on the small side of a cut
         return read, unread if count > 0 else [], may_lack
+
+
+def _leads(label: Label, floor: Floor, kept: elites.Elites) -> bool:
+    """The holders may not have made a result's repeat yet."""
+    return label.leads(floor.rank, kept) or (bool(label.traits) and label.as_repeat().id in kept)
 
 
 def _own_stamps(disk: Inventory) -> list[Stamp]:

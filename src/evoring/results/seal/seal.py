@@ -5,12 +5,14 @@ as its source. Backups store seals, so nothing here depends on the peers' own st
 """
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from operator import attrgetter
 from typing import Any, Protocol
 
 import msgspec
 
 from evoring.model.candidate import ID_BYTES
+from evoring.model.elites import Elites
 from evoring.model.gaps import Count
 from evoring.model.history import Store
 from evoring.model.record import Record
@@ -31,6 +33,10 @@ class Listed(msgspec.Struct, array_like=True, frozen=True, gc=False):
     retention: Retention | None = None  # None if it is neither a leader nor in the archive
     is_doubted: bool = False  # its check was cut short, so its score is never kept
     snapshot: str | None = None  # that scored it; None until its record has been read
+    traits: bytes = b""  # packed; it may be empty for a result that is no leader
+
+    def label(self, ref: bytes, sign: float) -> Label:
+        return Label(self.fitness * sign + 0.0, ref[:ID_BYTES], 0, self.retention or Retention.LEADER, self.traits)
 
 
 class Islands(msgspec.Struct, frozen=True):
@@ -57,6 +63,7 @@ class Board(msgspec.Struct, frozen=True):
     indexed: int  # a list with fewer at or above the floor has forgotten some
     gap: Rank  # leaders up to this rank may be unknown
     size: int
+    lacks_elites: bool = False  # some are unknown
 
 
 class Seal(msgspec.Struct, frozen=True):
@@ -76,6 +83,7 @@ class Seal(msgspec.Struct, frozen=True):
     may_lack_entries: bool = False  # the unread members may hold the last copies of some
     progress: Progress = Progress()
     history: dict[str, int] = {}  # the size of each file
+    signs: tuple[float, ...] = ()  # of the objectives, if there are several
 
     def score(self, ref: bytes) -> float:
         return self.results[ref].fitness * self.sign + 0.0
@@ -93,12 +101,19 @@ class Seal(msgspec.Struct, frozen=True):
     def members_of_islands(self) -> set[bytes]:
         return {ref for each in self.islands for island in each.members for ref in island}
 
+    def elites(self) -> tuple[Elites, dict[Label, bytes]]:
+        """Also gives each one's label with its ref, which is empty if no disk holds it."""
+        held = {each.label(ref, self.sign): ref for ref, each in self.results.items() if each.traits and each.retention}
+        kept, labels = elites_among([*held, *self.board.leaders], self.signs)
+        refs = {label.as_repeat().id: ref for label, ref in held.items()}  # a result and its repeat are alike
+        return kept, {label: refs.get(label.as_repeat().id, b"") for label in labels}
+
     def ranking(self) -> list[Label]:
-        """Worst first, with each id once, and with the leaders that no disk holds."""
+        """Worst first, with each structure once, and with the leaders that no disk holds."""
         scores: dict[bytes, float] = {}
         retentions: dict[bytes, Retention] = {}
-        held = ((self.score(r), r[:ID_BYTES], 0, each.retention) for r, each in self.results.items() if each.retention)
-        for score, id, _, retention in (*held, *self.board.leaders):
+        held = (each.label(ref, self.sign) for ref, each in self.results.items() if each.retention)
+        for score, id, _, retention, _ in (each for each in (*held, *self.board.leaders) if not each.is_repeat):
             scores[id] = max(score, scores.get(id, score))
             retentions[id] = max(retention, retentions.get(id, retention))
         return sorted(Label(score, id, 0, retentions[id]) for id, score in scores.items())
@@ -119,6 +134,16 @@ class Seal(msgspec.Struct, frozen=True):
             return 0
         unsure = max([board.gap, *(each[:2] for each in self.unheld(held) if each >= board.floor)])
         return exact_ranks(above, above[-1][:2], board.floor, unsure, board.size) if above else board.size
+
+
+def elites_among(labels: Iterable[Label], signs: Sequence[float]) -> tuple[Elites, list[Label]]:
+    """As an index would keep them."""
+    kept, by_id = Elites(signs), dict[bytes, Label]()
+    for label in sorted((each for each in labels if each.traits), key=attrgetter("score", "traits", "retention"))[::-1]:
+        label = label.as_repeat() if label.is_a_repeat_beside(by_id.get(label.id)) else label
+        if by_id.setdefault(label.id, label) is label:
+            kept.add(label.score, label.id, label.traits)
+    return kept, [label for id, label in by_id.items() if id in kept]
 
 
 class Sealed(Protocol):

@@ -1,0 +1,68 @@
+"""Turns an edition's members into a client's answer, with the structures that their holders give in time."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+
+import msgspec
+
+from evoring.model import elites, views
+from evoring.model.candidate import Metrics
+from evoring.model.errors import Unsure
+from evoring.peer.archive.editions import Editions
+from evoring.peer.archive.lookup import BATCH_ENTRIES, Lookup
+from evoring.peer.archive.store import Label, Rank
+from evoring.peer.context import Context
+from evoring.peer.waiting import now
+
+DESCRIBE_S = 2.0
+DESCRIBED_AT_MOST = 10_000  # a client reads more from the archive's pages
+DESCRIBED_BYTES = 8_000_000
+READERS = 4
+VIEWS_AT_A_TIME = 1000
+
+
+class EliteLists:
+    def __init__(self, ctx: Context, editions: Editions, lookup: Lookup) -> None:
+        self._ctx = ctx
+        self._editions = editions
+        self._lookup = lookup
+        self._described: dict[elites.Kind, dict[Rank, tuple[bytes, Metrics, int]]] = {}  # for the last answer
+
+    async def read(self, kind: elites.Kind, partial: bool) -> views.Elites:
+        """Raises Unsure or InvalidInput."""
+        resolution = elites.resolution(self._ctx.run.problem, kind)
+        members, shown = await self._editions.read(partial)
+        labels = members.front if kind == "front" else members.niches
+        described = await self._describe(kind, labels[:DESCRIBED_AT_MOST])
+        listed: list[views.Elite] = []
+        for label in labels:
+            structure, metrics, _ = described.get(label[:2], (None, msgspec.UNSET, 0))
+            traits, fitness = elites.unpack(label.traits), label.score * self._ctx.sign + 0.0
+            fields = traits.objectives, traits.niche, msgspec.json.decode(structure) if structure else msgspec.UNSET
+            listed.append(views.Elite(label.id.hex(), fitness, label.is_archived, *fields, metrics))
+            if len(listed) % VIEWS_AT_A_TIME == 0:
+                await asyncio.sleep(0)
+        return views.Elites(listed, shown.unreachable, shown.is_complete, resolution)
+
+    async def _describe(self, kind: elites.Kind, labels: list[Label]) -> dict[Rank, tuple[bytes, Metrics, int]]:
+        """Gives each one's structure, its metrics, and the size of both."""
+        ranks, before, ends = [label[:2] for label in labels], self._described.get(kind, {}), now() + DESCRIBE_S
+        described = self._described[kind] = {rank: before[rank] for rank in ranks if rank in before}
+        room_bytes = DESCRIBED_BYTES - sum(size_bytes for *_, size_bytes in described.values())
+        lacking = sorted((rank for rank in ranks if rank not in described), key=lambda rank: rank[1])
+
+        async def read(batches: Iterator[list[Rank]]) -> None:
+            nonlocal room_bytes
+            for batch in batches:
+                with contextlib.suppress(Unsure):
+                    while batch and room_bytes > 0 and now() < ends:
+                        for summary in await self._lookup.summaries(batch):
+                            if (rank := batch.pop(0)) and summary:
+                                described[rank] = summary.structure, summary.metrics, summary.size_bytes
+                                room_bytes -= summary.size_bytes
+
+        if lacking:
+            batches = (lacking[start : start + BATCH_ENTRIES] for start in range(0, len(lacking), BATCH_ENTRIES))
+            await asyncio.wait([self._ctx.spawn(read(batches)) for _ in range(READERS)], timeout=DESCRIBE_S)
+        return described

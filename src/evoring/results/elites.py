@@ -1,0 +1,24 @@
+"""The front and the niches of a run that has stopped, from its folders or from a backup."""
+
+import msgspec
+
+from evoring.model import elites, views
+from evoring.model.search import Run
+from evoring.results.seal.seal import Sealed
+
+
+def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
+    """One of which no intact copy is left has no structure, and makes the list incomplete. Raises InvalidInput."""
+    resolution, seal = elites.resolution(run.problem, kind), source.seal
+    kept, refs = seal.elites()
+    members = kept.front if kind == "front" else kept.niches
+    refs = {label: ref for label, ref in refs.items() if label.id in members}
+    bodies = ((each.ref, each.open()) for each in source.records([ref for ref in refs.values() if ref]))
+    read = {ref: (msgspec.json.decode(body.structure), body.metrics) for ref, body in bodies}
+    listed = []
+    for label in sorted(refs, reverse=True):
+        traits, described = elites.unpack(label.traits), read.get(refs[label], (msgspec.UNSET, msgspec.UNSET))
+        fields = label.id.hex(), label.score * seal.sign + 0.0, label.is_archived, traits.objectives, traits.niche
+        listed.append(views.Elite(*fields, *described))
+    may_lack = seal.may_lack_leaders or seal.is_half_imported or seal.board.lacks_elites or len(read) < len(refs)
+    return views.Elites(listed, len(seal.unread), not may_lack, resolution)

@@ -1,0 +1,78 @@
+"""The checker catches bugs in the front and the niches. Each scenario passes without its bug."""
+
+import pytest
+
+from evoring.model import elites
+from evoring.model.record import Record
+from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Search
+from evoring.peer.archive.editions import Editions, Shown
+from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.poll import LeaderPoll
+from evoring.peer.archive.store import ArchiveStore, Label
+from evoring.peer.storage.archive import Retention
+from evoring.proving.faults import Kill, Partition
+from evoring.proving.scenario import Load, RingSettings, Scenario
+from evoring.proving.workload import Shape
+from tests.proving.check.planted import Bugs
+
+SPLIT = Scenario(
+    warm_up=4.0,
+    duration_s=24.0,
+    settle_s=12.0,
+    ring=RingSettings(peers=7),
+    search=Search(
+        problem=ProblemSettings(objectives={"a": "maximize", "b": "minimize"}, niches=(10, 10)),
+        islands=IslandSettings(count=1, population=4),
+        archive=ArchiveSettings(size=3, disk_mb=0.1),
+    ),
+    workload=Shape(cost_s=0.8, weights_bytes=40, violation_share=0.2, noise=0.3, rediscover_share=0.6, pool_size=30),
+    clients=Load(per_second=1, elites_per_second=2),
+    faults=(Partition(at_s=2, for_s=12, victims=(0, 1, 2)), Kill(at_s=17, for_s=1, victims=(1,), disk="empty")),
+)
+bug = Bugs({"split": SPLIT})
+
+
+@bug("elites", "split", "worse than at")
+def each_peer_answers_from_its_own_index(patch):
+    async def forward(editions, wishes):
+        return editions._state(), Shown()
+
+    patch.setattr(Editions, "_forward", forward)
+
+
+@bug("elites", "split", "as complete without")
+def the_outbox_goes_by_the_floor_alone(patch):
+    patch.setattr(Outbox, "_post_if_elite", lambda *_: False)
+
+
+@bug("elites", "split", "in a calm ring with an incomplete list")
+def the_store_goes_by_the_floor_alone(patch):
+    patch.setattr(
+        ArchiveStore, "is_displaced", lambda store, it: it.retention == Retention.LEADER and it < store._floor
+    )
+
+
+@bug("elites", "split", "in a calm ring with an incomplete list")
+def no_list_is_complete(patch):
+    patch.setattr(LeaderPoll, "_lacks_elites", lambda *_: True)
+
+
+@bug("elites", "split", "as complete without")
+def a_second_result_of_a_structure_replaces_the_first(patch):
+    leads = Label.leads
+    patch.setattr(Label, "leads", lambda label, *rule: not label.is_repeat and leads(label, *rule))
+
+
+@bug("elites", "split", "as complete without")
+def the_grid_is_coarser_than_stated(patch):
+    patch.setitem(elites.GRID_BITS, 2, 0)
+
+
+@bug("elites", "split", "breaks a constraint")
+def a_violation_is_overlooked(patch):
+    patch.setattr(Record, "violation", 0.0)
+
+
+@pytest.mark.parametrize("name", bug.planted)
+def test_a_planted_bug_is_caught(name, monkeypatch):
+    bug.assert_caught(name, monkeypatch)
