@@ -129,7 +129,7 @@ def _numbers(
     clocks = {*names.PLAIN_DATES, *(names.PLAIN_TIMES[:-1] if options.time is None else [options.time.casefold()])}
     readings = table.cells.drop(name for name in table.cells.columns if name.casefold() in clocks and name != target)
     found = read_numbers(readings)
-    if move := shifts.first_move(found.columns):
+    if move := shifts.first_move(found.columns, minds_outliers=options.reader > 1):
         row, old, new = move
         remarks.assume(
             f"the columns change at row {table.numbers[row]}, where {old!r} goes on under {new!r}; the rest is left out"

@@ -85,14 +85,14 @@ def _distance(one: str | None, other: str | None) -> float:
         return 0.0 if one == other else math.inf
 
 
-def first_move(columns: Mapping[str, Floats]) -> tuple[int, str, str] | None:
+def first_move(columns: Mapping[str, Floats], minds_outliers: bool = True) -> tuple[int, str, str] | None:
     """The first row at which most of the series that break go on in another column; and one's old and new column."""
     names = list(columns)
     if len(names) < 2 or len(columns[names[0]]) < 2 * _WINDOW:
         return None
     for row in (np.flatnonzero(sum(map(_breaks, columns.values())) > 1) + _WINDOW).tolist():
         window = np.stack([values[row - _WINDOW : row + _WINDOW] for values in columns.values()], axis=1)
-        if move := _move(window[:_WINDOW], window[_WINDOW:]):
+        if move := _move(window[:_WINDOW], window[_WINDOW:], minds_outliers):
             return row, names[move[0]], names[move[1]]
     return None
 
@@ -105,7 +105,7 @@ def _breaks(values: Floats) -> Mask:
     return np.asarray((pace > 0) & (own > _BREAK * pace))
 
 
-def _move(before: Floats, after: Floats) -> tuple[int, int] | None:
+def _move(before: Floats, after: Floats, minds_outliers: bool) -> tuple[int, int] | None:
     """A series that stands still proves nothing. One with a missing value has NaN for its pace, and takes no part."""
     old_pace, new_pace = (np.abs(np.diff(side, axis=0)).max(axis=0) for side in (before, after))
     steps = np.abs(after[0] - before[-1])
@@ -114,6 +114,9 @@ def _move(before: Floats, after: Floats) -> tuple[int, int] | None:
     slow, fast = (pick.outer(old_pace[old], new_pace[new]) for pick in (np.minimum, np.maximum))
     gaps = np.abs(np.subtract.outer(before[-1, old], after[0, new]))
     joins = (gaps <= _JOIN * fast) & (fast <= _ALIKE * slow) & (_BREAK * gaps < steps[new])
+    if minds_outliers:  # one makes a large step too, but its column keeps its level
+        rises = np.abs(np.median(after, axis=0) - np.median(before, axis=0))
+        joins &= ~(np.fmin.outer(rises[old], rises[new]) <= fast)
     # Like sensors that jump together can land on each other's values, but not all by one offset, or in exchange.
     pairs = [(int(old[source]), int(new[sink])) for source, sink in np.argwhere(joins)]
     shifts = ([(a, b) for a, b in pairs if b - a == offset] for offset in {b - a for a, b in pairs})
