@@ -7,13 +7,15 @@ import pytest
 
 from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.promotion import Promoter
+from evoring.peer.search.islands import Islands
+from evoring.peer.storage.archive import Retention
 from evoring.peer.termination import groups
 from evoring.proving.faults import Kill
 from evoring.proving.sim.disk import Medium
 from evoring.proving.workload import Shape
 from tests.peer.test_census import ask
 from tests.peer.test_configure import follow
-from tests.peer.test_submits import ISLANDS, Inheriting, poor, submit_all
+from tests.peer.test_submits import ISLANDS, Inheriting, poor, structure_id, submit_all
 from tests.peer.test_true_status import as_known
 from tests.peer.watched import calm, events, evolving
 
@@ -77,8 +79,11 @@ def test_an_entry_whose_holders_are_wiped_as_it_is_acknowledged_is_counted(monke
 
 
 @pytest.mark.parametrize("one_is_down", [False, True])
-def test_one_lost_entry_is_counted_though_later_ones_outnumber_it(one_is_down):
+def test_one_lost_entry_is_counted_though_later_ones_outnumber_it(monkeypatch, one_is_down):
     """A member that is down holds the count back only where it may have a copy."""
+    lost, add, note_best = structure_id(poor(61)[-1]), Islands.add, Islands.note_best  # an island would bring it back
+    monkeypatch.setattr(Islands, "add", lambda own, at, new, *more: new.id != lost and add(own, at, new, *more))
+    monkeypatch.setattr(Islands, "note_best", lambda own, new, *more: new.id != lost and note_best(own, new, *more))
 
     async def script(stage, machines):
         await submit_all(machines, poor(60))
@@ -138,3 +143,26 @@ def test_peers_that_have_missed_different_keys_all_get_them_and_keep_them_over_a
 
     faults = (Kill(at_s=34, for_s=1, victims=tuple(range(PEERS))),)
     assert follow(ring(*faults, duration_s=55), script, Inheriting())[1] == [0] * PEERS
+
+
+def test_an_entry_that_a_peer_still_serves_is_archived_again():
+    async def script(stage, machines):
+        await asyncio.sleep(20)
+        nodes = evolving(machines)
+        labels = sorted({each for node in nodes.values() for each in node.archive.ranking})
+        id, keeper = next(
+            (label.id, peer)
+            for label in labels
+            for peer, node in nodes.items()
+            if label.retention == Retention.ARCHIVED
+            if node.lineages.kept(label.id) and not node.archive.label(label.id)
+        )
+        await wipe(machines, holders_of(machines, id))
+        await asyncio.sleep(30)
+        assert (await machines[keeper].request("get", id.hex())).id == id.hex()
+        held = {label.id.hex() for node in evolving(machines).values() for label in node.archive.ranking}
+        return id, holders_of(machines, id), held, stage.now(), await said(stage, machines)
+
+    run, (id, holders, held, time, counts) = follow(ring(size=30), script, Inheriting(rise=-0.1))
+    lost = {each.fields["id"] for each in events(run, "archived") if each.time < time} - held
+    assert len(holders) >= 3 and id.hex() not in lost and counts == {len(lost)}

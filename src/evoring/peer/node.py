@@ -1,5 +1,6 @@
 """Assembles the parts of one node. All the wiring is here."""
 
+import itertools
 import math
 from collections.abc import Callable, Sequence
 
@@ -289,6 +290,10 @@ class Node:
     def _on_progress_merged(self) -> None:
         self.ctx.members.failing_disks = self.progress.failing_disks() - peerset.of([self.ctx.me])
         self.claims.settle()
+        if self.evolving and self.ctx.members.stays(self.ctx.me):
+            islands = self.state.islands
+            for record in self.losses.still_in(itertools.chain(islands.bests.values(), islands.records.values())):
+                self.outbox.post(record, submitted=True)
         self.termination.look()
 
     def _is_busy(self) -> bool:

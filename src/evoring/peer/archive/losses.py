@@ -2,7 +2,8 @@
 
 Each member compares its own segment with the `catalogue`, and its row of progress says if it lacks other entries than
 those that are known to be lost. The token's holder then asks all peers which keys of those segments they hold. What
-nobody holds is lost, and every peer is told so. A disk that comes back takes the loss back in the same way.
+nobody holds is lost, and every peer is told so. A disk that comes back takes the loss back in the same way, and so
+does a peer that still has the result among its islands, and archives it again.
 
 A member that does not answer may have a copy. Its last row says in which parts of the ring, and nothing there is called
 lost until it answers or is removed.
@@ -14,6 +15,7 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from evoring.model import views
 from evoring.model.errors import Unsure
+from evoring.model.record import Record
 from evoring.peer.archive import witnesses
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.catalogue import EVERYWHERE, Catalogue, Edition, Verdict
@@ -87,6 +89,7 @@ class LossCounter:
         self._cells_held_by = cells_held_by
         self._checked_at = -math.inf
         self._compared: tuple[object, bool] = None, False  # what `doubts_own_segment` last looked at, and found
+        self._searched = catalogue.lost  # the verdict that `still_in` last looked at
         ctx.rpc.serve(AskHeld, self._on_ask_held)
         ctx.rpc.serve(AskKnown, self._on_ask_known)
         scatter.subscribe(Verdict, lambda verdict, _: catalogue.accept(verdict))
@@ -108,6 +111,13 @@ class LossCounter:
         if (state := (span, len(acknowledged), lost, segment and list(segment.digests))) != self._compared[0]:
             self._compared = state, set(acknowledged).difference(self._keys_held(span)) != set(lost)
         return self._compared[1]
+
+    def still_in(self, records: Iterable[Record]) -> list[Record]:
+        """The lost entries among these, once for each verdict. A worse evaluation than the listed one is no copy."""
+        lost, searched, self._searched = self._catalogue.lost, self._searched, self._catalogue.lost
+        found = [each for each in records if key_of(each.id) in lost] if lost and lost is not searched else []
+        listed = ((each, self._index.get(each.id)) for each in found)
+        return [each for each, label in listed if not label or each.fitness * self._ctx.sign >= label.score]
 
     async def check(self, doubting: PeerSet) -> None:
         """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""
