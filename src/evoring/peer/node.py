@@ -326,6 +326,8 @@ class Node:
         if not self.evolving or (self.state.is_importing and not self.register.puts_imports_off):
             return False
         self.breeder.pause()
+        if self.ctx.health.is_crowded and not self.register.run_state.agreement.transferred:
+            return False  # the ring still needs its vote, and the core goes to the round that ends that
         heirs = self._heirs()
         is_delivering = bool(self.outbox) and len(heirs) >= self.register.copies  # or else it goes with the islands
         is_working = is_delivering or (self.breeder.is_evaluating and now() < self.evaluates_until)

@@ -331,10 +331,11 @@ def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> 
     if node.token.unheard_s > TOKEN_OVERDUE_S:
         message = f"No token has been seen for {node.token.unheard_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
-    if unnamed and not node.ctx.config.is_larger_side(node.ctx.members.up):
+    config, up = node.ctx.config, node.ctx.members.up
+    if unnamed and not config.may_retire_others(up):
         message = "Most members are down, voters or not. Finishing and retiring need most of them."
         yield views.Obstacle("down", message, unnamed, BRING_BACK)
-    elif gone := [peer for peer in unnamed if peer in node.register.awaited]:
+    elif gone := [peer for peer in unnamed if peer in node.register.awaited] if config.is_larger_side(up) else unnamed:
         stuck = not run_state.done and set(awaited) <= {*down, *node.progress.flagged(Flag.STUCK)}
         message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."

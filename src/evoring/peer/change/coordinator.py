@@ -93,7 +93,7 @@ class Coordinator:
     def _look_ahead(self) -> None:
         """A leaver's or a newcomer's next epoch is bound to come. On slow disks its hub prepares for that meanwhile."""
         ctx, config = self._ctx, self._ctx.config
-        if self._looked_ahead_in != config.version and self._register.run_state.agreement.is_at_rest:
+        if self._looked_ahead_in != config.version and self._register.run_state.agreement.accepted is None:
             self._looked_ahead_in = config.version
             is_bound_to_change = self._has_slow_disks and config.everyone - (config.staying & config.voters)
             if is_bound_to_change and self._register.caught_up and usual_hub(ctx, Hub.MEMBERS) == ctx.me:

@@ -41,7 +41,7 @@ def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet =
             counted -= peerset.of(config.zones[name])
         else:
             held |= peerset.of(config.zones[name])
-    is_wide = len(up & counted) >= WIDE_MARGIN * len(counted) and config.is_larger_side(up)
+    is_wide = len(up & counted) >= WIDE_MARGIN * len(counted) and config.may_retire_others(up)
     return overdue - held if is_wide else NOBODY
 
 

@@ -70,7 +70,8 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
         voters |= ready  # they cannot wait until they have copied their part of the archive
 
     removed = retired | leaving - config.staying & seen.wishing(Wish.GO)
-    remaining = voters - removed - (leaving & seen.wishing(Wish.RESIGN))
+    are_spare = can_vote_alone(voters & staying, seen.caught_up - seen.exiting)
+    remaining = voters - removed - (leaving if are_spare else leaving & seen.wishing(Wish.RESIGN))
     if remaining != voters and not peerset.is_majority(seen.caught_up, (remaining,)):
         remaining &= seen.caught_up  # the absent stay members, and vote again when they are back
     if remaining and config.everyone - removed - leaving:
@@ -94,6 +95,14 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
         following = replace(following, committee=peerset.pack(wanted))
     joined = _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
     return lost_zones.after_joins(following, joined)
+
+
+def can_vote_alone(voters: PeerSet, able: PeerSet) -> bool:
+    """If so, leavers lose their votes as they begin to leave, and may then vanish at any moment.
+
+    Otherwise they vote for as long as they can, or a requeue whose signals are a second apart would leave one voter.
+    """
+    return len(voters & able) >= LEAST_VOTERS and peerset.is_majority(able, (voters,))
 
 
 def removing(config: Config, peers: Sequence[int], retired: Sequence[int], totals: Mapping[int, Account]) -> Config:

@@ -19,7 +19,7 @@ from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.room import Room
 from evoring.peer.change.command import Command
 from evoring.peer.change.coordinator import Coordinator
-from evoring.peer.change.next_config import LEAST_VOTERS, removing
+from evoring.peer.change.next_config import LEAST_VOTERS, can_vote_alone, removing
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Phase
@@ -143,6 +143,8 @@ class Operator:
             if leaving and not (len(up) >= LEAST_VOTERS and peerset.is_majority(up, (remaining,))):
                 staying = f"at least {LEAST_VOTERS} members, and most of those that remain,"
                 raise Conflict(f"{staying} must be up and stay, with disks that can be written; add machines first")
+            if leaving and can_vote_alone(config.voters & remaining, up & committed.votes.voters(caught_up=True)):
+                config = config.changed(leaving, voter=False)
             return config.changed(leaving, leaving=Leaving.DRAINED) if leaving else config
 
         await self._reconfigurer.change(propose)
@@ -163,7 +165,7 @@ class Operator:
                 f"peer {_listed(up)} is up; only a peer that is down can be retired, and `drain` takes others"
             )
         await register.decide()
-        if not ctx.config.is_larger_side(answered := (await self._call_the_roll()).answered):
+        if not ctx.config.may_retire_others(answered := (await self._call_the_roll()).answered):
             count = f"{len(answered)} of {len(ctx.config.members)}"
             raise Unsure(f"this peer reaches {count} members, and a smaller side can retire nobody. {BRING_BACK}")
         if not ctx.members.is_majority(register.required_voters - peerset.of(peers)):

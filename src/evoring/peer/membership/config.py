@@ -282,6 +282,11 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         """Those who do not vote yet count too, so that a few old voters cannot give up or leave behind the rest."""
         return peerset.is_majority(peers, (self.voters, self.everyone))
 
+    def may_retire_others(self, peers: PeerSet) -> bool:
+        """Members that had notice and have given up their votes were expected to go, so their absence is no split."""
+        resigned = peerset.of(each.id for each in self.members if each.leaving == Leaving.ON_EXIT and not each.voter)
+        return self.is_larger_side(peers) or peerset.is_majority(peers, (self.voters, self.everyone - resigned))
+
     def with_members(self, members: list[Member]) -> "Config":
         members.sort(key=_clockwise)
         staying = [member for member in members if not member.leaving]

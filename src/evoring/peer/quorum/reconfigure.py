@@ -78,15 +78,16 @@ class Reconfigurer:
 
         To the voters it is a change that pauses after its promise. Only one change takes the number.
         """
-        if self._turn.locked():
+        if self._turn.locked() or not self._register.run_state.agreement.transferred:
             self._promise_if_idle()  # it goes with the last round of the change that is ending
         self._ctx.spawn(self._spread_a_promise())
 
     def _promise_if_idle(self) -> None:
         agreement = self._register.run_state.agreement
-        if agreement.is_at_rest and agreement.promised == (0, 0):
+        if agreement.accepted is None and agreement.promised == (0, 0):
             self._promise()
-            self._ahead = self._register.run_state
+            promised = self._register.run_state
+            self._ahead = replace(promised, agreement=replace(promised.agreement, transferred=True))
 
     async def _spread_a_promise(self) -> None:
         """The first round keeps it out of the last proposer's, who would have to write it back."""

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from math import inf
 
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Leaving
 from evoring.proving.check.departures import by_standing_order
 from evoring.proving.check.epochs import Epoch
@@ -79,7 +80,10 @@ def _given_up_by_few(facts: Facts) -> Iterator[Breach]:
             continue
         heard, configs = in_reach_of(facts, event.peer, time), facts.epochs.during(time - QUIET_S, time)
         # One that is retired counts until it is removed, since only then are all sides sure to know of it.
-        if not any(facts.is_majority(heard, time, [each.everyone]) for each in configs):
+        counted = [each.everyone for each in configs]
+        if event.event == "retired":  # which needs none that had notice and gave up its vote
+            counted += [peerset.of(m.id for m in c.members if m.voter or m.leaving != Leaving.ON_EXIT) for c in configs]
+        if not any(facts.is_majority(heard, time, [each]) for each in counted):
             yield facts.breach(time, event.peer, f"logged {event.event} on the smaller side, with peers {heard}")
 
 

@@ -1,0 +1,43 @@
+"""A wave of notice on a full core leaves a ring that can go on: journal/bugs/wave-on-starved-cores.md."""
+
+from msgspec.structs import replace
+
+from evoring.peer.change.next_config import Seen, next_config
+from evoring.peer.membership import peerset
+from evoring.peer.membership.config import Config, Leaving
+from evoring.peer.membership.members import Wish
+from evoring.peer.quorum.run_state import RunState
+from evoring.proving.faults import Preempt
+from evoring.proving.history import Call
+from evoring.proving.sim import cpu, disk, network
+from tests.peer.watched import calm, events, watch
+
+STARVED = 14  # times the simulator's usual costs. At 4, all nine leave in time
+
+
+def test_a_ring_on_a_starved_core_needs_no_recovery_after_most_of_it_had_notice(monkeypatch):
+    for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
+        monkeypatch.setattr(module, cost, STARVED * getattr(module, cost))
+    scenario = calm(16, duration_s=30, settle_s=10, faults=(Preempt(at_s=10, victims=tuple(range(9))),))
+    run = watch(replace(scenario, machines=replace(scenario.machines, cores=1)))
+    recoveries = [call for call in run.history.all(Call) if call.operation == "recover"]
+    assert not recoveries and events(run, "not_left") and events(run, "finished")
+
+
+def after_notice(count):
+    config, noticed = Config.of_roster(16), range(count)
+    seen = Seen(dict.fromkeys(noticed, Wish.LEAVE), *[config.everyone] * 3, peerset.of(noticed))
+    return next_config(config, RunState(), seen)
+
+
+def test_leavers_give_up_their_votes_at_once_if_three_voters_stay():
+    assert list(after_notice(13).voters) == [13, 14, 15]
+    assert len(after_notice(14).voters) == 16
+
+
+def test_those_that_stay_may_retire_the_resigned_but_not_finish_without_them():
+    config = after_notice(9)
+    assert config.may_retire_others(config.staying) and not config.is_larger_side(config.staying)
+    assert not config.may_retire_others(peerset.of(range(12)))
+    for other in (Leaving.NO, Leaving.DRAINED):
+        assert not config.changed(range(9), leaving=other).may_retire_others(config.staying)
