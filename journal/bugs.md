@@ -35,6 +35,8 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | [`status` counted a lineage twice](bugs/lineage-counted-twice.md) | A shift of random numbers | Rows name every head |
 | [A killed ring's folders gave an old count, and lacked the last results](bugs/killed-folders-are-read-short.md) | Independent, on real peers | Readers count from states and spools, as a resume does |
 | [Infeasible children whose jobs began after the last commit were counted twice](bugs/infeasible-is-counted-twice.md) | Independent, on real peers | A spooled failure names its structure |
+| [An export of 0.3.0 predicted otherwise](bugs/old-export-predicts-otherwise.md) | A comparison with that release | Exports have format 4, and old ones keep their rules |
+| [An entry was counted as lost while an island still had it](bugs/lost-entry-is-still-on-an-island.md) | A simulated loss of its holders | It is archived again from that copy |
 | Queued structures of 64 KB could swell a manifest past the largest message | Independent reading | The queue is bounded in bytes |
 
 ## The run stops, or does not end
@@ -58,6 +60,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | [An upgrade dropped the agreement](bugs/upgrade-drops-the-agreement.md), so the ring waited for a retired peer | The outside check | Configs of format 3 keep their digests |
 | [The write-ahead log kept a third of a small disk](bugs/log-takes-a-small-disk.md) | The outside check | It shrinks with the free space |
 | [A wave of notice on starved cores](bugs/wave-on-starved-cores.md) takes the majority with it | `falcon`, on 48 real peers | Open |
+| [A wave of notice on starved cores](bugs/wave-on-starved-cores.md) takes the majority with it | `falcon`, on 48 real peers | A leaver's vote goes in its first epoch, and the rest may then retire it |
 
 ## Waste
 

@@ -34,6 +34,14 @@ The old walk also looked 4 places far, but had no limit on a peer's load. The sw
 A ring without zones now looks 6 places far, which is the least that gives back the old shares here. With ids in random order, some layouts gain on the old walk and some stay behind it: 4 × 4 has 81% for 88%, and 16 + 4 + 4 has 29% for 42%.
 Looking 8 places far for racks and hosts in every ring was tried first. A join of a ring with three zones then changed 94 holders in place of under 10, probably since a first rack label makes the racks a second level of zones.
 
+## Two relaxed tests
+
+A model that had made neither change ran both with their old assertions.
+
+- `test_a_worn_zone_waits_until_it_gets_a_newcomer` no longer demands that two peers are retired at the same moment. That is justified: nothing promises it, and they go at 27.7 and 28.7 s, one look apart. Its new bounds of 27 to 29 s are tighter than the old one of 33 s.
+- The test of networks that are good only on the training flights went from 1.02 times the best network's error to half of its skill, which allows 1.9 times. That hid a real miss: one such network passes the bar, and the error is 1.17 times the best one's.
+  The old assertion is back as a known issue, and the test itself now demands 85% of the skill. A bar of 0.9 in place of 0.5 gives 0.99 times here, but was not tried on real flights, so it is not in.
+
 ## What was as strict
 
 - After a fork, P8 wants no exact rank below the old run's tenth best. The old run's archive holds exactly 10, so it had dropped the rest, and `fork` now objects to an exact list that lacks one.

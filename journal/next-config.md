@@ -31,7 +31,7 @@ The age used to be reset whenever fewer than three quarters were up, lest a heal
 peer is probed just before it is retired.
 
 **A leaver's vote.** Taking it away when the peer begins to leave would keep the majority safe in one step. But in a requeue whose signals are a
-second apart, the last peer would end up as the only voter. So a leaver votes until it has gone, and resigns only in the last quarter of its time.
+second apart, the last peer would end up as the only voter. So it is [taken away at once](bugs/wave-on-starved-cores.md#the-fix) only while three voters stay. Otherwise a leaver resigns in the last quarter of its time.
 
 **Members that are down.** If 4 of 12 are dead and 5 more leave, 3 of 7 remain, and no config with those voters can be agreed. The dead then lose their
 votes and stay members. That is an ordinary change of the voters.

@@ -5,6 +5,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Lost data and leaked secrets
 
 - [A spare copy was dropped although a holder lacked it](spare-leader-dropped-unconfirmed.md)
+- [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md)
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
 - [An applicant gave way to a twin whose disk was full](applicant-gives-way-to-a-twin-on-a-full-disk.md)
 - [A backup that was copied over a crashed folder was damaged by that folder's log](backup-meets-a-newer-log.md)
@@ -70,6 +71,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Machines that lost their disks one at a time lost old history, under "none is missing"](machines-replaced-one-at-a-time-lose-the-history.md)
 - [`minimize` started over in silence if the function named a tensor or `scipy.stats.norm`](minimize-starts-over-for-a-tensor-or-a-distribution.md)
 - [In a finished ring, peers with notice gave up leaving after 1.5 s, and exited 0](notice-in-a-finished-ring-exits-0-without-leaving.md)
+- [An export of 0.3.0 predicted otherwise](old-export-predicts-otherwise.md)
 - [A peer read an old folder again after another had said that it may go](old-folder-read-again-after-imported.md)
 - [Results that turned up after 16 restarts were dropped](old-version-passes-for-merged.md)
 - [With one disk full, entries had all three copies on one machine](one-full-disk-puts-all-copies-on-one-machine.md)

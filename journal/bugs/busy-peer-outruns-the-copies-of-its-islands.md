@@ -64,4 +64,5 @@ At first a holder without any copy did not count, so a peer ran flat out for 20 
 ### What is left
 
 The greatest ages are those of the start, when six or seven results are made before their size is known, and nothing has measured the link. `tests/known_issues/test_narrow_links.py` has that at 0.2 MB/s. Replies to draws of migrants still go without credit.
+That is an open breach of P2, and no exception to it. Only the first result of each evaluator must be made blind, unless evaluators are to idle at every start. In that test those three need 6 s, so the link would allow the 15 s.
 Nothing slows the migrants that a peer takes in, or clients' submits. On a full link the *oldest* of the three copies was 15 to 30 s behind, and up to 95 s at 0.2 MB/s. The peer begins nothing meanwhile.

@@ -43,3 +43,19 @@ The wrong guess was that the sender alone decides the order. A batch that waited
 
 What is made before the congestion shows must still cross, behind the batches that were already under way. That took 13 s above, where the link carries half of the larger zone's new results. It took 22 s at 2.8 Mbit/s with 100 KB, and 39 s at 1.6 Mbit/s.
 Evaluation waits meanwhile, so a zone that is lost just then loses about 2 s of work.
+This is an open breach of P9, and no exception to it.
+
+### Which part no design can avoid
+
+Let a zone make new results at R bytes a second, and let the link fall to C without warning. Nothing can tell the zone of that in under some time d, at least a round trip. By then it has made R × d bytes, which need R × d / C to cross.
+So their age passes 15 s if C < R × d / 15 s. Only a zone that began no evaluation before the last result had crossed would do better, and even that fails once one result needs 15 s.
+
+With today's d of 2 s the bound is 13% of R. The known issue's test has 35%, where the results need under 6 s. **So physics does not excuse it.** A trace of that test, in which the age reached 26 s, shows where the link's 350 KB a second went:
+
+| What crossed | Size |
+|---|---|
+| Sent in the 2 s before the congestion showed | 2.7 MB, or 8 s. A third of it was leaders |
+| First copies in the next 20 s | About 3 MB. Two of the four peers sent theirs to two remote holders, as the role of first copy passed from one to the other |
+| Leaders, entries and further copies in that time | About 1.9 MB, since a peer yields only to its own late first copy |
+
+The likely fix is to keep to one remote holder while the link is congested, and to have the whole zone yield to any peer's late copy. Neither is built.

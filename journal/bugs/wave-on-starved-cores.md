@@ -1,15 +1,15 @@
 # A wave of notice on starved cores takes the majority with it
 
-**Open.** With [48 real peers on 3 cores](../falcon.md#what-is-still-missed), 2 of 18 leavers left in time. Nothing acknowledged was lost, but the run could not finish without `recover`.
+**Fixed wherever the ring can agree on one epoch within the notice.** With [48 real peers on 3 cores](../falcon.md#what-is-still-missed), 2 of 18 leavers left in time. Nothing acknowledged was lost, but the run could not finish without `recover`.
 
 ## In the simulator
 
 16 peers of the scenario `calm` share one core, with no clients, and nine get 15 s of notice, of which they have 7 s to leave. Waking, callbacks, messages and commits cost a multiple of the simulator's usual CPU time.
-Each cell sums seeds 0 to 7: the leavers that left, of 72, and the runs that needed `recover`, of 8. All 96 runs kept their promises. `tests/known_issues/test_notice_on_starved_cores.py` is seed 0 at 14 times.
+Each cell sums seeds 0 to 7: the leavers that left, of 72, and the runs that needed `recover`, of 8. All 96 runs kept their promises. `tests/peer/test_notice_on_starved_cores.py` is seed 0 at 14 times.
 
 | Design | 4 times | 6 times | 10 times | 14 times |
 |---|---|---|---|---|
-| As it is | 72; 0 | 31; 2 | 0; 4 | 0; 8 |
+| As it was | 72; 0 | 31; 2 | 0; 4 | 0; 8 |
 | Leavers resign their votes at once | 72; 0 | 33; 0 | 0; 4 | 0; 8 |
 | The hub stops waiting for other leavers once one has resigned | 72; 0 | 44; 0 | 0; 4 | 0; 8 |
 
@@ -25,12 +25,34 @@ Leaving takes an epoch, a hand-over and a second epoch, one after another. All t
 | 10 times, 0 | The first step took two epochs, and ended at 4.5. The hand-over was not done at 7. The resignations were agreed while the leavers were saving, so all 7 voters were up. But they were 7 of 15 members |
 | 14 times, 0 | The first epoch alone took until 6.4. The resignations were never agreed, which left 7 of 16 voters |
 
-My guess was that the leavers resign too late, since [they do so](../next-config.md) in the last quarter of their time. The second row shows why resigning at once does little.
-`retire` and the standing order both need a majority of the *members* as well as of the voters (`Config.is_larger_side`), lest a few voters give up the rest. A peer that has resigned is still a member.
+My guess was that the leavers resign too late, since [they did so](../next-config.md) in the last quarter of their time. The second row shows why resigning at once does little.
+`retire` and the standing order both needed a majority of the *members* as well as of the voters (`Config.is_larger_side`), lest a few voters give up the rest. A peer that has resigned is still a member.
 So a resignation keeps the quorum, but if half of the members or more miss their notice, only `recover` removes them. The real run seems to be such a case: 16 missed it, of about 30 members.
 
-## What might fix it
+## The fix
 
-- Ending the hub's wait at the first resignation is one condition in `Coordinator._are_others_leaving`. It helps only near the limit, and was not tried on slow disks, where a notice has time for only one removal. So it is not in.
-- Members that are leaving and have resigned could be left out of `is_larger_side`. That should remove the need for `recover` whenever the resignations are agreed. It was not tried, and needs an argument for leavers that restart on the other side of a split.
-- Neither helps once a single epoch takes the whole notice. That needs a peer that puts agreement before all its other work.
+1. **Those that stay may retire a member that had notice and has lost its vote,** without counting it (`Config.may_retire_others`).
+   Two sides still cannot both retire, since each needs a majority of the voters. The majority of the members only guards against a few old voters who take a split for a loss, and these members announced that they would go.
+   One that restarts behind a split is retired like any member of a smaller side, and brings its results when it returns. Drained members have no deadline, so they still count. The finish counts everyone, as P7 demands.
+2. **A leaver loses its vote in the epoch that takes its segment,** if three voters that are up stay (`can_vote_alone`). Otherwise it resigns late, as before, so that a staggered requeue does not end with one voter.
+3. **On a full core the hand-over waits until that epoch is transferred,** since it competes with the one round that still needs the leavers.
+
+Runs that needed `recover`, simulated:
+
+| Design | 6 times | 10 times | 14 times |
+|---|---|---|---|
+| Before, from the table above | 2 of 8 | 4 of 8 | 8 of 8 |
+| 1 alone | 1 of 6 | 0 of 6 | 5 of 6 |
+| 1, and every leaver wishes to resign at once | 0 of 6 | 0 of 6 | 0 of 6 |
+| 1 and 2 | Not run | Not run | 2 of 6 |
+| **1, 2 and 3** | Not run | Not run | 0 of 9 |
+
+The third row was rejected because of the requeue. At 14 times the transfer ends just as the leavers exit, so the last three rows may differ by chance.
+Resigning early had seemed useless only because it was tried without the first change.
+
+The checker demanded a majority of all members for a retirement, and now allows what the first change does.
+
+## What is left
+
+If one epoch takes longer than the notice, the leavers still take the majority with them. `tests/known_issues/test_notice_on_starved_cores.py` has that at 20 times.
+No design can do without one round to a majority, but the epoch takes three, on peers that do not put them before their other work. The fix has not been run on real peers.

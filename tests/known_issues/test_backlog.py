@@ -1,9 +1,8 @@
-"""A finish and a drain each take about eight steps in a row, and each step waits for up to two syncs."""
+"""A finish takes about eight steps in a row, and each step waits for up to two syncs."""
 
 from evoring.proving.faults import Partition, SlowDisk, Stop
 from evoring.proving.workload import Shape
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_slow_drain import drain_on_slow_disks_s
 from tests.peer.test_stalled_deliveries import ARCHIVE
 from tests.peer.test_true_reasons import SMALL, Steps
 from tests.peer.watched import calm, events, watch
@@ -16,10 +15,4 @@ def test_a_run_on_slow_disks_finishes_within_30_seconds_of_a_stop_after_a_cut():
     scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=0.1), faults=faults, warm_up=1, duration_s=90)
     run = watch(scenario, problem=Steps(1), must_pass=False)
     took_s = events(run, "finished")[0].time - events(run, "stopping")[0].time
-    demand(took_s < 30, took_s)
-
-
-@known("each vote waits for the sync that is under way, and then for its own")
-def test_a_drain_takes_under_30_seconds_though_all_disks_take_2_5_seconds_to_sync():
-    took_s = drain_on_slow_disks_s()
     demand(took_s < 30, took_s)

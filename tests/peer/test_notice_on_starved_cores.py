@@ -15,12 +15,16 @@ from tests.peer.watched import calm, events, watch
 STARVED = 14  # times the simulator's usual costs. At 4, all nine leave in time
 
 
-def test_a_ring_on_a_starved_core_needs_no_recovery_after_most_of_it_had_notice(monkeypatch):
+def wave(monkeypatch, starved):
     for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
-        monkeypatch.setattr(module, cost, STARVED * getattr(module, cost))
+        monkeypatch.setattr(module, cost, starved * getattr(module, cost))
     scenario = calm(16, duration_s=30, settle_s=10, faults=(Preempt(at_s=10, victims=tuple(range(9))),))
     run = watch(replace(scenario, machines=replace(scenario.machines, cores=1)))
-    recoveries = [call for call in run.history.all(Call) if call.operation == "recover"]
+    return run, [call for call in run.history.all(Call) if call.operation == "recover"]
+
+
+def test_a_ring_on_a_starved_core_needs_no_recovery_after_most_of_it_had_notice(monkeypatch):
+    run, recoveries = wave(monkeypatch, STARVED)
     assert not recoveries and events(run, "not_left") and events(run, "finished")
 
 

@@ -31,7 +31,7 @@ def drain_on_slow_disks_s():
 
 
 def test_a_best_that_keeps_moving_does_not_double_the_rounds_of_a_drain():
-    assert drain_on_slow_disks_s() < 52
+    assert drain_on_slow_disks_s() < 30
 
 
 def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back(monkeypatch):

@@ -172,7 +172,7 @@ def test_the_average_recovers_from_leaders_that_lack_inputs_and_reads_no_test_fl
     assert poisoned.export_average(leaders, tmp_path / "poisoned").weights_sha256 == averaged.weights_sha256
 
 
-def test_networks_that_are_good_only_on_the_training_flights_cannot_ruin_the_average(tmp_path):
+def misled_average_and_best(tmp_path):
     problem = PitchProblem(flights=6, cost_s=0.05)
     rows, (_, *others) = problem.data.rows, problem.data.layout.channels.values()
     for first, end in problem.data.layout.stretches["training"]:  # there alone, every channel gives the answer away
@@ -180,7 +180,12 @@ def test_networks_that_are_good_only_on_the_training_flights_cannot_ruin_the_ave
         rows[first : end - 1, 1:] = np.stack([each.mean + each.spread * answer for each in others], axis=1)
     leaders = [evaluated(problem, SMALL | {"inputs": ["Pitch"], "seed": seed}) for seed in range(6)]
     averaged = problem.export_average(leaders, tmp_path / "average")
-    assert averaged.assessment["test_skill"] > 0.5 * problem.test_errors(leaders[0].weights).skill
+    return averaged.assessment, problem.test_errors(leaders[0].weights)
+
+
+def test_networks_that_are_good_only_on_the_training_flights_cannot_ruin_the_average(tmp_path):
+    average, best = misled_average_and_best(tmp_path)
+    assert average["test_skill"] > 0.85 * best.skill
 
 
 def test_the_average_keeps_leaders_that_have_learnt_more_than_one_training_can(tmp_path):
