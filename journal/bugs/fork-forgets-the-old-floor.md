@@ -21,6 +21,7 @@ With the third leader deleted from every folder, the old run called 2 ranks exac
 
 At first the list of old leaders was only in the readers' memory. If every reader restarted before the next poll, or before the last missing folder was given up, the fork called ranks exact below the lost leader for good.
 A reader now saves those that the index still lacks with its islands, in the commit that marks the folder as read. So they come back from any disk or copy, and go to the heir of a reader that leaves.
-To read the seals again after a restart would have stored nothing, but the folders may be gone by then. Until that poll, an exact list is one of what has been imported, as it is during the import.
+To read the seals again after a restart would have stored nothing, but the folders may be gone by then.
+Until that poll, ranks below the lost leader were still called exact. A reader now reports each old leader that the index lacks as overdue, from the moment that it knows of it.
 
 **Tests.** `test_nor_in_a_fork_that_keeps_the_old_ranking` in `tests/ring/test_restore.py`, and `test_no_rank_is_exact_at_or_below_an_old_leader_that_no_folder_holds` and the test after it in `tests/peer/test_imports.py`.

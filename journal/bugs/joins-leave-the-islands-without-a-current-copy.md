@@ -11,3 +11,5 @@
 **Test.** `tests/peer/test_narrow_uplinks.py`, `test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands`. Simulated, the newest copy was up to 29 s old before the fix.
 
 **Cost.** Up to three more deltas every 3 s, while first copies are being made.
+
+**The holder's side.** A displaced holder takes its copy for a cache. With a full cache it evicted one that was 7 s old, though the owner might still count on it. It now keeps each for 15 s after its last change (`tests/peer/test_cached_copies.py`).

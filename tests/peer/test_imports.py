@@ -297,3 +297,21 @@ def test_nor_if_every_reader_restarts_just_as_the_import_ends(monkeypatch, disk)
     kills = (Kill(at_s=at_s - zero_s, for_s=1, victims=(id,), disk="intact" if id else disk) for id in range(3))
     run = watch(fork(3, 4, *kills), look, every_s=0.01, must_pass=False)
     assert events(run, "finished") and list(gaps.values()) == third * 3
+
+
+def test_no_poll_calls_a_rank_below_such_a_leader_exact_before_its_loss_is_certain(monkeypatch):
+    read, third, exact = Part.read, [], set()
+
+    def without_the_third(part, item):
+        third[:] = third or [part.seal.ranking()[-3][:2]]
+        return None if item.id == third[0][1] else read(part, item)
+
+    def look(stage, machines):
+        for node in evolving(machines[4:]).values():
+            if not node.register.owes_imports:
+                ranks = (label[:2] for label in node.leader_poll.ranking)
+                exact.update(rank for rank in ranks if rank > node.leader_poll.outcome.unsure)
+
+    monkeypatch.setattr(Part, "read", without_the_third)
+    watch(fork(3, 4), look, every_s=0.05, must_pass=False)
+    assert exact and min(exact) > third[0]

@@ -18,6 +18,8 @@ from evoring.peer.storage import meta
 from evoring.results.backup.folder import Backup
 from evoring.results.held import weights_of
 from evoring.results.seal.folders import Folders
+from evoring.results.seal.progress import progress_of
+from tests.peer.watched import calm, evolving, watch
 from tests.results import test_backup
 from tests.results.test_export import hill_ring, record
 from tests.results.test_incomplete import ENTRIES, disk, read
@@ -71,3 +73,16 @@ def test_the_spool_of_a_machine_that_has_not_passed_its_check_is_left_out(tmp_pa
     (memory := Memory(folder)).keep(Passes(standing=standing))
     memory.close()
     assert read(run, tmp_path).candidates == ENTRIES[1:]
+
+
+def test_the_elapsed_time_is_that_of_the_last_commit():
+    seen = []
+
+    def look(stage, machines):
+        for id, node in evolving(machines).items():
+            heads = [(id, each.head) for each in node.snapshots.of(id)]
+            seen.append((stage.now(), progress_of(node.ctx.config, [], heads, 1).elapsed_s))
+
+    began = events(watch(calm(3, warm_up=0, duration_s=15, settle_s=1), look), "started")[0].time
+    lags_s = [time - began - elapsed_s for time, elapsed_s in seen if time < 15]
+    assert len(lags_s) > 30 and max(map(abs, lags_s)) < 4

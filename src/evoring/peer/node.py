@@ -177,6 +177,7 @@ class Node:
         self.progress: ProgressTable = ProgressTable(
             ctx, self.catalogue, lambda: self.progress_reporter.own_row(), self._on_progress_merged
         )
+        self.state.clock = lambda: (int(self.progress.clock.counts_from_s), int(self.progress.elapsed_s))
         self.promoter = Promoter(
             ctx,
             self.archive,

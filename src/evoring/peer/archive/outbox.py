@@ -14,7 +14,7 @@ Whatever its rank, a result stays while it would be an elite, both in the index 
 
 import heapq
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from evoring.model import limits
 from evoring.model.elites import Elites, repeat_of
@@ -39,6 +39,7 @@ class Outbox:
         self.unacknowledged: set[bytes] = set()  # submitted ones that are on every disk with room, which are too few
         self.delivered: dict[bytes, Record] = {}
         self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a check or a sync, and since when
+        self.to_import: Callable[[], Iterable[Rank]] = tuple  # an old run's leaders, which may yet come or be lost
         self.highest_score = -math.inf  # of all that were posted
         self.posted = AutoResetEvent()
         self._ctx = ctx
@@ -270,6 +271,9 @@ class Outbox:
         waiting += self.expected.values()
         # A dropped result stands for all below it, even if it has reached the index itself.
         waiting += [(_just_below(rank) if self._index.has(rank) else rank, since) for rank, since in self._dropped]
+        floor = self._register.run_state.floor.rank
+        absent = (rank for rank in self.to_import() if rank > floor and not self._index.get(rank[1]))
+        waiting += [(_just_below(rank), -math.inf) for rank in absent]  # so it shows whether that one is on its way
         due = now() - OVERDUE_S
         return max((rank for rank, since in waiting if since < due and not self._index.has(rank)), default=LOWEST)
 

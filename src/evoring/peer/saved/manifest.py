@@ -181,6 +181,7 @@ class Head(Message, frozen=True):
     old_leaders: tuple[tuple[float, bytes], ...] = ()  # see `search/state.py`
     bundles: tuple[Bundle, ...] = ()  # that a copy must have. Migrants' are not among them
     lacking: tuple[Bundle, ...] = ()  # that the peer has yet to get back, and that a holder keeps if it has them
+    clock: tuple[int, int] = (0, 0)  # whole seconds of the run, at its latest finish and now; see `termination.clock`
 
 
 class Manifest(Message, frozen=True):

@@ -36,6 +36,7 @@ STALE_S = 5.0
 UNFINISHED_S = 600.0
 UNREADABLE_S = 20.0
 CACHED_OWNERS = 5
+KEPT_AT_LEAST_S = 15.0  # after its last change, as the owner may still count on this holder (P2)
 CACHED_INCARNATIONS = SESSIONS_KEPT // 2 << TIE_BREAK_BITS
 
 
@@ -188,7 +189,7 @@ class SavedStateReplica(PassedOn):
     def _is_least_useful_cache(self, owner: int) -> bool:
         members = self._ctx.members
         me, owners = self._ctx.me, self._snapshots.manifests
-        if len(owners) <= 1 + COPIES + CACHED_OWNERS:
+        if len(owners) <= 1 + COPIES + CACHED_OWNERS or now() - self._updated.get(owner, -math.inf) < KEPT_AT_LEAST_S:
             return False
         cached = [
             each for each in owners if each != me and me not in itertools.islice(members.successors(each), COPIES)

@@ -53,6 +53,7 @@ class State:
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
         self.old_leaders: set[Rank] = set()  # that the imported parts name, and that this run's index has yet to get
+        self.clock: Callable[[], tuple[int, int]] = lambda: (0, 0)
         self.on_old_leaders: Callable[[], None] = lambda: None  # told when some are adopted
         self.reserved = 0  # evaluations that an import is about to submit, and that the budget must leave room for
         self.failures = 0
@@ -195,6 +196,7 @@ class State:
             old_leaders=tuple(sorted(self.old_leaders)),
             bundles=tuple([each for each in owed if has(each.name)]),
             lacking=tuple([each for each in owed if not has(each.name)]),
+            clock=self.clock(),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(

@@ -71,6 +71,7 @@ class Intake:
         self._results_before = self._results()
         self._submitted: dict[bytes, None] = {}
         node.register.listeners += [self._changed.set, self._heed_a_stop, self._hold_the_finish]
+        node.outbox.to_import = lambda: () if node.register.puts_imports_off else node.state.old_leaders | self.expected
         node.state.on_old_leaders = self._on_old_leaders
         node.ctx.rpc.serve(Inherit, self._on_inherit)
         node.ctx.rpc.serve(HasMember, lambda request, _: request.id in node.state.islands)

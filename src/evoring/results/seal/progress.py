@@ -31,7 +31,8 @@ def progress_of(
                 counts[owner] = Count(vector.evaluations, vector.current.session, vector.current.evaluations)
     # Every peer keeps samples of the run's progress, and the one that saw the most has the best account.
     longest = max((t.history for t in tables if t.history), key=lambda h: (h[-1].evaluations, len(h)), default=[])
-    clocks = (table.elapsed_s for table in tables if table.counts_from_s == config.finished_after_s)
+    clocks = [table.elapsed_s for table in tables if table.counts_from_s == config.finished_after_s]
+    clocks += [head.clock[1] for _, head in heads if head.clock[0] == int(config.finished_after_s)]
     total = Totals.sum([progress.former_total(config, known), *totals.values()])
     if config.by_id.keys() - {row.peer for table in tables for row in table.rows}:
         # In a large ring, a folder has the rows of one group only, beside the sum of all.
