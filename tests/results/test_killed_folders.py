@@ -19,7 +19,7 @@ from evoring.results.backup.folder import Backup
 from evoring.results.held import weights_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.progress import progress_of
-from tests.peer.watched import calm, evolving, watch
+from tests.peer.watched import calm, events, evolving, watch
 from tests.results import test_backup
 from tests.results.test_export import hill_ring, record
 from tests.results.test_incomplete import ENTRIES, disk, read
