@@ -9,3 +9,5 @@
 **Also found, by reading.** An evaluation that a notice had interrupted was counted from the spool as a failure. A running peer does not count it, and now a resume does not either.
 
 **Tests.** `tests/peer/test_salvage.py`, and `test_a_spooled_failure_names_its_structure` in `tests/host/test_evaluator.py`.
+
+Release 0.3.0 spooled failures without ids, in the same version of the spool. So `made_since` still takes a missing id from the saved children, for a run that was killed and then upgraded.

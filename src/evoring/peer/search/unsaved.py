@@ -14,7 +14,7 @@ def made_since(head: Head, spool: Sequence[Spooled]) -> list[Spooled] | None:
 
     It is all or none, so that a session's count always means its first so many.
     """
-    saved_ids = {child.number: child.id for child in head.waiting}  # release 0.3.0 spooled failures without ids
+    saved_ids = {child.number: child.id for child in head.waiting}
     under_way = {*head.submitted, *saved_ids}
 
     def is_unsaved(job: int) -> bool:
