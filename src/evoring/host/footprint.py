@@ -13,7 +13,7 @@ from pathlib import Path
 from evoring.host.resources import allowed_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
-from evoring.peer.archive.budget import Budget
+from evoring.peer.archive.budget import Budget, expected_elites
 from evoring.peer.saved.replica import CACHED_OWNERS
 from evoring.peer.saved.replicator import COPIES
 
@@ -25,6 +25,7 @@ LOGS_BYTES = 130e6  # the write-ahead log, the event log and the printed output,
 SPOOL_BYTES = 67e6  # an evaluator's latest results, at their limit
 SPOOLED_CANDIDATES = 1000
 PAGE_SLACK = 1.1
+ELITE_BYTES = 2000  # in the index and the store
 NOTABLE_SHARE = 0.25
 OPEN_RING_PEERS = 10  # for a run file that gives no count
 
@@ -42,7 +43,8 @@ class Need:
 def disk_need(run: Run, evaluators: int) -> Need:
     islands = _members(run) * run.candidate_bytes
     copies, cached = (1 + min(count, _peers(run) - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
-    archive = 2e6 * run.archive.disk_mb  # with its spare copies
+    elites = _elites(run) * run.candidate_bytes * min(1, run.archive.copies / _peers(run))  # whatever the budget
+    archive = 2 * max(1e6 * run.archive.disk_mb, elites)  # with its spare copies
     spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * run.candidate_bytes)
     history = 2e6 * run.history.disk_mb  # with its copies of others'
     most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES + history
@@ -55,7 +57,7 @@ def memory_need(run: Run, evaluators: int) -> Need:
     least = PEER_BYTES + shared + evaluators * (run.evaluator_bytes - shared) + _members(run) * each
     # A restart holds the islands twice over for a moment, and a peer keeps the leaders that it found.
     others = _members(run) + _leaders(run) / _peers(run) + evaluators * BUFFERED_CANDIDATES
-    return Need(least, least + TABLES_BYTES + others * each, _leaders(run) * each)
+    return Need(least, least + TABLES_BYTES + _elites(run) * ELITE_BYTES + others * each, _leaders(run) * each)
 
 
 def _peers(run: Run) -> int:
@@ -69,8 +71,16 @@ def _members(run: Run) -> int:
 
 
 def _leaders(run: Run) -> int:
+    return _within_the_budget(run, Budget(run.archive, _peers(run)).leaders + expected_elites(run))
+
+
+def _elites(run: Run) -> int:
+    return _within_the_budget(run, expected_elites(run))
+
+
+def _within_the_budget(run: Run, results: int) -> int:
     totals = (run.stop.evaluations, run.stop.evaluations_per_peer and run.stop.evaluations_per_peer * _peers(run))
-    return min([Budget(run.archive, _peers(run)).leaders, *filter(None, totals)])
+    return min([results, *filter(None, totals)])
 
 
 def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:

@@ -3,7 +3,7 @@
 import pytest
 
 from evoring.model import elites
-from evoring.model.record import Record
+from evoring.model.record import Record, Traits
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Search
 from evoring.peer.archive.editions import Editions, Shown
 from evoring.peer.archive.outbox import Outbox
@@ -71,6 +71,11 @@ def the_grid_is_coarser_than_stated(patch):
 @bug("elites", "split", "breaks a constraint")
 def a_violation_is_overlooked(patch):
     patch.setattr(Record, "violation", 0.0)
+    patch.setattr(
+        elites,
+        "pack",
+        lambda traits, pack=elites.pack: pack(Traits(traits.objectives, traits.niche, 0.0, traits.is_repeat)),
+    )
 
 
 @pytest.mark.parametrize("name", bug.planted)

@@ -32,16 +32,17 @@ def charge(size_bytes: int) -> int:
 
 
 class Budget:
-    def __init__(self, settings: ArchiveSettings, peers: int) -> None:
+    def __init__(self, settings: ArchiveSettings, peers: int, elites: int = 0) -> None:
         self.leaders = min(settings.size, limits.TOP_K)
         self.peer_bytes = settings.disk_mb * 1e6
         self.segment_bytes = self.peer_bytes / min(settings.copies, peers)
         self.leader_bytes = LEADERS_SHARE * self.segment_bytes  # the most that one segment's leaders may take
         self._peers = peers
+        self._elites = elites
 
     def for_submits(self, entry_bytes: int) -> float:
         """How many bytes of a segment may be pinned, if its entries are this large."""
-        reserved = GROWTH * self._in_fullest_segment(self.leaders) * charge(entry_bytes)
+        reserved = GROWTH * self._in_fullest_segment(self.leaders + self._elites) * charge(entry_bytes)
         return self.segment_bytes - min(reserved, self.leader_bytes)
 
     def for_promotions(self, entry_bytes: int, elapsed_s: float) -> float:
@@ -72,7 +73,7 @@ def expected_elites(run: Run) -> int:
 
 
 def budget_of(ctx: Context) -> Budget:
-    return Budget(ctx.run.archive, len(ctx.config.spans))
+    return Budget(ctx.run.archive, len(ctx.config.spans), expected_elites(ctx.run) if ctx.has_elites else 0)
 
 
 def floor_for(ctx: Context, leaders: Sequence[Label], floor: Floor, most_segments: int) -> Floor | None:

@@ -218,7 +218,9 @@ class ArchiveStore:
 
     async def obtain(self, record: Record, retention: Retention, sender: int | None = None) -> Got:
         """Its bundle, unless this result is not needed. The caller is to hold that."""
-        ctx, label = self._ctx, Label(record.fitness * self._ctx.sign + 0.0, record.id, 0, retention)
+        ctx, label = self._ctx, label_of(record, self._ctx.sign, retention)
+
+        label = label.as_repeat() if label.is_a_repeat_beside(self._labels.get(label.id)) else label
 
         def is_wanted() -> bool:
             return not self.is_displaced(label) and (ctx.is_applicant or ctx.members.stays(ctx.me))
@@ -248,7 +250,8 @@ class ArchiveStore:
             if lost:
                 archive.void(connection, lost)
             stored = archive.put_all(connection, records, self._ctx.sign, retentions)
-            bundles.update(archive.bundles(connection, [record.id for record in bundled]))
+            repeats = [id for id, *_, traits in stored if bundled and elites.is_repeat(traits)]
+            bundles.update(archive.bundles(connection, [record.id for record in bundled] + repeats))
             return stored
 
         with self.expecting(ids), self._ctx.bundles.holding(record.bundle for record in bundled):
@@ -272,7 +275,7 @@ class ArchiveStore:
                 self._lost.pop(record.id, None)
             self._note_bundles(bundles if stored else {})
         self._make_room()
-        return stored is not None and not any(id in self._lost for id in bundles)
+        return stored is not None and not any(id in self._lost for id in ids)
 
     async def promote(self, ids: Sequence[bytes], retention: Retention, commit_delay_s: float = 0.0) -> list[bytes]:
         """Those that are now synced here with at least this retention."""

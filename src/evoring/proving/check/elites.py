@@ -81,6 +81,7 @@ def _violations(facts: Facts) -> Iterator[Breach]:
     """In the workload it follows from the structure whether a result breaks a constraint."""
     if broken := {each.id for each in facts.history.all(Evaluation) if each.violation}:
         named = [(call.end, call.peer, id) for call in facts.history.all(Call) for id, _ in call.candidates]
+        named += [(call.end, call.peer, each.id) for call in facts.history.all(Call) for each in call.elites]
         named += [(disk.time, disk.peer, id) for disk in facts.history.all(Holdings) for id in disk.ids]
         for time, peer, id in named:
             if id[: facts.id_digits] in broken:
