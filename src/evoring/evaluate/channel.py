@@ -14,6 +14,7 @@ from evoring.evaluate.parents import ParentCache
 from evoring.evaluate.protocol import (
     BEGUN,
     BREEDS,
+    CALLED,
     CUT,
     EVALUATIONS,
     FLUSHES,
@@ -110,7 +111,7 @@ class Taker:
         self.parents = ParentCache(self._segments)
         self.rows = RowWriter(rows := self._segments.view(start.rows))
         self._progress = channel.progress = protocol.progress_in(rows)
-        self._words, self._fence = channel.words, threading.Lock()
+        self._words, self._fence, self._ring = channel.words, threading.Lock(), channel.ring
         self._seen = [0, 0]  # the counts of urgent and breeding posts at which their pipes were found empty
         self._ticket = channel.words.cast("B")[protocol.TICKET_AT :]
         self._readable = select.poll()
@@ -136,6 +137,16 @@ class Taker:
                 return None
         _, evaluations, segment, begin, end = TICKET.unpack(self._ticket)
         return priority, self._segments[segment][begin:end], posted[EVALUATIONS] - evaluations
+
+    def call(self) -> None:
+        """Rings, unless the peer is about to collect from every worker anyway.
+
+        If a worker stops between its word and its ring, the peer's next look clears the word.
+        """
+        with self._fence:
+            if not self._posted[CALLED]:
+                self._posted[CALLED] = 1
+                self._ring()
 
     def wait(self) -> None:
         self._readable.poll()

@@ -138,9 +138,16 @@ class WorkerProcess:
         self.progress, self._rows = protocol.progress_in(block), RowReader(block) if block else None
 
     @property
-    def has_replies(self) -> bool:
-        position = self._rows.position if self._rows else 0
-        return self.progress[protocol.ROWS_WRITTEN] != position or self.words[protocol.FLUSHES] != self._flushes
+    def has_frames(self) -> bool:
+        return self.words[protocol.FLUSHES] != self._flushes
+
+    def rows(self, up_to: int) -> list[protocol.Scored]:
+        """Unless `has_frames`, which must be asked after that position was read."""
+        try:
+            return self._rows.read(up_to) if self._rows else []
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            self.hung_up = True
+            return []
 
     def replies(self) -> list[protocol.Reply | list[protocol.Scored]]:
         """All that has arrived, in the order in which it was sent. Never blocks."""

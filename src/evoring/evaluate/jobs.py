@@ -10,6 +10,7 @@ import itertools
 import math
 import os
 import select
+import threading
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
@@ -61,6 +62,12 @@ class JobQueue:
 
     def set_next_look(self, monotonic_s: float) -> None:
         self._figures[protocol.NEXT_LOOK] = monotonic_s
+
+    def answer_calls(self) -> None:
+        """Before a pass over all slots; see `Taker.call`."""
+        self._posted[protocol.CALLED] = 0
+        with threading.Lock():
+            pass  # a fence
 
     def post(self, orders: Iterable[Job]) -> None:
         for order in orders:

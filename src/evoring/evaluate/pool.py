@@ -14,7 +14,7 @@ from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.common import Common
 from evoring.evaluate.culprits import Culprits
 from evoring.evaluate.jobs import JobQueue, part
-from evoring.evaluate.protocol import LEADER_S
+from evoring.evaluate.protocol import LEADER_S, ROWS_OF_ORDERS, ROWS_WRITTEN
 from evoring.evaluate.repeats import Repeats
 from evoring.evaluate.replies import spooled
 from evoring.evaluate.slot import Slot
@@ -27,6 +27,7 @@ from evoring.peer.ports import DiskError, batch_s
 EARLY_S = 0.002  # by which a timer may fire before its tick
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
 REPLACEMENT_S = 5.0
+TIMER_S = 0.001  # the shortest wait that the loop can time
 PASS_EVERY_S = 25e-6  # for each slot, so that passes take a few percent of the loop at most
 
 
@@ -50,6 +51,7 @@ class WorkerPool:
         self._has_outputs = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._soon: asyncio.TimerHandle | None = None
+        self._pass: asyncio.TimerHandle | None = None
         self._next_pass = 0.0
         self._queue = JobQueue(self.slots)
         self.ended_trials: list[bytes] = []  # the ids of evaluations that may have left checkpoints
@@ -168,7 +170,7 @@ class WorkerPool:
         return list(map(spooled, entries))
 
     def close(self) -> None:
-        for timer in filter(None, (self._timer, self._soon)):
+        for timer in filter(None, (self._timer, self._soon, self._pass)):
             timer.cancel()
         for slot in self._slots:
             slot.close()
@@ -198,26 +200,38 @@ class WorkerPool:
                 self._spool.forget_earlier()
 
     def _on_doorbell(self) -> None:
-        """One more look follows soon, so that a rush of leaders rings only a few times a second.
+        """Many workers call together, and share one pass over all slots."""
+        self._tell_the_workers()
+        if self._pass is None:
+            if (wait_s := self._next_pass - time.monotonic()) > TIMER_S:
+                self._pass = self._loop.call_later(wait_s, self._collect_ended_orders)
+            else:
+                self._collect_ended_orders()
 
-        Many workers ring together, and share one pass over all slots.
-        """
+    def _collect_ended_orders(self) -> None:
+        """One more look follows soon, so that a rush of leaders rings only a few times a second."""
+        self._pass, self._next_pass = None, (now := time.monotonic()) + self.slots * PASS_EVERY_S
         if self._soon is None:
             self._soon = self._loop.call_later(LEADER_S, self._look_soon)
-            self._queue.set_next_look(time.monotonic() + LEADER_S)
-        if (now := time.monotonic()) >= self._next_pass:
-            self._next_pass = now + self.slots * PASS_EVERY_S
-            self._collect_all()
+            self._queue.set_next_look(now + LEADER_S)
+        self._collect_all(ROWS_OF_ORDERS)
 
     def _look_soon(self) -> None:
         self._soon = None
         self._queue.set_next_look(0.0)
-        self._collect_all()
+        self._collect_all(ROWS_WRITTEN)
 
-    def _collect_all(self) -> None:
+    def _collect_all(self, word: int) -> None:
         """Not only from the one that rings, so that results are counted in nearly the order in which they were made."""
+        self._queue.answer_calls()
         for slot in self._slots:
-            slot.collect_if_any()
+            slot.collect_if_any(word)
+        self._tell_the_workers()
+
+    def _tell_the_workers(self) -> None:
+        self._queue.flush()
+        if self._check:
+            self._queue.set_limit(self._check.limit)
 
     def _keep_looking(self) -> None:
         if self._timer is None and (self._queue.pending or any(slot.is_busy for slot in self._slots)):
@@ -227,8 +241,10 @@ class WorkerPool:
     def _look(self, last_look: float) -> None:
         self._timer = None
         elapsed_s = min(self._loop.time() - last_look, LONGEST_LOOK_S)
+        self._queue.answer_calls()
         for slot in self._slots:
             slot.look(elapsed_s, self.timeout_s)
+        self._tell_the_workers()
         if self._culprits:
             self._culprits.note_advance({each.id: each.step for each in self.in_flight()})
         self._keep_looking()

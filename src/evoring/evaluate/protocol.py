@@ -48,13 +48,15 @@ BEGUN = 0  # set by the worker: the latest job of its order, unless that is the 
 CUT = 1  # set by the peer: an order of which the worker may begin no further job
 HANDING_OVER = 2  # set by the worker: the job whose outcome is on its way to the spool, and then to the peer
 ROWS_WRITTEN, ROWS_READ = 3, 4  # see `rows`
-NO_PROGRESS = struct.pack("5q", 0, 0, NO_JOB, 0, 0)
+ROWS_OF_ORDERS = 5  # set by the worker: ROWS_WRITTEN as it was when its last order ended
+NO_PROGRESS = struct.pack("6q", 0, 0, NO_JOB, 0, 0, 0)
 
 # The board, which all workers see. A priority's word changes when tickets are written to its pipe.
 URGENT, BREEDS, EVALUATIONS = range(3)
 LIMIT = 3  # see `Doubted`
 NEXT_LOOK = 4  # by the monotonic clock
-BOARD_BYTES = 40
+CALLED = 5  # set by a worker that rings for a pass over all slots, and cleared by the peer before each pass
+BOARD_BYTES = 48
 
 # The fields of `Breed` and `Evaluate`. Parents go as the count for each child, and all their names; see `parents`.
 BreedOrder = tuple[int, str, list[int], bytes]  # the seed is in hex, as it may not fit 64 bits

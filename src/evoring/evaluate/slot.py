@@ -157,9 +157,14 @@ class Slot:
             return InFlight(job.ids[0].hex(), trial.step, trial.value if math.isfinite(trial.value) else None, job.peer)
         return None
 
-    def collect_if_any(self) -> None:
-        if self._process.has_replies and self._replacing is None:
-            self._collect()
+    def collect_if_any(self, word: int) -> None:
+        """The rows up to that word of the worker's progress, or everything if it has sent frames."""
+        if self._replacing is None:
+            position = (process := self._process).progress[word]
+            if process.has_frames:
+                self._collect()
+            elif rows := process.rows(position):
+                self._on_results(rows)
 
     def close(self) -> None:
         self._cancel_checks()
@@ -266,10 +271,6 @@ class Slot:
                 self._load_error = str(cannot_load(self._settings, reply.error))
             else:
                 self.outcomes.take_raised(reply)
-        if replies:
-            self._queue.flush()
-            if self._check:
-                self._queue.set_limit(self._check.limit)
         return len(replies)
 
     def _on_loaded(self, loaded: protocol.Loaded) -> None:

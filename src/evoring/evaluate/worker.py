@@ -27,6 +27,8 @@ from evoring.evaluate.protocol import (
     LONGEST_BATCH_S,
     LONGEST_ORDER_S,
     NO_JOB,
+    ROWS_OF_ORDERS,
+    ROWS_WRITTEN,
     RUNNING_JOB,
     URGENT,
 )
@@ -86,7 +88,7 @@ class Worker:
                 self._answer_between_jobs(channel.read())
             if (taken := taker.take()) is None:
                 if has_outputs:
-                    channel.ring()
+                    taker.call()
                 has_outputs = False
                 taker.wait()
                 continue
@@ -96,8 +98,9 @@ class Worker:
             else:
                 # One slow evaluation outlasts the peer's next look; behind one quick one, more work must be on its way.
                 if queued < self._workers and has_outputs and evaluation_s < LONGEST_BATCH_S and priority != URGENT:
-                    channel.ring()
+                    taker.call()
                 evaluation_s = self._evaluate_all(protocol.decode_evaluate_order(order), priority != URGENT)
+                channel.progress[ROWS_OF_ORDERS] = channel.progress[ROWS_WRITTEN]
                 if priority == URGENT:
                     channel.ring()
             has_outputs = priority != URGENT
@@ -319,7 +322,7 @@ class Worker:
         channel.progress[HANDING_OVER] = NO_JOB
         may_lead = isinstance(outcome, protocol.Scored) and outcome.fitness * self._sign > floor
         if may_lead and not 0 < self._taker.figures[protocol.NEXT_LOOK] - time.monotonic() < protocol.LEADER_S:
-            channel.ring()
+            self._taker.call()
 
     def _can_be_repeated(self, lacks_weights: bool) -> bool:
         """The last result. A repeat has no checkpoints, and `rescore` needs weights to excuse a difference."""
