@@ -7,6 +7,7 @@ Evaluations that begin at the link's pace also end at about that pace. Each ther
 have carried its result, as in a leaky bucket, and long evaluations keep any number of evaluators busy.
 """
 
+import itertools
 import math
 
 from evoring.peer.copies.credit import Uplink
@@ -23,6 +24,7 @@ class Admission:
         self._uplink = uplink
         self._latest: SavedState | None = None
         self._gained: dict[bytes, tuple[int, int]] = {}  # by ref, oldest first: the step that brought it, and its size
+        self._lacking: dict[int, int] = {}  # in bytes, by the step of a copy, until the next version
         self._results = self._result_bytes = 0.0  # sums in which the earlier ones fade
         self._admitted = 0  # made or under way, when last asked
         self._in_the_bucket = 0.0
@@ -30,7 +32,7 @@ class Admission:
 
     def note_version(self, state: SavedState) -> None:
         """An evaluation adds one candidate at most. The others are migrants, which come whatever this peer does."""
-        before, self._latest = self._latest, state
+        before, self._latest, self._lacking = self._latest, state, {}
         if before is None:
             return
         version, changes = state.manifest.version, state.manifest.changes_since(before.manifest)
@@ -60,9 +62,7 @@ class Admission:
         return admitted - (self._latest.manifest.version.evaluations if self._latest else 0)
 
     def _lacking_bytes(self, copy: Manifest) -> int:
-        lacking_bytes, copied = 0, copy.version.step
-        for step, size_bytes in reversed(self._gained.values()):
-            if step <= copied:
-                break
-            lacking_bytes += size_bytes
-        return lacking_bytes
+        if (copied := copy.version.step) not in self._lacking:
+            later = itertools.takewhile(lambda each: each[0] > copied, reversed(self._gained.values()))
+            self._lacking[copied] = sum([size_bytes for _, size_bytes in later])
+        return self._lacking[copied]
