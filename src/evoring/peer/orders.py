@@ -5,6 +5,7 @@ The jobs of an *order* are numbered consecutively, and travel as columns, so tha
 An order goes to one worker. Its outcomes may come in several parts, and in any order.
 """
 
+import itertools
 import math
 from collections.abc import Sequence
 
@@ -17,6 +18,8 @@ WITHDRAWN = "withdrawn"
 COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, and of a `Held`
 
 Parents = tuple[Record, ...]  # of one child; none for a random structure
+
+_flatten = itertools.chain.from_iterable
 
 
 class Breed(msgspec.Struct, frozen=True, gc=False):
@@ -90,6 +93,24 @@ class Evaluated(msgspec.Struct, frozen=True, gc=False):
     @property
     def jobs(self) -> range:
         return range(self.job, self.job + len(self.fitness))
+
+    @classmethod
+    def joined(cls, parts: Sequence["Evaluated"]) -> "Evaluated":
+        """As if their jobs were consecutive."""
+        if len(parts) == 1:
+            return parts[0]
+        placed = list(zip(itertools.accumulate([len(part.fitness) for part in parts], initial=0), parts, strict=False))
+        return cls(
+            parts[0].job,
+            list(_flatten([part.fitness for part in parts])),
+            list(_flatten([part.began for part in parts])),
+            list(_flatten([part.seconds for part in parts])),
+            {start + at: each for start, part in placed if part.metrics for at, each in part.metrics.items()},
+            {start + at: each for start, part in placed for at, each in part.kept.items()},
+            parts[-1].snapshot,
+            parts[-1].code,
+            {start + at: each for start, part in placed if part.traits for at, each in part.traits.items()},
+        )
 
 
 class Failed(msgspec.Struct, frozen=True):

@@ -1,6 +1,6 @@
 """The children that have gone to the evaluator, and the orders that they went in."""
 
-import itertools
+from collections.abc import Iterable
 
 from evoring.peer.context import Context
 from evoring.peer.orders import Evaluate
@@ -15,7 +15,7 @@ class Evaluations:
         self._ctx = ctx
         self._state = state
         self._replicator = replicator
-        self._jobs: dict[int, tuple[Evaluate, list[Child]]] = {}  # each one's order, with the children of that
+        self._jobs: dict[int, Child] = {}
 
     def __len__(self) -> int:
         return len(self._jobs) + len(self.unordered)
@@ -26,25 +26,23 @@ class Evaluations:
     def order(self, size: int) -> list[Evaluate]:
         """For all that have no order yet."""
         state, saved, children, self.unordered = self._state, self._replicator.committed, self.unordered, []
-        for child, job in zip(children, itertools.count(state.new_number(len(children)))):
-            child.job = job
+        jobs = self._jobs
+        for job, child in enumerate(children, state.new_number(len(children))):
+            child.job, jobs[job] = job, child
         floor = state.outbox.bar()
         ids, structures = [child.id for child in children], [child.structure for child in children]
         islands, parents = [child.island for child in children], [child.parents for child in children]
         bars = state.islands.bars_for(islands, parents, saved.bars if saved else (), floor)
-        orders = []
-        for start in range(0, len(children), size):
-            part = slice(start, start + size)
-            order = Evaluate(
-                children[start].job, ids[part], structures[part], parents[part], bars[part], floor, self._ctx.me
+        return [
+            Evaluate(
+                children[part.start].job, ids[part], structures[part], parents[part], bars[part], floor, self._ctx.me
             )
-            self._jobs.update(dict.fromkeys(order.jobs, (order, children[part])))
-            orders.append(order)
-        return orders
+            for part in [slice(start, start + size) for start in range(0, len(children), size)]
+        ]
 
-    def end(self, jobs: range) -> tuple[Evaluate, list[Child]]:
-        """Gives the order of these jobs, and their children."""
-        order, children = self._jobs[jobs.start]
-        for job in jobs:
-            del self._jobs[job]
-        return order, children[jobs.start - order.job : jobs.stop - order.job]
+    def end(self, jobs: Iterable[int]) -> tuple[Evaluate, list[Child]]:
+        """Gives their children, also as one order that begins with the first job."""
+        children = list(map(self._jobs.pop, jobs))
+        ids, structures = [child.id for child in children], [child.structure for child in children]
+        parents = [child.parents for child in children]
+        return Evaluate(children[0].job, ids, structures, parents, (), peer=self._ctx.me), children

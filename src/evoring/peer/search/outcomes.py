@@ -3,9 +3,10 @@
 Losers are taken in bulk. Only a result that may be kept, a failure or a submit is handled by itself.
 """
 
-from collections.abc import Iterable
+import itertools
+import math
+from collections.abc import Iterable, Sequence
 
-from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed
 from evoring.peer.search.child import Child
@@ -44,44 +45,37 @@ class Outcomes:
 
     def on_results(self, outputs: Iterable[Evaluated]) -> None:
         """Jobs of an earlier incarnation are ignored, here and below."""
-        children: list[Child] = []
-        fitness: list[float] = []
-        seconds: list[float] = []
-        kept: dict[int, Record] = {}  # by place in those
+        bred: list[Evaluated] = []
         for output in outputs:
             if output.job in self._evaluations:
-                order, some = self._evaluations.end(output.jobs)
-                self._count(order, output)
-                self._post(order, output)
-                for offset, record in output.kept.items():
-                    kept[len(children) + offset] = record
-                children += some
-                fitness += output.fitness
-                seconds += output.seconds
+                bred.append(output)
             elif submitted := self._submits.begun.get(output.job):
+                self._take_in(bred)  # so that all are counted in the order in which they came
+                bred = []
                 self._count(submitted, output)
                 self._state.outbox.post(output.record, waited_s=self._waited_s(output, 0))
                 self._state.outbox.expected.pop(output.record.id, None)
                 self._state.islands.note_best(output.record)
                 self._submits.end(output.job, output.record)
-        if children:
-            self._take_in(children, fitness, seconds, kept)
+        self._take_in(bred)
 
     def _count(self, order: Evaluate, output: Evaluated) -> None:
         ctx, state = self._ctx, self._state
         ctx.history.add(order, output, state.evaluations + 1, ctx.session, state.made + 1)
         state.count_results(len(output.fitness))
 
-    def _post(self, order: Evaluate, output: Evaluated) -> None:
-        outbox, sign, start = self._state.outbox, self._ctx.sign, output.job - order.job
-        floor, ids = outbox.floor_score, order.ids[start : start + len(output.fitness)]
+    def _post(self, ids: Sequence[bytes], output: Evaluated) -> None:
+        """The best of those that the outbox does not take stands for them all."""
+        outbox, sign = self._state.outbox, self._ctx.sign
+        floor, bar = outbox.floor_score, outbox.bar()
+        scores = [each * sign for each in output.fitness]
         for offset, record in output.kept.items():
-            if record.fitness * sign > floor:
+            if bar <= scores[offset] > floor:
+                scores[offset] = -math.inf
                 outbox.post_own(record, self._waited_s(output, offset))
-        if order.floor > floor:
-            scores = enumerate(output.fitness)
-            if losers := [(each * sign + 0.0, ids[at]) for at, each in scores if at not in output.kept]:
-                outbox.note_dropped(max(losers), self._waited_s(output, 0))
+        if (best := max(scores)) > floor:
+            id = max(itertools.compress(ids, map(best.__eq__, scores)))
+            outbox.note_dropped((best + 0.0, id), self._waited_s(output, output.began.index(min(output.began))))
         for id in ids if outbox.expected else ():
             outbox.expected.pop(id, None)
 
@@ -91,10 +85,14 @@ class Outcomes:
             return 0.0
         return max(0.0, self._ctx.wall_clock() - output.began[offset] - output.seconds[offset] - HAND_OVER_S)
 
-    def _take_in(
-        self, children: list[Child], fitness: list[float], seconds: list[float], kept: dict[int, Record]
-    ) -> None:
-        ids, parents = [child.id for child in children], [child.parents for child in children]
+    def _take_in(self, outputs: list[Evaluated]) -> None:
+        if not outputs:
+            return
+        order, children = self._evaluations.end(itertools.chain.from_iterable([each.jobs for each in outputs]))
+        output = Evaluated.joined(outputs)
+        ids, parents, fitness, seconds, kept = order.ids, order.parents, output.fitness, output.seconds, output.kept
+        self._count(order, output)
+        self._post(ids, output)
         self._state.forget(ids)
         if all(parents):
             self._pace.note_evaluations(True, seconds)
