@@ -18,12 +18,12 @@ NAME_BYTES = _NAME.size
 
 
 class ParentStore:
-    """The ring process's end. Records are known by their identity."""
+    """The ring process's end. Records are known by their digests, or else by their refs."""
 
     def __init__(self, arena: Arena, workers: int) -> None:
         self._arena = arena
-        self._names: dict[int, bytes] = {}
-        self._stored: dict[int, tuple[Record, Block]] = {}
+        self._names: dict[bytes, bytes] = {}
+        self._blocks: dict[bytes, Block] = {}
         self._spare_bytes = self._room_bytes = SPARE_BYTES * min(workers, SPARE_WORKERS)
 
     @property
@@ -31,20 +31,20 @@ class ParentStore:
         return self._room_bytes < 0
 
     def names(self, records: Iterable[Record]) -> bytes:
-        known = self._names
-        return b"".join([known.get(id(record)) or self._add(record) for record in records])
+        known = self._names.get
+        return b"".join([known(record.digest or record.ref) or self._add(record) for record in records])
 
     def _add(self, record: Record) -> bytes:
-        block = self._arena.put(record.body)
-        self._stored[id(record)] = record, block
+        key = record.digest or record.ref
+        block = self._blocks[key] = self._arena.put(record.body)
         self._room_bytes -= len(record.body) + OVERHEAD_BYTES
-        name = self._names[id(record)] = _NAME.pack(record.id, record.digest, record.checksum, record.fitness, *block)
+        name = self._names[key] = _NAME.pack(record.id, record.digest, record.checksum, record.fitness, *block)
         return name
 
     def keep_only(self, named: Iterable[Record]) -> None:
-        for key in self._names.keys() - set(map(id, named)):
+        for key in self._names.keys() - {record.digest or record.ref for record in named}:
             del self._names[key]
-            self._arena.free(self._stored.pop(key)[1])
+            self._arena.free(self._blocks.pop(key))
         self._room_bytes = max(self._spare_bytes, OVERHEAD_BYTES * len(self._names))
 
 

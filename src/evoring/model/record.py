@@ -92,7 +92,8 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     @property
     def traits(self) -> Traits | None:
-        return _decode_descent(self.body).traits
+        """A body that has neither these nor a bundle ends with two nils, and is not decoded."""
+        return None if self.body.endswith(b"\xc0\xc0") else _decode_descent(self.body).traits
 
     @property
     def violation(self) -> float:

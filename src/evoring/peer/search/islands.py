@@ -42,7 +42,9 @@ OPEN_GROUPS, IN_EVERY = 2, 6
 MIX_AFTER = 1000  # children of stall
 LINEAGES = 16
 SUCCESS_WINDOW = 200  # children
+RECENT_POPULATIONS = 4
 TURNOVER_WINDOW = 20_000  # results
+_NOBODY = Record(b"", 0.0, 0, b"")
 
 
 class Island:
@@ -86,8 +88,10 @@ class Islands:
         self.count, self.population = settings.count, settings.population
         self.slots: list[bytes] = [EMPTY_SLOT] * (self.count * self.population)  # refs, island after island
         self.records: dict[bytes, Record] = {}  # by ref
+        self._members: list[Record] = [_NOBODY] * len(self.slots)  # by slot
         self._own_scores = [-math.inf] * self.population  # a heap of the best that this process has made
         self._lineages: dict[bytes, str] = {}  # of the members, by id
+        self._recent_lineages: dict[bytes, str] = {}  # also of former members, which children under way have as parents
         self._islands: list[Island] = [
             Island(IslandStats(self._founders if at else self.population)) for at in range(self.count)
         ]
@@ -160,16 +164,18 @@ class Islands:
 
     def parents(self, island: int, children: int) -> list[Parents]:
         """For each child two tournament winners, the better first; then as many of the best as the settings ask for."""
-        each, records, slots = self._islands[island], self.records, self.slots
+        each, members = self._islands[island], self._members
         ranking = each.ranking
         winners = zip(
             self._winners(self._breeds_from(each), children), self._winners(len(ranking), children), strict=True
         )
-        ranks = [(one, other) if one < other else (other, one) for one, other in winners]
         pairs: list[Parents] = [
-            (records[slots[ranking[-one][1]]], records[slots[ranking[-other][1]]]) for one, other in ranks
+            (members[ranking[-one][1]], members[ranking[-other][1]])
+            if one < other
+            else (members[ranking[-other][1]], members[ranking[-one][1]])
+            for one, other in winners
         ]
-        best = tuple([records[slots[slot]] for _, slot in ranking[: 1 - self._settings.parents : -1]])
+        best = tuple([members[slot] for _, slot in ranking[: 1 - self._settings.parents : -1]])
         return [pair + best for pair in pairs] if best else pairs
 
     def turnover(self) -> float:
@@ -195,7 +201,8 @@ class Islands:
         ]
         by_island = {island: min(to_enter[island % self.count], to_enter[OPEN], floor) for island in set(islands)}
         to_lead = [self._best_scores.get(lineage, self._least_best) for lineage in self._lineages_of(parents)]  # type: ignore[arg-type]
-        return list(map(min, map(by_island.__getitem__, islands), to_lead))
+        bars = zip(map(by_island.__getitem__, islands), to_lead, strict=True)
+        return [one if one < other else other for one, other in bars]
 
     def add_results(
         self, islands: Sequence[int], parents: Sequence[Parents], fitness: Sequence[float], kept: Mapping[int, Record]
@@ -221,7 +228,8 @@ class Islands:
                 each.entered /= 2
         attempts = Counter(islands)
         for place, record in kept.items():
-            self.note_best(record, lineage := record.lineage)
+            if record.fitness * sign > self._best_scores.get(lineage := record.lineage, -math.inf):
+                self.note_best(record, lineage)
             if self.add(islands[place], record, lineage):
                 heapq.heappushpop(self._own_scores, merit_of(record, sign))
         for island, children in attempts.items():
@@ -252,8 +260,11 @@ class Islands:
         else:
             return island != OPEN and self.add(OPEN, record, lineage)
         self._lineages[record.id] = lineage = record.lineage if lineage is None else lineage
+        if len(self._recent_lineages) > RECENT_POPULATIONS * len(self.slots):
+            self._recent_lineages = dict(self._lineages)
+        self._recent_lineages[record.id] = lineage
         self.slots[slot] = ref = record.ref
-        self.records[ref] = record
+        self.records[ref] = self._members[slot] = record
         bisect.insort(ranking, (score, slot))
         each.entered += 1
         if island:
@@ -339,12 +350,12 @@ class Islands:
     def _remove(self, slot: int) -> tuple[Record, str]:
         """Gives the member and its lineage."""
         record = self.records.pop(self.slots[slot])
-        self.slots[slot] = EMPTY_SLOT
+        self.slots[slot], self._members[slot] = EMPTY_SLOT, _NOBODY
         return record, self._lineages.pop(record.id)
 
     def _lineages_of(self, parents: Sequence[Parents]) -> list[str | None]:
         """Of each child, unless it founds one."""
-        known = self._lineages.get
+        known = self._recent_lineages.get
         return [(known(pair[0].id) or pair[0].lineage) if pair else None for pair in parents]
 
     def _winners(self, among: int, count: int) -> list[int]:
