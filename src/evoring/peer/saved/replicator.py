@@ -119,7 +119,6 @@ class Replicator:
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
-        self._first = ctx.me  # the last holder to get a first copy
         self._ailing: dict[int, Stored | None] = ctx.members.by_peer()  # holders that are silent or slow, or refuse
         self._redirected: dict[int, None] = ctx.members.by_peer()  # to a newer version, since they last confirmed one
         self._keeps_holders_until = float("-inf")
@@ -245,19 +244,9 @@ class Replicator:
         first = max(
             healthy, key=lambda peer: (self._ctx.is_remote(peer), taken_at.get(peer, float("-inf"))), default=None
         )
-        if (kept := self._kept_first()) is not None:
-            first = kept
-        elif holder == first:
-            self._first = holder
         if holder == first:
             return Priority.LATE_FIRST_COPY if taken_at and now() - newest > FIRST_COPY_S else Priority.FIRST_COPY
         return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
-
-    def _kept_first(self) -> int | None:
-        """On a congested link one holder gets every first copy, since another would need the same results again."""
-        first = self._first
-        is_kept = first in self._confirmed and self._uplink.crossing.is_congested and self._ctx.is_remote(first)
-        return first if is_kept and self._is_healthy(first) else None
 
     async def run(self) -> None:
         self.is_running = True
@@ -392,7 +381,7 @@ class Replicator:
             due += itertools.islice(filter(self._ctx.is_remote, holders), 1)
         for peer in holders:
             is_late = peer not in self._confirmed or now() - self._confirmed[peer].sent_at > (turns + 0.5) * DELTA_S
-            if peer not in self._sending and (is_late or peer in due or peer == self._kept_first()):
+            if peer not in self._sending and (is_late or peer in due):
                 self._sending[peer] = (taken, self._ctx.spawn(self._send(peer, taken)))
 
     async def _send(self, holder: int, taken: _Taken) -> None:
