@@ -179,6 +179,27 @@ class Client:
         """With `partial`, a peer without a majority answers too, and calls no rank exact."""
         return self._read(f"/v1/top?k={_count(k)}{_PARTIAL * partial}", views.Top)
 
+    def front(self, *, partial: bool = False) -> views.Elites:
+        """The Pareto front, in the order of the first objective. `partial` is as for `top`."""
+        return self._elites("front", partial)
+
+    def niches(self, *, partial: bool = False) -> views.Elites:
+        """The best of each cell that has a result."""
+        return self._elites("niches", partial)
+
+    def _elites(self, kind: str, partial: bool) -> views.Elites:
+        """A peer describes only what it can read quickly. One that is displaced or out of reach stays undescribed."""
+        found = self._read(f"/v1/{kind}{'?partial=true' * partial}", views.Elites)
+        members = {each.id: each for each in found.candidates}
+        lacking = {id for id, each in members.items() if each.structure is msgspec.UNSET}
+        pages = self.full_pages(partial=partial) if lacking else ()
+        entries = {entry.id: entry for page in pages for entry in page.candidates if entry.id in lacking}
+        for id in lacking:
+            with suppress(NotFound, Unsure):
+                entry = entries.get(id) or self.get(id)
+                members[id] = msgspec.structs.replace(members[id], structure=entry.structure, metrics=entry.metrics)
+        return msgspec.structs.replace(found, candidates=list(members.values()))
+
     def lineages(self, k: int = 10) -> views.Lineages:
         """The best of each of the k leading lineages."""
         return self._read(f"/v1/lineages?k={_count(k)}", views.Lineages)

@@ -34,6 +34,9 @@ TUNING = [
     ("zdt4", 5, 2),
     ("dtlz1", 5, 2),
     ("dtlz2", 8, 4),
+    ("dtlz3", 9, 3),
+    ("wfg5", 16, 3),
+    ("wfg7", 16, 3),
     *[(f"wfg{n}", 10, 2) for n in (1, 2, 4, 6, 9)],
 ]
 BUDGETS = {"evoring": 2000, "pymoo": 2000, "optuna-nsga2": 2000, "optuna-tpe": 200}
@@ -99,7 +102,7 @@ def compared(runs: dict[str, list[Array]], budget: int) -> tuple[float, list[flo
 
 
 def main(folder: Path, *words: str) -> None:
-    cases, seeds = (TUNING, range(100, 104)) if "tuning" in words else (REPORTED, range(10))
+    cases, seeds = (TUNING, range(100, 106)) if "tuning" in words else (REPORTED, range(10))
     systems = [each for each in BUDGETS if each in words] or list(BUDGETS)
     folder.mkdir(exist_ok=True)
     jobs = list(itertools.product(systems, cases, seeds))

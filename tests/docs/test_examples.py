@@ -30,6 +30,7 @@ ALONE = {
         "has made its 4 evaluations",
     ),
     "docs/python.md": (WORKERS, "'kind': "),
+    "docs/objectives.md": ({"00)": "00, workers=2)"}, "'width': "),
     "docs/problems.md": (
         {"10_000": "60", "--peers 3": "--peers 1", "--evaluations 400": "--evaluations 20 --workers 2"},
         "Wrote export",

@@ -12,12 +12,12 @@ from evoring.cli.init import warn_of_edits
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.launch.folder import RingFolder
 from evoring.model import limits
-from evoring.model.errors import Unsure
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.model.search import Run, configured
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import warn_of_a_later_one
-from evoring.results.collect import Collected, from_disks, from_ring, from_seal
+from evoring.results.collect import Collected, from_disks, from_ring, from_seal, one_of_ring, one_of_seal
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
@@ -40,6 +40,8 @@ def export(
     out: Path | None = None,
     top: Annotated[int, Parameter(name=("--top", "-k"), validator=validators.Number(gte=1, lte=limits.TOP_K))] = 5,
     reevaluations: Annotated[int, Parameter(validator=validators.Number(gte=0))] = 0,
+    id: str | None = None,
+    verify: Annotated[bool, Parameter(negative="--no-verify")] = True,
     data: Disks = (),
     partial: Partial = False,
     target: Target = ANY,
@@ -54,17 +56,27 @@ def export(
         How many of the best candidates to write, with their weights.
     reevaluations
         For a noisy fitness: also rank the leaders by this many more evaluations, made here, and write the winner.
+    id
+        Write only this candidate, such as a member of the front.
+    verify
+        Score the candidates again, and let the problem add its own files. Without it, none of its code is run.
     """
+    if id is not None and reevaluations:
+        raise InvalidInput("--reevaluations ranks the leaders, and cannot go with --id")
     run, out = target.load_run(run_file), destination(out)
     warn_of_edits(run)
-    collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)), partial)
+    if id is not None:
+        collected = _collect_one(run_file, target, data, id, partial)
+    else:
+        collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)), partial)
     run, disks = configured(run, collected.settings), known_disks(target, data)
     ranking = reevaluate(run, collected.candidates, reevaluations, None, warn, disks) if reevaluations else []
-    manifest = write_export(run, collected, top, out, ranking)
+    manifest = write_export(run, collected, top, out, ranking, verify)
     if json:
         print_json({"path": str(out)} | msgspec.json.decode((out / MANIFEST).read_bytes()))
     else:
-        say(f"Wrote {out}: the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries.\n")
+        which = id or f"the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries"
+        say(f"Wrote {out}: {which}.\n")
         say(_table(manifest.candidates))
         if ranking:
             say(f"\n{words.reevaluated(ranking)}\n{out / REEVALUATED} holds the first.")
@@ -95,6 +107,14 @@ def collect(
         return with_held_records(from_disks(run, disks, with_weights), run, disks)
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
         return from_ring(client, with_weights, warn, partial)
+
+
+def _collect_one(run_file: str | None, target: Target, data: tuple[Path, ...], id: str, partial: bool) -> Collected:
+    with stopped_source(target.load_run(run_file), target, data, partial) as source:
+        if source:
+            return one_of_seal(source, id)
+    with target.connect(run_file, usual_wait_s=10.0) as client:
+        return one_of_ring(client, id)
 
 
 def stopped_source(

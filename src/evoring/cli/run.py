@@ -33,6 +33,7 @@ from evoring.model.views import Status
 from evoring.results.backup.mark import IS_NO_RING, is_backup
 from evoring.results.finished import FinishedRing
 from evoring.results.fork.folders import remember, remembered
+from evoring.results.violations import nothing_feasible
 from evoring.system.terminal import say, warn
 
 # About a minute on two cores.
@@ -214,7 +215,9 @@ def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
     try:
         best = client.get(client.best().id)
     except NotFound:
-        raise EvoringError("no evaluation gave a fitness") from None
+        raise EvoringError(nothing_feasible(client.history()) or "no evaluation gave a fitness") from None
     say(f"\nThe best candidate:\n{words.candidate(best)}\n\n`evoring export --dir {folder.path}` writes the results.")
+    for kind in ["front"] * (len(client.run.problem.objectives) > 1) + ["niches"] * bool(client.run.problem.niches):
+        say(f"`evoring {kind} --dir {folder.path}` lists the {kind}.")
     if reason := almost_all_failed(status.evaluations, status.failures):
         raise EvoringError(reason)

@@ -41,6 +41,8 @@ class Exported(msgspec.Struct):
     assessment: dict[str, float] = {}  # on data that the search never saw
     notes: list[str] = []
     origin: Origin | None = None
+    objectives: tuple[float, ...] = ()
+    niche: tuple[int, ...] = ()
 
     @property
     def reproduces(self) -> bool:
@@ -103,6 +105,8 @@ def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
         candidate.parents,
         digest,
         origin=candidate.origin,
+        objectives=candidate.objectives,
+        niche=candidate.niche,
     )
 
 
@@ -114,7 +118,17 @@ def write_files(folder: Path, candidate: Candidate) -> str:
 
 def read_candidate(export: Path, entry: Exported) -> Candidate:
     weights = read_weights(export / str(entry.rank), entry.weights_sha256)
-    return Candidate(entry.id, entry.structure, entry.fitness, weights, entry.metrics, entry.parents, entry.origin)
+    return Candidate(
+        entry.id,
+        entry.structure,
+        entry.fitness,
+        weights,
+        entry.metrics,
+        entry.parents,
+        entry.origin,
+        objectives=entry.objectives,
+        niche=entry.niche,
+    )
 
 
 def write_weights(folder: Path, weights: bytes) -> str:

@@ -31,11 +31,16 @@ class Listed(Ranked, frozen=True):
     archived: bool  # for ever (P1); otherwise it stays only while it is among the best
 
 
-class Described(Listed, frozen=True):
+class _Described(Listed, frozen=True):
     structure: Structure
     metrics: Metrics
     parents: list[str]
     origin: Origin | None
+
+
+class Described(_Described, frozen=True, kw_only=True, omit_defaults=True):
+    objectives: tuple[float, ...] = ()
+    niche: tuple[int, ...] = ()
 
 
 class Entry(Described, frozen=True):

@@ -5,7 +5,7 @@ import os
 import re
 import sys
 import tempfile
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal, TypedDict, Unpack
 
@@ -17,14 +17,14 @@ from evoring.model.candidate import Result, Structure
 from evoring.model.causes import almost_all_failed
 from evoring.model.checks import convert
 from evoring.model.errors import EvoringError, InvalidInput
-from evoring.model.files import FUNCTION_ISLANDS
-from evoring.model.search import Count, IslandSettings, ProblemSettings, Search, Seconds, StopRules
+from evoring.model.files import FUNCTION_ISLANDS, function_islands
+from evoring.model.search import Count, Direction, IslandSettings, ProblemSettings, Search, Seconds, StopRules
 from evoring.optimize import forking, shipping
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.identities import Identities
 from evoring.optimize.progress import ProgressBar
-from evoring.optimize.reports import Progress, Request
+from evoring.optimize.reports import Progress, Request, aims_of
 from evoring.optimize.running import Running
 from evoring.optimize.space import Space
 from evoring.optimize.task import Task
@@ -32,7 +32,7 @@ from evoring.optimize.task import Task
 if TYPE_CHECKING:
     from evoring.optimize.outcome import SearchResult
 
-Function = Callable[[Structure], float | Result]
+Function = Callable[[Structure], float | Sequence[float] | Result]
 
 FACTORY = "evoring.optimize.calling:CallersProblem"
 ISLANDS = IslandSettings(**FUNCTION_ISLANDS | {"lookahead": 1})
@@ -43,6 +43,8 @@ class Options(TypedDict, total=False):
     duration_s: Seconds | None
     target_fitness: float | None
     evaluations_without_improvement: Count | None
+    objectives: list[str] | dict[str, Direction] | None
+    niches: list[int] | int | None
     dir: Any
     workers: Count | None
     threads: Count
@@ -74,6 +76,11 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     ----------
     evaluations, duration_s, target_fitness, evaluations_without_improvement
         When to stop: at the first that is met, counted over all calls. Give at least one.
+    objectives
+        Names for the 2 to 4 numbers that the function returns, or a dict of each name's "minimize" or "maximize".
+        The result then has a `front`; `best`, `top` and the stop rules go by the first.
+    niches
+        The sides of a grid. Each `Result` names its `niche`, and the result's `niches` has the best of each.
     dir
         The search's folder. By default, one under runs/ that is named after the function and the space.
     workers
@@ -130,7 +137,9 @@ def _optimize(
     words = re.findall(r"\w+", repr(encoding.outline()))
     fingerprint = Fingerprint(function, encoding.objects_by_label(), words, search.problem.noisy, _keys(defaults))
     identities = Identities(fingerprint, encoding.description, options.get("version"), options.get("seed"))
-    dir, identity = identities.choose(lambda each: options.get("dir") or _default_folder(function, each, direction))
+    dir, identity = identities.choose(
+        lambda each: options.get("dir") or _default_folder(function, each, direction, *aims_of(search.problem))
+    )
     starts = _starts(points, options.get("start_from"), defaults, encoding, identities, search)
     bar = ProgressBar(search.stop.evaluations, options.get("progress", True))
     with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
@@ -204,13 +213,22 @@ def _search(direction: Literal["minimize", "maximize"], options: Options) -> Sea
     if rules == StopRules():
         raise InvalidInput(f"{direction} needs evaluations, duration_s or target_fitness, to know when to stop")
     given = {name: value for name, value in options.items() if name in ProblemSettings.__struct_fields__}
+    names, niches = options.get("objectives") or {}, options.get("niches")
+    if len(set(names)) < len(names):
+        raise InvalidInput(f"{direction}: each of the objectives needs a name of its own")
+    given["objectives"] = names if isinstance(names, dict) else dict.fromkeys(names, direction)
+    given["niches"] = [niches] if isinstance(niches, int) else niches or []
     problem = convert({"factory": FACTORY, "direction": direction, **given}, ProblemSettings, direction)
-    return Search(problem=problem, islands=ISLANDS, stop=rules)
+    return Search(
+        problem=problem,
+        islands=IslandSettings(**function_islands(problem) | {"lookahead": ISLANDS.lookahead}),
+        stop=rules,
+    )
 
 
-def _default_folder(function: Function, identity: dict[str, str], direction: str) -> str:
+def _default_folder(function: Function, identity: dict[str, str], direction: str, *aims: str) -> str:
     """The constants keep the names that folders have had so far."""
-    digest = hashlib.sha256(msgspec.json.encode([identity, direction, 600.0, 1, 1], order="sorted")).hexdigest()
+    digest = hashlib.sha256(msgspec.json.encode([identity, direction, 600.0, 1, 1, *aims], order="sorted")).hexdigest()
     name = re.sub(r"\W", "", getattr(function, "__name__", "function"))
     return str(Path("runs", f"{name}-{digest[:8]}"))
 

@@ -10,7 +10,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.candidate import structure_id
 from evoring.model.search import Run
 from evoring.optimize import outcome, sameness
-from evoring.optimize.reports import Earlier, Request
+from evoring.optimize.reports import Earlier, Request, aims_of
 from evoring.results.fork import given
 from evoring.results.fork.given import Batch, Batches, Given
 from evoring.results.held import weights_of
@@ -50,7 +50,7 @@ def _new_points(batches: Batches, request: Request) -> list[Given]:
 def _kept(earlier: Earlier, count: int) -> list[Given]:
     """If the best has lost its weights, as one far down an earlier ranking has, it is evaluated again."""
     folder, size = RingFolder(Path(earlier.dir)), 0
-    kept = [Given(*each) for each in earlier.results[:count]]
+    kept = [Given(*each, traits=traits) for each, traits in zip(earlier.results[:count], earlier.traits, strict=False)]
     if outcome.stored(folder).best.weights:
         wanted = ((id, fitness) for id, (_, fitness, _) in zip(earlier.ids, earlier.results[:count], strict=False))
         for at, weights in enumerate(weights_of(folder.all_data(), wanted)):
@@ -70,7 +70,8 @@ def _from_earlier(
     folder: RingFolder, earlier: Earlier, run: Run, request: Request, note: Callable[[str], None]
 ) -> Batch:
     if (reason := _why_not_kept(earlier, run, request)) is None:
-        kept, rest = _kept(earlier, run.archive.size), earlier.results[run.archive.size :]
+        count = run.archive.size + earlier.elites
+        kept, rest = _kept(earlier, count), earlier.results[count:]
         _inherit_files(folder, RingFolder(Path(earlier.dir)))
         note(f"keeping {len(earlier.results):,} results of {earlier.dir}")
         return Batch(kept, [structure_id(structure) for structure, _, _ in rest])
@@ -85,6 +86,8 @@ def _why_not_kept(earlier: Earlier, run: Run, request: Request) -> str | None:
         return "none of its structures is in this space (for a new parameter, `defaults` gives its earlier value)"
     if mixture := outcome.mixture(folder := RingFolder(Path(earlier.dir))):
         return mixture
+    if aims_of(folder.load_run().problem) != aims_of(run.problem):
+        return "it had other objectives or niches"
     if changed := sameness.in_words(earlier.changed) or sameness.changed_inputs(folder, request, earlier.excused):
         return changed
     samples = random.sample(earlier.results, min(sameness.SAMPLES, len(earlier.results)))

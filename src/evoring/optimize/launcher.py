@@ -38,7 +38,7 @@ from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.model.vitals import ALL_FAIL
 from evoring.optimize import giving, inputs, outcome, randomness, sameness, shipping
-from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
+from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried, aims_of
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
@@ -250,6 +250,9 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         check_identity(request.identity, saved.identity)
     except InvalidInput as error:
         raise InvalidInput(f"{folder.path} holds another search, as {error}. Give a new dir{_VERSION_ADVICE}") from None
+    if (aims := aims_of(saved.problem)) != aims_of(request.search.problem):
+        had = " and ".join(aims) or "no objectives or niches"
+        raise InvalidInput(f"{folder.path} holds a search with {had}. Give a new dir, and this one as start_from")
     if (direction := saved.problem.direction) != request.search.problem.direction:
         raise InvalidInput(f"{folder.path} holds a search in the other direction, to {direction}. Give a new dir")
     if folder.any_running():  # their launcher was killed, and took the function with it

@@ -6,25 +6,29 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
 from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
-from evoring.model.candidate import Candidate, Metrics, Structure
+from evoring.model.candidate import Candidate, Structure
+from evoring.model.elites import Kind
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
-from evoring.model.search import configured
+from evoring.model.rows import Evaluation
+from evoring.model.search import Run, configured
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
 from evoring.results.collect import from_disks
+from evoring.results.elites import doubts_about, elites_of
 from evoring.results.held import weights_of, with_held_records
-from evoring.results.history import COLUMNS, history_of_disks
+from evoring.results.history import COLUMNS, history_of_disks, trait_cells
 from evoring.results.seal.folders import Folders
+from evoring.results.violations import nothing_feasible
 
 if TYPE_CHECKING:
     import pandas
@@ -32,7 +36,7 @@ if TYPE_CHECKING:
 RANKING, FUNCTION = "reevaluated.json", "function.json"
 MIXTURE = "mixed"  # in a folder whose scores cannot be trusted, as its evaluations clashed
 DOUBT = "doubted"  # in one where a score did not repeat, until a later call has repeated its best and some others
-PLAIN_COLUMNS = [name for name in COLUMNS if name not in ("structure", "metrics")]
+PLAIN_COLUMNS = [name for name in COLUMNS if name not in ("structure", "metrics", "objectives", "niche", "violation")]
 Scored = TypeVar("Scored", Candidate, Reevaluated)
 
 
@@ -46,16 +50,22 @@ class SearchResult:
     reevaluated: list[Reevaluated] = field(default_factory=list, repr=False)  # if `noisy`: the leaders by their means
     _structures: dict[str, Structure] = field(default_factory=dict, repr=False, compare=False)  # as the ring has them
     _encoding: Encoding | None = field(default=None, repr=False, compare=False)
+    front: list[Candidate] = field(default_factory=list, repr=False)  # by the first objective, without weights
+    niches: dict[tuple[int, ...], Candidate] = field(default_factory=dict, repr=False)  # likewise without weights
+    objectives: tuple[str, ...] = field(default=(), repr=False)  # their names
 
-    def dataframe(self) -> "pandas.DataFrame":
-        """A row for each of `top`, with a column for each parameter and metric, such as `params.layers.0`.
+    def dataframe(self, of: Literal["top", "front", "niches"] = "top") -> "pandas.DataFrame":
+        """A row for each candidate, with a column for each objective, parameter and metric, as `params.layers.0`.
 
         Leaders that were evaluated again come first, with their `mean` and `repeats`.
         """
+        lists = {"top": self.top, "front": self.front, "niches": list(self.niches.values())}
+        if of not in lists:
+            raise InvalidInput(f"a data frame is of {', '.join(lists)}, not of {of!r}")
         means = {each.id: {"mean": each.mean, "repeats": each.repeats} for each in self.reevaluated}
-        by_id = dict.fromkeys(means) | {each.id: each for each in self.top}
+        by_id = dict.fromkeys(means) | {each.id: each for each in lists[of]}
         rows = (
-            {"id": id, "fitness": each.fitness, **means.get(id, {})} | self._cells(self._structures[id], each.metrics)
+            {"id": id, "fitness": each.fitness, **means.get(id, {})} | self._cells(self._structures[id], each)
             for id, each in by_id.items()
             if each
         )
@@ -66,20 +76,25 @@ class SearchResult:
         folder = RingFolder(self.dir)
         history = history_of_disks(folder.load_run(), folder.all_data())
         rows = (
-            {name: getattr(row, name) for name in PLAIN_COLUMNS} | self._cells(row.structure, row.metrics)
+            {name: getattr(row, name) for name in PLAIN_COLUMNS}
+            | {"violation": None if row.fitness is None else row.violation}
+            | self._cells(row.structure, row)
             for row in history
             if row.purpose != "check"
         )
         frame = _frame(rows, "`evoring history` writes a CSV file")
+        if "violation" in frame and not frame["violation"].any():
+            del frame["violation"]
         for note in history.notes:
             warnings.warn(note, stacklevel=2)
         return frame.sort_values("time", kind="stable", ignore_index=True) if history.rows else frame
 
-    def _cells(self, structure: Structure, metrics: Metrics) -> dict[str, object]:
+    def _cells(self, structure: Structure, result: Candidate | Evaluation) -> dict[str, object]:
+        traits, metrics = trait_cells(result, self.objectives), result.metrics
         with suppress(InvalidInput, TypeError):  # a client may have submitted anything
             if self._encoding:
-                return dict(self._encoding.cells(structure, "params")) | dict(_columns("metrics", metrics))
-        return dict(_columns("params", structure)) | dict(_columns("metrics", metrics))
+                return traits | dict(self._encoding.cells(structure, "params")) | dict(_columns("metrics", metrics))
+        return traits | dict(_columns("params", structure)) | dict(_columns("metrics", metrics))
 
 
 class Function(msgspec.Struct):
@@ -158,8 +173,12 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
         warnings.warn(
             "no leader of this noisy search was evaluated again, so `best` is the luckiest draw", stacklevel=3
         )
-    structures, leaders = {each.id: each.structure for each in raw.top}, list(map(typed, raw.reevaluated))
-    return SearchResult(best, raw.evaluations, raw.failures, raw.dir, top, leaders, structures, encoding)
+    structures = {each.id: each.structure for each in (*raw.top, *raw.front, *raw.niches.values())}
+    leaders, front = list(map(typed, raw.reevaluated)), list(map(typed, raw.front))
+    niches = {cell: typed(each) for cell, each in raw.niches.items()}
+    return SearchResult(
+        best, raw.evaluations, raw.failures, raw.dir, top, leaders, structures, encoding, front, niches, raw.objectives
+    )
 
 
 def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
@@ -174,10 +193,31 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
     for note in notes:
         warnings.warn(note, stacklevel=2)
     if not ranked:
-        raise NotFound(f"no evaluation has succeeded in {dir}")
+        reason = nothing_feasible(history_of_disks(run, disks))
+        raise NotFound(f"in {dir}, {reason}" if reason else f"no evaluation has succeeded in {dir}")
     evaluations, failures = counts(folder)
     reevaluated = saved.leaders if (saved := saved_ranking(folder, evaluations)) else []
-    return SearchResult(ranked[0], evaluations, failures, folder.path, ranked[: run.archive.size], reevaluated)
+    names, top = tuple(run.problem.objectives), ranked[: run.archive.size]
+    front = _elites(run, disks, "front") if len(names) > 1 else []
+    cells = _elites(run, disks, "niches") if run.problem.niches else []
+    niches = {each.niche: each for each in sorted(cells, key=lambda each: each.niche)}
+    return SearchResult(
+        top[0], evaluations, failures, dir, top, reevaluated, front=front, niches=niches, objectives=names
+    )
+
+
+def _elites(run: Run, disks: list[Path], kind: Kind) -> list[Candidate]:
+    with Folders(run, disks) as source:
+        found = elites_of(run, source, kind)
+    for doubt in doubts_about(found):
+        warnings.warn(doubt, stacklevel=3)
+    return [
+        Candidate(
+            each.id, each.structure, each.fitness, b"", each.metrics, objectives=each.objectives, niche=each.niche
+        )
+        for each in found.candidates
+        if each.metrics is not msgspec.UNSET
+    ]
 
 
 def counts(folder: RingFolder) -> tuple[int, int]:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, structure_id
 from evoring.model.history import History
+from evoring.model.record import shown
 from evoring.model.search import Run
 from evoring.results.collect import Collected
 from evoring.results.fork import given
@@ -36,8 +37,26 @@ def completed(collected: Collected, run: Run, folder: RingFolder) -> Collected:
 def _results(history: History, folder: RingFolder) -> Iterator[Candidate]:
     for batch in given.read(folder.path).values():
         for each in batch.given:
-            if each.fitness is not None:
-                yield Candidate(structure_id(each.structure).hex(), each.structure, each.fitness, b"", each.metrics)
+            objectives, niche, violation = shown(each.traits)
+            if each.fitness is not None and not violation:
+                yield Candidate(
+                    structure_id(each.structure).hex(),
+                    each.structure,
+                    each.fitness,
+                    b"",
+                    each.metrics,
+                    objectives=objectives,
+                    niche=niche,
+                )
     for row in history:
-        if row.fitness is not None and row.purpose != "check":
-            yield Candidate(row.id, row.structure, row.fitness, b"", row.metrics, row.parents)
+        if row.fitness is not None and row.purpose != "check" and not row.violation:
+            yield Candidate(
+                row.id,
+                row.structure,
+                row.fitness,
+                b"",
+                row.metrics,
+                row.parents,
+                objectives=row.objectives,
+                niche=row.niche,
+            )

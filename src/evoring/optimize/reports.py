@@ -5,7 +5,8 @@ from typing import Any
 import msgspec
 
 from evoring.model.candidate import Metrics
-from evoring.model.search import Search
+from evoring.model.record import Traits
+from evoring.model.search import ProblemSettings, Search
 
 EXIT_SAVED = 130  # of a launcher that was interrupted, and whose peers have all saved
 
@@ -13,6 +14,11 @@ EXIT_SAVED = 130  # of a launcher that was interrupted, and whose peers have all
 class Trial(msgspec.Struct, frozen=True):
     structure: Any
     tries: int
+
+
+def aims_of(problem: ProblemSettings) -> list[str]:
+    """Its objectives and niches, as a call gives them."""
+    return [f"{name}={value!r}" for name in ("objectives", "niches") if (value := getattr(problem, name))]
 
 
 class Earlier(msgspec.Struct, frozen=True):
@@ -25,6 +31,8 @@ class Earlier(msgspec.Struct, frozen=True):
     changed: list[str]  # of the function's parts in the run's identity
     excused: list[str]  # the rest of the fingerprint's parts that use a parameter with a default
     ids: list[str]  # that `results` had there
+    traits: list[Traits | None] = []  # of `results`
+    elites: int = 0  # so many of the first `results` hold all that were on its front or best in a niche
 
 
 class Request(msgspec.Struct, frozen=True):

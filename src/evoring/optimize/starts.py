@@ -1,6 +1,7 @@
 """Turns `points` and `start_from` into structures of the present space, in the caller, which has the objects."""
 
 import inspect
+import itertools
 import random
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -8,8 +9,10 @@ from pathlib import Path
 from typing import Any
 
 from evoring.launch.folder import RingFolder
-from evoring.model.candidate import Structure, structure_id
+from evoring.model.candidate import Candidate, Metrics, Structure, structure_id
 from evoring.model.errors import InvalidInput
+from evoring.model.record import Traits
+from evoring.model.rows import Evaluation
 from evoring.model.search import Search
 from evoring.optimize import outcome
 from evoring.optimize.encoding import Encoding, space_of
@@ -57,15 +60,21 @@ def earlier_search(
     if not (outline := outcome.saved_function(folder).outline):
         raise InvalidInput(f"start_from: {dir} holds no search by minimize or maximize of this version; resume it once")
     run, old_encoding = folder.load_run(), Encoding(space_of(outline))
-    results = {each.id: (each.fitness, each.structure, each.metrics) for each in outcome.stored(folder).top}
-    for row in history_of_disks(run, folder.all_data()):
+    stored = outcome.stored(folder)
+    elites = {each.id: each for each in (*stored.front, *stored.niches.values())}
+    results: dict[str, tuple[float, Structure, Metrics, Traits]] = {}
+    rows: Iterable[Candidate | Evaluation] = itertools.chain(
+        stored.top, elites.values(), history_of_disks(run, folder.all_data())
+    )
+    for row in rows:
         if row.fitness is not None and row.id not in results:
-            results[row.id] = row.fitness, row.structure, row.metrics
-    ranked = sorted(results.items(), key=lambda item: -item[1][0] * search.problem.sign)
+            results[row.id] = row.fitness, row.structure, row.metrics, Traits(row.objectives, row.niche, row.violation)
+    sign = search.problem.sign
+    ranked = sorted(results.items(), key=lambda item: (item[1][3].violation, item[0] not in elites, -item[1][0] * sign))
 
     carried, guessed = dict[bytes, Any](), dict[bytes, Structure]()
     old_ids: dict[bytes, str] = {}
-    for id, (fitness, structure, metrics) in ranked:
+    for id, (fitness, structure, metrics, _) in ranked:
         with suppress(InvalidInput):  # a client may have submitted anything, and a range may be narrower now
             value = _with_defaults(old_encoding.value(structure), defaults)
             if len(guessed) < search.islands.founders:
@@ -76,7 +85,17 @@ def earlier_search(
             old_ids.setdefault(structure_id(same), id)
     changed = identities.changed_since(run.identity, has_defaults=defaults is not None)
     lists = list(carried.values()), list(guessed.values())
-    return Earlier(dir, run.run_id, *lists, changed, sorted(identities.fingerprint.using), list(old_ids.values()))
+    traits = [None if results[id][3] == Traits() else results[id][3] for id in old_ids.values()]
+    return Earlier(
+        dir,
+        run.run_id,
+        *lists,
+        changed,
+        sorted(identities.fingerprint.using),
+        list(old_ids.values()),
+        traits,
+        len(elites),
+    )
 
 
 def _with_defaults(value: Any, defaults: Any) -> Any:

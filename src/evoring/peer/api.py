@@ -268,7 +268,11 @@ class PeerApi:
         read = list(zip(entries, summaries, strict=False))
         for id in (entry.id for entry, summary in read if entry.archived and not summary):  # these are never displaced
             raise Unsure(f"the peers that hold {id.hex()} stopped answering")
-        listed = [views.Described(*_fields(entry.id, entry.archived, summary)) for entry, summary in read if summary]
+        listed = [
+            views.Described(*_fields(entry.id, entry.archived, summary), **_traits(summary))
+            for entry, summary in read
+            if summary
+        ]
         return views.FullPage(
             listed, unreachable, read[-1][0].id.hex() if has_more or len(read) < len(entries) else None
         )
@@ -277,7 +281,9 @@ class PeerApi:
         key, node = parse_id(id), self._restored(local)
         found = None if local else node.lookup.remembered(key, node.index.get(key))
         found = found or await self._find(key, local)
-        return views.Entry(*_fields(key, found.archived, found.summary), sorted(found.holders))
+        return views.Entry(
+            *_fields(key, found.archived, found.summary), sorted(found.holders), **_traits(found.summary)
+        )
 
     @_sheddable
     @_in_the_node
@@ -392,6 +398,10 @@ class PeerApi:
 
     def _listed(self, entries: list[Entry]) -> list[views.Listed]:
         return [views.Listed(entry.id.hex(), self._fitness(entry.score), entry.archived) for entry in entries]
+
+
+def _traits(summary: Summary) -> dict[str, Any]:
+    return {"objectives": traits.objectives, "niche": traits.niche} if (traits := summary.traits) else {}
 
 
 def _fields(

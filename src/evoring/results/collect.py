@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from evoring.client import Client
 from evoring.host.stopped import untouched
 from evoring.model import limits
-from evoring.model.candidate import Candidate
+from evoring.model.candidate import Candidate, parse_id
 from evoring.model.elites import is_repeat
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
@@ -44,6 +44,7 @@ class Collected(NamedTuple):
     with_weights: int  # the first so many
     lineages: Sequence[Candidate] = ()  # the best of each of the leading ones, with weights; only for pitch
     settings: Mapping[str, Any] = MappingProxyType({})  # those that `configure` has changed
+    is_chosen: bool = False  # by its id, so it is not meant to be the best
 
 
 def from_ring(client: Client, top: int, report: Callable[[str], None], partial: bool = False) -> Collected:
@@ -113,6 +114,20 @@ def _with_weights(
     return _ranked(best, run), read_to, [f"incomplete: the holders of {away} of the best are out of reach"] * bool(away)
 
 
+def one_of_ring(client: Client, id: str) -> Collected:
+    found = replace(_candidate(client.get(id)), weights=client.weights(id))
+    return Collected([found], [], 0, 1, settings=client.status().settings, is_chosen=True)
+
+
+def one_of_seal(source: Sealed, id: str) -> Collected:
+    seal, key = source.seal, parse_id(id)
+    refs = {*seal.entries(), *(ref for each in seal.islands for ref in each.lineage_bests)}
+    if not (held := list(source.records([ref for ref in refs if ref.startswith(key)]))):
+        raise NotFound(f"no peer's disk holds {id}")
+    found = max(held, key=lambda each: each.fitness * seal.sign).candidate()
+    return Collected([found], [], 0, 1, settings=seal.settings, is_chosen=True)
+
+
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
     """The union of the peers' entries and outboxes. Their folders are left exactly as they are."""
     with Folders(run, folders) as source:
@@ -171,7 +186,17 @@ def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
 
 
 def _candidate(entry: Described) -> Candidate:
-    return Candidate(entry.id, entry.structure, entry.fitness, b"", entry.metrics, tuple(entry.parents), entry.origin)
+    return Candidate(
+        entry.id,
+        entry.structure,
+        entry.fitness,
+        b"",
+        entry.metrics,
+        tuple(entry.parents),
+        entry.origin,
+        objectives=entry.objectives,
+        niche=entry.niche,
+    )
 
 
 def saved_records(database: Path, part: Literal["outbox", "lineage_bests"]) -> Iterator[Record]:

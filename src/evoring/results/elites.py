@@ -22,3 +22,8 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
         listed.append(views.Elite(*fields, *described))
     may_lack = seal.may_lack_leaders or seal.is_half_imported or seal.board.lacks_elites or len(read) < len(refs)
     return views.Elites(listed, len(seal.unread), not may_lack, resolution)
+
+
+def doubts_about(found: views.Elites) -> list[str]:
+    doubts = [] if found.complete else ["incomplete: results that belong in this list may be missing from it"]
+    return doubts + [f"{found.unreachable} of the peers could not be read"] * bool(found.unreachable)

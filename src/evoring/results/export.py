@@ -29,10 +29,10 @@ from evoring.model.export import (
     write_files,
     write_manifest,
 )
-from evoring.model.search import Run
+from evoring.model.search import ProblemSettings, Run
 from evoring.model.syncing import put_in_place
 from evoring.results.collect import Collected
-from evoring.results.history import inert
+from evoring.results.history import inert, trait_cells
 
 _METRIC_COLUMNS = 200
 _AVERAGE_AMONG = 1000
@@ -53,7 +53,9 @@ def weights_needed(run: Run, top: int) -> int:
     return max(top, _AVERAGE_AMONG) if run.is_pitch else top
 
 
-def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: Sequence[Reevaluated] = ()) -> Manifest:
+def write_export(
+    run: Run, collected: Collected, top: int, out: Path, ranking: Sequence[Reevaluated] = (), verify: bool = True
+) -> Manifest:
     if not collected.candidates:
         raise NotFound("; ".join(["the archive is empty, so there is nothing to export", *collected.notes]))
     out = out.resolve()
@@ -62,23 +64,26 @@ def write_export(run: Run, collected: Collected, top: int, out: Path, ranking: S
         with tempfile.TemporaryDirectory(dir=out.parent, prefix=".evoring-") as scratch:
             draft = Path(scratch, "export")
             draft.mkdir()
-            _write_table(draft / "archive.csv", collected.candidates)
+            _write_table(draft / "archive.csv", collected.candidates, run.problem)
             weighted = collected.candidates[: collected.with_weights]
             best = [write_candidate(draft, rank, each) for rank, each in enumerate(weighted[:top], 1)]
             to_average = Path(scratch, "candidates")
-            leaders = weighted[:_AVERAGE_AMONG] if run.is_pitch else []
+            leaders = weighted[:_AVERAGE_AMONG] if run.is_pitch and not collected.is_chosen else []
             last = leaders[-1].fitness if leaders else -math.inf
             behind = [each for each in collected.lineages if each.fitness < last]
             to_average.write_bytes(msgspec.json.encode(leaders + behind))
             entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
             sure = f"only the first {exact_to:,} are" if exact_to else "no rank is"
-            notes = collected.notes + [f"{sure} sure to be the true best"] * (exact_to < len(best))
+            notes = collected.notes + [f"{sure} sure to be the true best"] * (
+                exact_to < len(best) and not collected.is_chosen
+            )
             manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
             manifest.reevaluated = list(ranking)
             if ranking and (place := ranking[0].archived_rank - 1) < len(weighted):
                 write_files(draft / REEVALUATED, weighted[place])
             write_manifest(draft, manifest)
-            manifest = _inspect(run, draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
+            if verify:
+                manifest = _inspect(run, draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
             put_in_place(draft, out)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
@@ -106,7 +111,7 @@ def _inspect(run: Run, export: Path, to_average: Path, timeout_s: float) -> Mani
     return manifest
 
 
-def _write_table(path: Path, candidates: Sequence[Candidate]) -> None:
+def _write_table(path: Path, candidates: Sequence[Candidate], problem: ProblemSettings) -> None:
     counts = Counter(name for candidate in candidates for name in candidate.metrics)
     metrics = sorted(name for name, _ in counts.most_common(_METRIC_COLUMNS))
     with path.open("w", newline="", encoding="ascii") as file:
@@ -122,13 +127,23 @@ def _write_table(path: Path, candidates: Sequence[Candidate]) -> None:
                 "peer",
                 "time",
                 "code",
+                *(_inert(name)[1:-1] for name in trait_cells(candidates[0], problem.objectives)),
             ]
         )
         for rank, each in enumerate(candidates, 1):
             figures = (_inert(cell) if isinstance(cell, str) else cell for cell in map(each.metrics.get, metrics))
             origin = (each.origin.peer, each.origin.time, _inert(each.origin.code)) if each.origin else ("", "", "")
             table.writerow(
-                [rank, each.id, each.fitness, *figures, " ".join(each.parents), _inert(each.structure), *origin]
+                [
+                    rank,
+                    each.id,
+                    each.fitness,
+                    *figures,
+                    " ".join(each.parents),
+                    _inert(each.structure),
+                    *origin,
+                    *trait_cells(each, problem.objectives).values(),
+                ]
             )
 
 

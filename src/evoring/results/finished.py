@@ -101,6 +101,8 @@ class FinishedRing:
             list(found.parents),
             found.origin,
             holders,
+            objectives=found.objectives,
+            niche=found.niche,
         )
 
     def weights(self, id: str, local: bool = False) -> bytes:

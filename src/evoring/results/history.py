@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from evoring.model import causes
+from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.extras import require_pitch_extra
 from evoring.model.history import FAILURES, History, catalogue, order_of
@@ -34,6 +35,9 @@ COLUMNS = {
     "error": str,
     "structure": str,
     "metrics": str,
+    "objectives": str,
+    "niche": str,
+    "violation": float,
 }
 Writer = Callable[[History, Path], None]
 
@@ -80,6 +84,14 @@ def write_history(history: History, write: Writer, out: Path) -> None:
         raise InvalidInput(f"cannot write {out}: {error.strerror or error}") from None
 
 
+def trait_cells(result: Candidate | Evaluation, names: Iterable[str]) -> dict[str, object]:
+    """A column for each objective and for each index of the niche."""
+    cells: dict[str, object] = {
+        f"objectives.{name}": each for name, each in zip(names, result.objectives, strict=False)
+    }
+    return cells | {f"niche.{side}": index for side, index in enumerate(result.niche)}
+
+
 def inert(json: str) -> str:
     """JSON never begins as a formula does. A spreadsheet that splits at semicolons must find none inside it."""
     return json.replace(";", "\\u003b")
@@ -123,7 +135,9 @@ def _columns(batch: list[Evaluation], spell_json: Callable[[str], str]) -> dict[
     fields = {name: "structure_json" if name == "structure" else name for name in COLUMNS}
     columns = {name: list(map(attrgetter(field), batch)) for name, field in fields.items()}
     columns["parents"] = list(map(" ".join, columns["parents"]))
-    columns["structure"], columns["metrics"] = spelt(columns["structure"]), spelt(map(_encode, columns["metrics"]))
+    columns["structure"] = spelt(columns["structure"])
+    for name in ("metrics", "objectives", "niche"):
+        columns[name] = spelt(map(_encode, columns[name]))
     return columns
 
 

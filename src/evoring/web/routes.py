@@ -68,6 +68,8 @@ class Routes:
             "/metrics": {"GET": self._metrics},
             "/v1/best": {"GET": _plain(api.best)},
             "/v1/top": {"GET": self._top},
+            "/v1/front": {"GET": functools.partial(self._elites, api.front)},
+            "/v1/niches": {"GET": functools.partial(self._elites, api.niches)},
             "/v1/lineages": {"GET": self._lineages},
             "/v1/candidates": {"GET": self._page, "POST": self._submit},
             "/v1/candidates/*": {"GET": self._get},
@@ -131,6 +133,12 @@ class Routes:
     async def _top(self, request: web.BaseRequest) -> web.StreamResponse:
         k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
         return await self._listing(self._api.top(k, _flag(request, "partial")), rows=k)
+
+    async def _elites(
+        self, read: Callable[[bool], Awaitable[views.Elites]], request: web.BaseRequest
+    ) -> web.StreamResponse:
+        self._budget.charge(self._poll_price_s)
+        return await self._listing(read(_flag(request, "partial")), rows=self._run.archive.size)
 
     async def _lineages(self, request: web.BaseRequest) -> web.StreamResponse:
         k = _number("k", request.query.get("k", str(_DEFAULT_TOP_K)), 1, model_limits.TOP_K)
@@ -255,7 +263,7 @@ class Routes:
         return await under_a_revision(request, *self._api.revision(), lambda revision: call(revision=revision))
 
     async def _listing(
-        self, listing: Awaitable[views.Top | views.Page | views.Lineages], rows: int
+        self, listing: Awaitable[views.Top | views.Page | views.Lineages | views.Elites], rows: int
     ) -> web.StreamResponse:
         """Paid in advance for `rows`, or hundreds would be under way before the first was charged."""
         self._budget.charge(rows * limits.ROW_PRICE_S)

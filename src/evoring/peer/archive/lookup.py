@@ -14,7 +14,7 @@ import msgspec
 
 from evoring.model.candidate import Metrics, Origin
 from evoring.model.errors import NotFound, Unsure
-from evoring.model.record import Record
+from evoring.model.record import Record, Traits
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
@@ -56,6 +56,7 @@ class Summary(Message, frozen=True):
     parents: tuple[bytes, ...]
     origin: Origin | None
     record_bytes: int  # with the weights
+    traits: Traits | None = None
 
     @property
     def size_bytes(self) -> int:
@@ -338,4 +339,4 @@ def _cache(cache: dict[bytes, T], id: bytes, value: T, summary: Summary) -> None
 
 def _summary(record: Record) -> Summary:
     body = record.open()
-    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin, record.size)
+    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin, record.size, body.traits)

@@ -175,4 +175,5 @@ def _single(output: Evaluated, offset: int) -> Evaluated:
         seconds=output.seconds[one],
         metrics={0: output.metrics[offset]} if offset in output.metrics else {},
         kept={0: output.kept[offset]} if offset in output.kept else {},
+        traits={0: output.traits[offset]} if offset in output.traits else {},
     )

@@ -13,7 +13,7 @@ import msgspec
 from evoring.host.folder import GIVEN
 from evoring.model.candidate import Metrics, Result, Structure, structure_id
 from evoring.model.files import write_private
-from evoring.model.record import Record, seal
+from evoring.model.record import Record, Traits, seal
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
 from evoring.results.fork.intake import Intake
@@ -24,6 +24,7 @@ class Given(msgspec.Struct, frozen=True, omit_defaults=True):
     fitness: float | None = None  # None: it is to be evaluated
     metrics: Metrics = {}
     weights: bytes = b""
+    traits: Traits | None = None
 
 
 class Batch(msgspec.Struct, frozen=True):
@@ -67,7 +68,10 @@ async def _take(intake: Intake, name: str, share: list[Given], known: list[bytes
         intake.note_known([id])
         if given.fitness is not None:
             await intake.add(
-                seal(id, structure, (), Result(given.fitness, given.weights, given.metrics)), [(None, 0)], False, None
+                seal(id, structure, (), Result(given.fitness, given.weights, given.metrics), traits=given.traits),
+                [(None, 0)],
+                False,
+                None,
             )
         elif isinstance(record := await intake.evaluate(id, structure, reserved=True), Record):
             await intake.add(record, [(None, 0)], False, None)
