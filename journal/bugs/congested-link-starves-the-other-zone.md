@@ -58,4 +58,15 @@ With today's d of 2 s the bound is 13% of R. The known issue's test has 35%, whe
 | First copies in the next 20 s | About 3 MB. Two of the four peers sent theirs to two remote holders, as the role of first copy passed from one to the other |
 | Leaders, entries and further copies in that time | About 1.9 MB, since a peer yields only to its own late first copy |
 
-The likely fix is to keep to one remote holder while the link is congested, and to have the whole zone yield to any peer's late copy. Neither is built.
+### Tried and failed
+
+Commit `e5f3933b` kept to one remote holder while the link is congested, and held leaders back for the first 12 s. These are the greatest ages in seconds, simulated, with one run each and results of 100 KB.
+
+| Design | 0.35 MB/s | 0.45 | 0.5 | 0.52 | 0.55 |
+|---|---|---|---|---|---|
+| As it is | 20 | 15 | 16 | 13 | 12 |
+| That commit | 19 | 15 | 15 | 13 | 11 |
+| The same, but a quick payload ends the pause | 20 | 16 | 16 | 12 | 12 |
+
+On slightly older code it had seemed to bring 26 s down to 19, and 19 to 14. But unrelated changes moved the figures about as much, so it was removed.
+At 0.5 MB/s, half of the new results, the age is now over 15 s too, and `test_shared_link.py` fails for it. The trace suggests that the 2 s before the congestion shows must shrink. That was not tried.
