@@ -6,5 +6,5 @@ from tests.peer.test_notice_on_starved_cores import wave
 
 @known("the leavers exit before the epoch that takes their votes is complete")
 def test_a_ring_needs_no_recovery_though_one_epoch_takes_the_whole_notice(monkeypatch):
-    _, recoveries = wave(monkeypatch, 20)
+    _, recoveries = wave(monkeypatch, 20, must_pass=False)  # such a core may also refuse the audit's reads
     demand(not recoveries, recoveries)

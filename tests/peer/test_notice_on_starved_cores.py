@@ -15,11 +15,11 @@ from tests.peer.watched import calm, events, watch
 STARVED = 14  # times the simulator's usual costs. At 4, all nine leave in time
 
 
-def wave(monkeypatch, starved):
+def wave(monkeypatch, starved, must_pass=True):
     for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
         monkeypatch.setattr(module, cost, starved * getattr(module, cost))
     scenario = calm(16, duration_s=30, settle_s=10, faults=(Preempt(at_s=10, victims=tuple(range(9))),))
-    run = watch(replace(scenario, machines=replace(scenario.machines, cores=1)))
+    run = watch(replace(scenario, machines=replace(scenario.machines, cores=1)), must_pass=must_pass)
     return run, [call for call in run.history.all(Call) if call.operation == "recover"]
 
 

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from evoring.peer.archive.repair import Repair
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.context import Context
+from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Leaving, Member
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.members import Wish
@@ -61,7 +62,8 @@ class Wishes:
             if (member := ctx.config.by_id.get(ctx.me)) is None:
                 if is_seated():  # under a later id, which the ring may be waiting for
                     return False
-                if await self._coordinator.ask() and ctx.config.is_former(ctx.me):
+                is_spare = members.mine.wish == Wish.GO and ctx.me not in peerset.unpack(ctx.config.previous_voters)
+                if (is_spare or await self._coordinator.ask()) and ctx.config.is_former(ctx.me):
                     return is_going or members.mine.wish == Wish.GO
             else:
                 if (wish := self._wish(member)) != members.mine.wish:
