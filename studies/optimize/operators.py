@@ -5,7 +5,6 @@ Results arrive late, as they do from several evaluators. Prints the mean log10 o
 
 import math
 import statistics
-from collections import deque
 from concurrent.futures import ProcessPoolExecutor
 from random import Random
 from typing import Any
@@ -37,20 +36,21 @@ def search(
 ) -> Candidate:
     rng = Random(seed)
     islands = Islands(msgspec.structs.replace(ISLANDS, **settings), sign, rng)
-    queue: deque[tuple[int, Record, tuple[Record, ...]]] = deque()
+    queue: dict[bytes, tuple[int, bytes, tuple[Record, ...]]] = {}
     seen: dict[bytes, Candidate] = {}
-    while len(seen) < evaluations or queue:
-        if len(queue) == under_way or len(seen) == evaluations:
-            islands.add_result(*queue.popleft())
+    while len(seen) < evaluations:
+        if len(queue) == min(under_way, evaluations - len(seen)):
+            island, structure, parents = queue.pop(id := next(iter(queue)))
+            origin = Origin(0, 0, "", parents[0].lineage if parents else id.hex())
+            record = seal(id, structure, (), problem.evaluate(msgspec.json.decode(structure), ()), origin)
+            seen[id] = record.candidate()
+            islands.add_result(island, record, parents)
             continue
         (island,) = islands.next_islands(1)
         parents = () if islands.lacks_founders(island) else islands.parents(island, 1)[0]
         bred = problem.breed([seen[each.id] for each in parents], rng) if parents else problem.random(rng)
         if (id := structure_id(bred)) not in seen:
-            structure, origin = msgspec.json.encode(bred), Origin(0, 0, "", parents[0].lineage if parents else id.hex())
-            record = seal(id, structure, (), problem.evaluate(msgspec.json.decode(structure), ()), origin)
-            seen[id] = record.candidate()
-            queue.append((island, record, parents))
+            queue.setdefault(id, (island, msgspec.json.encode(bred), parents))
     return max(seen.values(), key=lambda each: sign * each.fitness)
 
 

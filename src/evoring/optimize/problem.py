@@ -1,8 +1,11 @@
 """A function and a space as a problem that a ring can search."""
 
+import math
 import os
 import pkgutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from numbers import Real
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -11,11 +14,14 @@ from msgspec.structs import replace
 
 from evoring.evaluate import sharing, trial
 from evoring.evaluate.devices import SLOT
-from evoring.model.candidate import Candidate, Result, Structure
+from evoring.evaluate.protocol import TRIALS
+from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
+from evoring.optimize.blackboard import Blackboard
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.mutations import Mutations
+from evoring.optimize.portfolio import AXES, Portfolio
 from evoring.optimize.space import Space
 from evoring.optimize.surrogate import Array
 from evoring.optimize.tradeoffs import TradeOffs, losses_of
@@ -23,6 +29,7 @@ from evoring.optimize.tradeoffs import TradeOffs, losses_of
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead
 SLOTS = 4096
+CONTINUOUS_LEVELS = 1000  # of an integer, which CMA-ES then moves as a float
 LEAST_STANDINGS = 10
 REMEMBERED_POINTS, REMEMBERED_NUMBERS = 2048, 1_000_000
 
@@ -37,6 +44,15 @@ class FunctionProblem:
         self._encoding = Encoding(_named(space))
         self._operators = TradeOffs(self._encoding.axes)
         self._signs: tuple[float, ...] = ()
+        self._sign = -1.0
+        self._blackboard: Blackboard | None = None
+        lengths = {axis.used_if.axis for axis in self._encoding.axes if axis.used_if}
+        self._continuous = np.array(
+            [
+                axis.ordered and at not in lengths and not 0 < axis.levels < CONTINUOUS_LEVELS
+                for at, axis in enumerate(self._encoding.axes)
+            ]
+        )
         self._points: dict[str, bytes] = {}  # of recent parents, by id
         self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
@@ -44,7 +60,10 @@ class FunctionProblem:
         self.identity = {"version": str(version), **self._encoding.description}
 
     def use_settings(self, settings: ProblemSettings) -> None:
-        self._signs = settings.signs
+        self._signs, self._sign = settings.signs, settings.sign
+        is_plain = not (settings.objectives or settings.niches)
+        if is_plain and self._continuous.sum() in AXES and (root := os.environ.get(TRIALS)):
+            self._blackboard = Blackboard(Path(root, f"portfolio-{structure_id([os.uname(), self.identity]).hex()}"))
 
     @np.errstate(all="ignore")  # the caller may have made an underflow an error
     def random(self, rng: Random) -> Structure:
@@ -62,10 +81,33 @@ class FunctionProblem:
         is_early = max(len(members), self._children[slot]) < EARLY_MEMBERS
         self._children[slot] = self._children[slot] + 1 if is_early else EARLY_MEMBERS
         operator = self._operators.choose if is_early and rng.random() < MODEL_SHARE else self._operators.breed
-        child = operator(points, losses, np.random.default_rng(rng.getrandbits(64)))
-        return self._encoding.decode(child.tolist())
+        generator = np.random.default_rng(rng.getrandbits(64))
+
+        def propose(portfolio: Portfolio) -> Structure | None:
+            portfolio.workers = max(portfolio.workers, slot + 1)
+            return portfolio.propose(points, losses, self._continuous, self._encoding.decode, generator)
+
+        is_ranked = losses[0] == self._loss(members[0]) < losses[-1]
+        if self._blackboard and is_ranked and (structure := self._blackboard.use(propose)) is not None:
+            return structure
+        return self._encoding.decode(operator(points, losses, generator).tolist())
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
+        result = None
+        try:
+            return (result := self._call(structure))
+        finally:
+            if self._blackboard:
+                self._blackboard.post(structure_id(structure), self._loss(result) if result else math.inf)
+
+    def _loss(self, result: Result | Candidate) -> float:
+        """A result has not been checked yet."""
+        fitness, violation = result.fitness, result.violation
+        if isinstance(fitness, float | int) and abs(fitness) < 1e300 and isinstance(violation, Real) and not violation:
+            return -self._sign * float(fitness)
+        return math.inf
+
+    def _call(self, structure: Structure) -> Result:
         self._encoding.encode(structure)  # a client may submit anything
         if not (objects := self._encoding.mutable_objects(structure)):
             return result_of(self._function(self._encoding.value(structure)))
@@ -106,6 +148,10 @@ class FunctionProblem:
 
 def result_of(outcome: Any) -> Result:
     """A loss is often an array or a tensor of no dimensions."""
+    if isinstance(outcome, Coroutine):
+        from evoring.optimize import coroutines  # asyncio would cost every other worker memory
+
+        outcome = coroutines.run(outcome)
     result = outcome if isinstance(outcome, Result) else Result(outcome)
     fitness: Any = result.fitness
     return replace(result, fitness=fitness.item()) if getattr(fitness, "ndim", None) == 0 else result
