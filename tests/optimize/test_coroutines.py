@@ -4,6 +4,7 @@ import asyncio
 
 import evoring
 from evoring import Float, FunctionProblem
+from evoring.optimize import coroutines
 
 
 def test_a_caller_that_runs_a_loop_can_search_an_async_function(tmp_path):
@@ -29,3 +30,5 @@ def test_evaluations_share_a_loop_but_no_task():
     problem = FunctionProblem(loss, Float(0, 1))
     assert [problem.evaluate(0.5, ()).fitness for _ in range(3)] == [1, 1, 1]
     assert len(loops) == 1
+    loops.pop().close()
+    coroutines._event_loop.cache_clear()

@@ -1,0 +1,57 @@
+# CMA-ES beside differential evolution
+
+## The problem
+
+On the BBOB suite, the [island's operators](operators.md) lost to plain CMA-ES by up to a thousand times on five functions: sharp ridges, plateaus and rugged valleys. With 1,000 evaluations in 10 dimensions
+they also lost to CMA-ES with a quadratic model. An island keeps only its winners, and so cannot learn from the steps that failed.
+
+Figures are the share of COCO's 51 targets that was reached, in percent, over the 24 functions. All tuning was in one process, on instances 101 to 103. A function that happens to be solved
+moves a single instance by 3 points, so small differences below mean nothing.
+
+## The strategy
+
+The library `cmaes` adapts the distribution. We chose it over pycma, whose model asks for results one at a time, because its whole state is a few arrays. We added a model, since plain CMA-ES is far behind the island at first.
+
+| CMA-ES alone, 10 dimensions, 1,000 evaluations; each row includes those above | |
+|---|---|
+| Plain | 18 |
+| A kernel model ranks the rest of a generation, once Kendall's tau is 0.85 | 23 |
+| A threshold of 0.65, a smaller first step, and a model of the points as they were evaluated | 38 |
+| Points beyond a bound are clipped and ranked lower, and no longer reflected | 42 |
+| Orthogonal steps; generations half as large again; a Matérn kernel without its quadratic part | 48 |
+
+By themselves the last three gave 45, 43 and 43. Reflection was a mistake: a mean that has crossed a bound sees the valley mirrored, and the rotated ellipsoid was then mostly not solved.
+
+## Who gets the next child
+
+| Both together, one worker | 10 dimensions, 1,000 | 40 dimensions, 10,000 |
+|---|---|---|
+| The island alone | 30 | |
+| Shares by each operator's recent gains in the best | 29 | |
+| A fixed 85% for CMA-ES | 37 | |
+| By gains, but the first run gets more while its model saves evaluations | 40 | 24 |
+| And 60% for a run that would catch up before the search has doubled | | 25 |
+
+**Credit for gains alone does not work.** CMA-ES starts behind, so it gains nothing, gets the least share, and stays behind. An island that has collapsed also keeps finding tiny improvements, which look large beside its own spread.
+Giving the model the island's members to start with did not help (38 against 40).
+
+## Many workers
+
+We nearly shipped a version that was tuned with one worker. With 16 results under way it was far worse than no CMA-ES, since a generation then takes a whole round of the workers.
+
+| 10 dimensions, 16 workers, one instance | 300 | 1,000 | 3,000 |
+|---|---|---|---|
+| The island alone | 15 | 27 | 44 |
+| As tuned for one worker | 10 | 17 | 29 |
+| The model takes a further step for each late result, up to 16, with larger generations | 14 | 24 | 38 |
+| One for every two, up to 8 | 11 | 25 | 42 |
+| One for every four, up to 4 | 11 | 23 | 50 |
+
+We kept the last, and CMA-ES now waits for 96 results for each worker, and 10 for each axis. So small and wide searches are as before.
+
+## Where the state lives
+
+`breed` had no state, and sees no losers. We did not build two other designs. A state in each worker would learn from a share of the results only. A log that every worker replays would fit each model once for each worker.
+So the workers of a machine share two files, which are a cache. A worker that finds them locked breeds from the island, so a stopped worker stops nobody.
+
+Each machine therefore runs its own CMA-ES. When other machines find the bests, its share falls to 15%. A ring of many narrow machines gains less from it than one wide machine.
