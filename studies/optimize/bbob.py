@@ -9,7 +9,7 @@ import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
-from typing import Literal
+from typing import Any, Literal
 from unittest import mock
 
 import cyclopts
@@ -48,10 +48,11 @@ def _shares(name: Optimiser, function: int, instance: int, axes: int, budget: in
     """After a tenth of the budget, and after all of it."""
     import ioh
 
-    problem, errors = ioh.get_problem(function, instance, axes), list[float]()
+    problem: Any = ioh.get_problem(function, instance, axes)
+    errors: list[float] = []
 
     def error(point: Sequence[float]) -> float:
-        errors.append(problem(list(point)) - problem.optimum.y)
+        errors.append(problem([*point]) - problem.optimum.y)
         if len(errors) == budget or errors[-1] <= TARGETS[-1]:
             raise _Ended
         return errors[-1]
