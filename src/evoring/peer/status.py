@@ -261,6 +261,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         )
         yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
     yield from signs.outliers
+    yield from _large_weights(node)
     if forgetting := list(node.progress.flagged(Flag.FORGETS_IDS)):
         message = "Older ids are forgotten or not looked up, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
@@ -288,6 +289,19 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
         yield from zone_status.obstacles(node.ctx)
+
+
+def _large_weights(node: Node) -> Iterator[views.Obstacle]:
+    lighter = "keep smaller weights, or train each for longer."
+    if peers := list(node.progress.flagged(Flag.SLOW_LINK) & node.ctx.members.up):
+        message = "Evaluators idle, since the links or the holders' disks take weights more slowly than they are made."
+        yield views.Obstacle("slow_link", message, peers, f"Use faster links, {lighter}")
+    if peers := list(node.progress.flagged(Flag.SLOW_DISK) & node.ctx.members.up):
+        message = "Evaluators idle, since their disks sync weights more slowly than they are made."
+        yield views.Obstacle("slow_disk", message, peers, f"Use faster disks, {lighter}")
+    if peers := list(node.progress.flagged(Flag.LOST_WEIGHTS)):
+        message = "Some results have left their islands, since no peer in reach had their weights."
+        yield views.Obstacle("lost_weights", message, peers, "Check the disks. The `weights_lost` events name them.")
 
 
 def _lost_entries(node: Node) -> Iterator[views.Obstacle]:

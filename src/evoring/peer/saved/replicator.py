@@ -135,6 +135,11 @@ class Replicator:
         return self._saved_batches < self._batches
 
     @property
+    def lacks_room(self) -> bool:
+        """The link had room for one more evaluation at most, when last asked."""
+        return self._last_room[1] <= 1
+
+    @property
     def keeps_up(self) -> bool:
         """Whether more work may be begun."""
         return now() - self._saved_at < UNSAVED_S

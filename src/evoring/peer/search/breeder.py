@@ -78,7 +78,7 @@ class Breeder:
         self._outcomes = Outcomes(
             ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration
         )
-        self._weights = Weights(ctx, evaluator, state, replicator.holders, self._take)
+        self.weights = Weights(ctx, evaluator, state, replicator.holders, self._take, self._held_back_share)
         self._paused = self._is_running = False
         self._counted = 0  # evaluations, when outputs were last taken
         replicator.on_room = wake.set
@@ -135,6 +135,10 @@ class Breeder:
         """Of the children that are being bred."""
         return [each for job, (order, _) in self._breeding.jobs.items() for each in order.parents[job - order.job]]
 
+    def _held_back_share(self) -> float:
+        is_held_back = self._replicator.lacks_room or self._migration.is_behind or self.weights.waiting
+        return max(0.0, 1 - self.begun / self.slots) if is_held_back and self.slots and self.has_room() else 0.0
+
     def has_room(self) -> bool:
         return len(self._evaluating) < self._allowance_for_children()
 
@@ -154,11 +158,11 @@ class Breeder:
             await self._suspects.blame(self._state.inherited[0])
         self._ctx.spawn(self._feed_when_woken())
         self._ctx.spawn(self._heed_saving())
-        self._ctx.spawn(self._weights.run())
+        self._ctx.spawn(self.weights.run())
         self._is_running, self._counted = True, self._state.evaluations
         self.feed()
         while True:
-            self._take(self._weights.synced(await self._evaluator.outputs()))
+            self._take(self.weights.synced(await self._evaluator.outputs()))
 
     def _take(self, outputs: list[Output]) -> None:
         if self.takes_results:
@@ -218,7 +222,7 @@ class Breeder:
     def _withdraw_children(self) -> None:
         self._send(self._order_evaluations(0))
         self._on_granted(self._claimant.collect(at_once=True), room=0)
-        self._weights.withdraw()
+        self.weights.withdraw()
 
     def pause(self) -> None:
         """Begin nothing more, but keep the waiting children for the next incarnation."""
@@ -236,7 +240,7 @@ class Breeder:
         state, failures, pace, allowance = self._state, self.failures, self._pace, self._allowance_for_children()
         self._on_granted(self._claimant.collect(), allowance - len(self._evaluating))
         breeding, held = len(self._breeding.jobs), self._evaluator.held_failures()
-        held += min(len(self._weights.waiting), self.slots)
+        held += min(len(self.weights.waiting), self.slots)
         under_way = breeding + self._claimed
         copyable = under_way + self._replicator.room(state.made + under_way)
         if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
@@ -270,7 +274,7 @@ class Breeder:
 
     def _send(self, orders: list[Job]) -> None:
         self._claimant.send()
-        self._weights.submit(orders)
+        self.weights.submit(orders)
 
     async def _feed_when_woken(self) -> None:
         while True:

@@ -9,6 +9,7 @@ A result leaves the outbox only when every member says that it lacks the bytes (
 
 import asyncio
 import contextlib
+import enum
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
@@ -20,13 +21,24 @@ from evoring.peer.copies.priority import Priority
 from evoring.peer.copies.stock import likely_sources
 from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluated, Failed, Held, Job, Output, Parents
 from evoring.peer.ports import DiskError, Evaluator
+from evoring.peer.search.pace import AHEAD_JOBS
 from evoring.peer.search.state import State
 from evoring.peer.waiting import now
 
 LOOK_EVERY_S = 1.0
 PATIENCE_S = 15.0  # with peers that may have the bytes of this peer's own work
+LIMITING_SHARE = 0.15  # of the evaluators' time
+LOOKS_AVERAGED = 20
 SYNC_TRIES = 120
 NOT_SYNCED = "this machine's disk did not take the result's weights"
+
+
+class Limit(enum.IntEnum):
+    """What keeps evaluators idle."""
+
+    NONE = 0
+    LINK = 1  # or the holders' disks
+    DISK = 2
 
 
 class Weights:
@@ -37,8 +49,13 @@ class Weights:
         state: State,
         holders: Callable[[], list[int]],
         on_outputs: Callable[[list[Output]], None],
+        held_back_share: Callable[[], float],
     ) -> None:
-        """`holders()` have copies of the islands. `on_outputs` gets those that were held back."""
+        """`holders()` have copies of the islands. `on_outputs` gets those that were held back.
+
+        `held_back_share()` is the share of the evaluators that the copies keep idle.
+        """
+        self.given_up = 0  # results of this peer whose bytes it could not get back
         self.waiting: dict[int, Job] = {}  # orders, by their first job
         self._ctx = ctx
         self._bundles = ctx.bundles
@@ -47,7 +64,15 @@ class Weights:
         self._holders = holders
         self._on_outputs = on_outputs
         self._last_held: asyncio.Task[None] | None = None
+        self._held_back_share = held_back_share
+        self._syncing = 0
+        self._idle_shares = dict.fromkeys((Limit.LINK, Limit.DISK), 0.0)  # lately
         self._mending: set[bytes] = set()
+
+    @property
+    def limit(self) -> Limit:
+        limit, share = max(self._idle_shares.items(), key=lambda each: each[1])
+        return limit if share > LIMITING_SHARE else Limit.NONE
 
     def submit(self, orders: list[Job]) -> None:
         if self._bundles.in_use.is_set():
@@ -82,6 +107,9 @@ class Weights:
                 if not self._bundles.has(bundle.name) and bundle.name not in self._mending:
                     self._mending.add(bundle.name)
                     self._ctx.spawn(self._mend(record, bundle))
+            syncing_share = min(max(self._syncing - AHEAD_JOBS, 0) / max(self._evaluator.slots, 1), 1.0)
+            for limit, share in ((Limit.LINK, self._held_back_share()), (Limit.DISK, syncing_share)):
+                self._idle_shares[limit] += (share - self._idle_shares[limit]) / LOOKS_AVERAGED
             await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
 
     async def _pass_on(self, output: Output, before: asyncio.Task[None] | None) -> None:
@@ -89,8 +117,10 @@ class Weights:
         with self._bundles.holding([bundle := record.bundle if record else None]):
             if record and bundle:
                 self._state.outbox.expect(record)
+                self._syncing += 1
                 if not await self._sync(bundle):
                     output = Failed(output.job, NOT_SYNCED, "", 0.0, began=False)
+                self._syncing -= 1
             if before:
                 await before
             self._state.note_spooled(bundle)
@@ -153,6 +183,7 @@ class Weights:
             if got == Got.LOST or (got < Got.UNWANTED and now() - began > PATIENCE_S):
                 state.give_up(record, for_good=got == Got.LOST)
                 if not is_reported:
+                    self.given_up += 1
                     self._ctx.log("weights_lost", id=record.id.hex(), bundle=bundle.name.hex())
                 is_reported = True
                 self._on_outputs([])

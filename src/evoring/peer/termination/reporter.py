@@ -148,6 +148,8 @@ class ProgressReporter:
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
             lost_evaluations=self._reporter.lost_evaluations,
             pruned=state.pruned,
+            limit=breeder.weights.limit,
+            given_up=breeder.weights.given_up,
             lacks=self._watchdog.lacks,
             reported=ctx.ring_time(),
             done_under=-1 if ctx.me in self._register.awaited else ctx.config.rules_version,

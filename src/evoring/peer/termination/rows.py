@@ -58,6 +58,8 @@ class Row(Message, frozen=True, gc=False):
     doubts_its_segment: bool = False
     entries_at_risk: int = 0  # whose known copies are in one zone
     lineages: tuple[int, ...] = ()  # digests of those that head its islands
+    limit: int = 0  # for this and the next, see `search.weights`
+    given_up: int = 0
 
     @property
     def totals(self) -> Totals:

@@ -15,6 +15,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Totals
 from evoring.peer.rpc.calls import Message
+from evoring.peer.search.weights import Limit
 from evoring.peer.termination.rows import LOST, Row
 
 
@@ -59,6 +60,9 @@ class Flag(enum.IntEnum):
     HAS_LAST_COUNTS = 21
     UNHEARD = 22  # it is up, but its row does not change
     DOUBTS_ITS_SEGMENT = 23
+    SLOW_LINK = 32
+    SLOW_DISK = 33
+    LOST_WEIGHTS = 34
 
 
 LACKS = (Flag.NO_ACTIVITY, Flag.NO_WORK, Flag.NO_COPIES, Flag.NO_DELIVERIES)
@@ -151,6 +155,10 @@ def flagged(ctx: Context, rows: Iterable[Row], flag: Flag) -> PeerSet:
             rows = current(ctx, [row for row in rows if row.waits])
         case Flag.DOUBTS_ITS_SEGMENT:
             rows = current(ctx, [row for row in rows if row.doubts_its_segment])
+        case Flag.SLOW_LINK | Flag.SLOW_DISK:
+            rows = [row for row in rows if row.limit == (Limit.LINK if flag == Flag.SLOW_LINK else Limit.DISK)]
+        case Flag.LOST_WEIGHTS:
+            rows = [row for row in rows if row.given_up]
         case Flag.FORGETS_IDS:
             rows = [row for row in rows if row.forgets_ids]
         case Flag.STUCK:
