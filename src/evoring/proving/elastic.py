@@ -30,7 +30,8 @@ def generate_elastic(
     if rng.random() < FORK_SHARE:
         fork = ForkSettings(peers=rng.randint(1, 4), fitness=rng.choice(("same", "declared", "undeclared")))
         kept = tuple(fault for fault in scenario.faults if not _needs_a_run(fault))  # the import comes first
-        scenario = replace(scenario, fork=fork, workload=replace(scenario.workload, noise=0.0), faults=kept)
+        workload = replace(scenario.workload, noise=0.0, bundle_bytes=0)  # an old run is only its databases
+        scenario = replace(scenario, fork=fork, workload=workload, faults=kept)
     return replace(scenario, name=f"elastic-{seed}")
 
 

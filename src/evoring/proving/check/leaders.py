@@ -29,6 +29,7 @@ from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Call, Evaluation, Holdings, Inherited, Listing
 
 BEHIND_S = 5.0
+BUNDLE_S = 15.0
 NEWS_S = 1.0  # for others to hear that a leader has its copies
 ENTRY_BYTES = 400  # at most, besides its weights
 LEAST_ENTRY_BYTES = 4096  # what the smallest entry counts for
@@ -256,6 +257,9 @@ class Truth:
             before = self._that_fit(call, results, [time for time in sizes if time < shrunk[0]])
             owed = max(owed, before[: max(had, default=0)], key=len)
         lost = self.best_lost(call) if len(owed) > call.exact_to else -inf
+        if facts.setup.bundle_bytes:  # no list is exact below a result whose bundle is still being copied
+            latest = (each for each in facts.history.all(Evaluation) if call.begin - BUNDLE_S < each.end < call.end)
+            lost = max([lost, *(facts.score(each) for each in latest if each.fitness is not None)])
         return min(sum(score > max(lost, self._old_floor) for score in owed), self.size)
 
     def _that_fit(self, call: Call, results: list[Evaluation], times: list[float]) -> list[float]:

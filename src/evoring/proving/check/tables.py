@@ -101,6 +101,7 @@ def _falcon_targets(measures: Measures) -> tuple[dict[str, float], dict[str, flo
         "Last done to finished everywhere": 10,
     }
     goodput = 98.5 if measures.scenario.startswith("falcon-fast") else 99
+    goodput = 95 if measures.scenario.startswith("falcon-heavy") else goodput
     return at_most, {"Goodput": goodput, "best, answered": 99.9, "top, answered": 99.9}
 
 

@@ -10,7 +10,7 @@ import msgspec
 
 from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.samples import Samples
-from evoring.model.errors import EvoringError, Unsure
+from evoring.model.errors import EvoringError
 from evoring.peer.api import PeerApi
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership.members import Members
@@ -219,10 +219,10 @@ class Process:
         assert self._api is not None
         node = self._api.member
         record = await node.lookup.fetch_found(key := bytes.fromhex(id), await node.lookup.find(key))
-        async with at_hand(node.ctx, record):
-            if record.bundle and not await node.ctx.bundles.port.verify(record.bundle):
-                raise Unsure("the bundle is damaged")
-        return record.open().weights
+        while True:
+            async with at_hand(node.ctx, record):
+                if not record.bundle or await node.ctx.bundles.port.verify(record.bundle):
+                    return record.open().weights
 
     async def _serve(
         self, method: Callable[..., Any], arguments: tuple[Any, ...], answer: asyncio.Future[object]

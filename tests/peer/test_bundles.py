@@ -1,0 +1,185 @@
+"""Large weights are copied, repaired and collected with the records that name them (P1, P2, P4, P8)."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.copies.bundles import Fetcher, Got
+from evoring.peer.copies.stock import at_hand
+from evoring.peer.search.weights import Weights
+from evoring.proving.faults import PowerLoss
+from evoring.proving.generate import generate
+from evoring.proving.sim import bundles
+from evoring.proving.work_shapes import FIRST_BUNDLED_SEED
+from evoring.proving.workload import Shape, submission
+from tests.peer.test_configure import follow
+from tests.peer.test_narrow_uplinks import narrow
+from tests.peer.watched import calm, events, evolving, watch
+
+MB = 1_000_000
+
+
+def heavy(peers=4, size=10 * MB, cost_s=2.0, duration_s=20, **changes):
+    islands, archive = IslandSettings(count=1, population=3), ArchiveSettings(size=3, disk_mb=100 * size / MB)
+    shape = Shape(cost_s=cost_s, fill_cost_s=cost_s, members=3, weights_bytes=40, bundle_bytes=size)
+    return calm(peers, islands, archive, workload=shape, warm_up=0, duration_s=duration_s, settle_s=5, **changes)
+
+
+async def rest(machines, after_s):
+    await asyncio.sleep(after_s)
+    for node in evolving(machines).values():
+        node.breeder.pause()
+    await asyncio.sleep(6)
+    return evolving(machines)
+
+
+async def obstacles(machine):
+    return {each.kind for each in (await machine.request("status", None)).obstacles}
+
+
+def test_random_scenarios_with_bundles_pass():
+    drawn = (generate(FIRST_BUNDLED_SEED + each, 3, 5) for each in range(40))
+    for scenario in [each for each in drawn if each.workload.bundle_bytes][:3]:
+        assert watch(scenario).passed
+
+
+def test_the_checker_catches_a_holder_that_confirms_islands_without_their_bundles(monkeypatch):
+    async def pretend(*_):
+        return Got.HERE
+
+    monkeypatch.setattr(Fetcher, "obtain_all", pretend)
+    assert "bundles that it lacks" in watch(heavy(duration_s=8), must_pass=False).failure
+
+
+def test_the_checker_catches_bundles_that_are_never_deleted(monkeypatch):
+    monkeypatch.setattr(bundles.Bundles, "discard", lambda *_: None)
+    assert "unnamed bundles" in watch(heavy(), must_pass=False).failure
+
+
+def test_the_checker_catches_a_peer_that_gives_up_what_its_holders_have(monkeypatch):
+    scenario = heavy(duration_s=45, faults=(PowerLoss(at_s=10, for_s=1, victims=(0,), disk="empty"),))
+    assert not events(watch(scenario), "weights_lost")
+
+    async def give_up(self, record, bundle):
+        await asyncio.sleep(25)
+        self._ctx.log("weights_lost", id=record.id.hex(), bundle=bundle.name.hex())
+
+    monkeypatch.setattr(Weights, "_mend", give_up)
+    monkeypatch.setattr(bundles.Bundles, "discard", lambda *_: None)
+    assert "had its bundle" in watch(scenario, must_pass=False).failure
+
+
+def test_a_submit_is_acknowledged_only_once_three_disks_have_its_bytes():
+    async def script(stage, machines):
+        await rest(machines, 0)
+        answer = await machines[0].request("submit", submission(1))
+        nodes = evolving(machines)
+        names = [nodes[peer].archive.bundles[bytes.fromhex(answer.id)].name for peer in answer.holders]
+        return [machines[peer].medium.files.is_whole(name) for peer, name in zip(answer.holders, names, strict=True)]
+
+    assert follow(heavy(5, size=1000 * MB, duration_s=120), script)[1] == [True] * 3
+
+
+@pytest.mark.parametrize("has_vanished", [True, False])
+def test_files_that_come_to_harm_under_intact_rows_are_fetched_again(has_vanished):
+    async def script(stage, machines):
+        await rest(machines, 10)
+        await asyncio.sleep(6)
+        files = machines[0].medium.files
+        stage.harmed.update(names := list(files))
+        if has_vanished:
+            files.clear()
+        else:
+            for file in files.values():
+                file.is_damaged = True
+            machines[0].take_down("kill")
+            machines[0].launch([machines[1].address], "intact")
+            while 0 not in evolving(machines):
+                await asyncio.sleep(0.01)
+            evolving(machines)[0].breeder.pause()
+        await asyncio.sleep(25)
+        named = {each.name for each in evolving(machines)[0]._named_bundles() if each}
+        return [files.is_whole(name) for name in named.intersection(names) - evolving(machines)[0].state.borrowed]
+
+    run, are_whole = follow(heavy(duration_s=55), script)
+    assert len(are_whole) > 6 and all(are_whole) and not events(run, "weights_lost")
+
+
+def test_a_search_goes_on_and_says_so_when_every_copy_of_its_weights_is_gone():
+    async def script(stage, machines):
+        await asyncio.sleep(11)
+        for machine in machines:
+            stage.harmed.update(machine.medium.files)
+            machine.medium.files.clear()
+        before = evolving(machines)[0].state.evaluations
+        await asyncio.sleep(20)
+        return evolving(machines)[0].state.evaluations - before, await obstacles(machines[0])
+
+    run, (made, kinds) = follow(heavy(duration_s=35), script)
+    assert made >= 7 and "lost_weights" in kinds and events(run, "finished")
+
+
+def test_no_peer_is_sent_a_bundle_twice_and_a_migrant_is_only_a_name(monkeypatch):
+    arrived, fetch, bare = Counter(), bundles.Bundles.fetch, set()
+
+    async def counted(self, bundle, address, progress):
+        return await fetch(self, bundle, address, lambda n: (arrived.update({(self, bundle): n}), progress(n)))
+
+    def look(stage, machines):
+        for node in evolving(machines).values():
+            bare.update(name for name in node.state.borrowed if (node.ctx.bundles.port, name) not in fetched())
+
+    def fetched():
+        return {(port, bundle.name) for port, bundle in arrived}
+
+    monkeypatch.setattr(bundles.Bundles, "fetch", counted)
+    monkeypatch.setattr(bundles.Bundles, "discard", lambda *_: None)
+    watch(heavy(8), look, must_pass=False)
+    assert set(arrived.values()) == {10 * MB} and bare
+
+
+def test_a_download_outlasts_its_first_source():
+    async def script(stage, machines):
+        nodes = await rest(machines, 8)
+        record, asker = next(
+            (record, node)
+            for record in nodes[0].state.owed().values()
+            for node in nodes.values()
+            if not node.ctx.bundles.has(record.bundle.name)
+        )
+        narrow(machines, 0.25)
+
+        async def download():
+            async with at_hand(asker.ctx, record):
+                return stage.now()
+
+        began, task = stage.now(), machines[asker.ctx.me].processes[0].loop.create_task(download())
+        await asyncio.sleep(25)
+        (source,) = [id for id, node in nodes.items() if node.ctx.bundles.lender._loans]
+        machines[source].take_down("power_loss")
+        await asyncio.sleep(30)
+        return task.result() - began
+
+    assert 40 <= follow(heavy(8, duration_s=75), script)[1] < 50
+
+
+@pytest.mark.parametrize("kind", ["slow_link", "slow_disk"])
+def test_status_names_what_keeps_evaluators_idle_until_it_is_faster(monkeypatch, kind):
+    async def script(stage, machines):
+        seen = []
+        for mb_s in (4, 400):
+            narrow(machines, mb_s if kind == "slow_link" else 400)
+            monkeypatch.setattr(
+                bundles, "DISK_BYTES_PER_S", MB * (mb_s / 8 if (kind, mb_s) == ("slow_disk", 4) else 400)
+            )
+            await asyncio.sleep(50)
+            seen.append(await obstacles(machines[0]) & {"slow_link", "slow_disk"})
+        return seen
+
+    scenario = heavy(3, duration_s=105)
+    workload = replace(scenario.workload, trend=100.0, rediscover_share=0.0)
+    scenario = replace(scenario, workload=workload, ring=replace(scenario.ring, evaluators=2))
+    assert follow(scenario, script)[1] == [{kind}, set()]
