@@ -122,34 +122,48 @@ def test_a_search_goes_on_and_says_so_when_every_copy_of_its_weights_is_gone():
     assert made >= 7 and "lost_weights" in kinds and events(run, "finished")
 
 
-def test_no_peer_is_sent_a_bundle_twice_and_a_migrant_is_only_a_name(monkeypatch):
-    arrived, fetch, bare = Counter(), bundles.Bundles.fetch, set()
+def test_no_peer_is_sent_a_bundle_twice(monkeypatch):
+    arrived, fetch = Counter(), bundles.Bundles.fetch
 
     async def counted(self, bundle, address, progress):
         return await fetch(self, bundle, address, lambda n: (arrived.update({(self, bundle): n}), progress(n)))
 
-    def look(stage, machines):
-        for node in evolving(machines).values():
-            bare.update(name for name in node.state.borrowed if (node.ctx.bundles.port, name) not in fetched())
-
-    def fetched():
-        return {(port, bundle.name) for port, bundle in arrived}
-
     monkeypatch.setattr(bundles.Bundles, "fetch", counted)
-    monkeypatch.setattr(bundles.Bundles, "discard", lambda *_: None)
-    watch(heavy(8), look, must_pass=False)
-    assert set(arrived.values()) == {10 * MB} and bare
+    watch(heavy(8))
+    assert set(arrived.values()) == {10 * MB}
 
 
-def test_a_download_outlasts_its_first_source():
+def a_member_and_a_peer_without_it(nodes):
+    records = nodes[0].state.owed().values()
+    return next(
+        (each, node) for each in records for node in nodes.values() if not node.ctx.bundles.has(each.bundle.name)
+    )
+
+
+def test_a_migrant_costs_nothing_until_it_is_chosen():
     async def script(stage, machines):
-        nodes = await rest(machines, 8)
-        record, asker = next(
-            (record, node)
-            for record in nodes[0].state.owed().values()
-            for node in nodes.values()
-            if not node.ctx.bundles.has(record.bundle.name)
-        )
+        record, taker = a_member_and_a_peer_without_it(await rest(machines, 8))
+
+        def holders():
+            return {id for id, node in evolving(machines).items() if node.ctx.bundles.has(record.bundle.name)}
+
+        before = holders()
+        for member in taker.state.islands.members(0):
+            taker.state.islands.drop(member)
+        taker.state.add_migrant(record)
+        await asyncio.sleep(6)
+        assert holders() == before and record.ref in taker.replicator.committed.records
+        taker.state.islands.lacks_founders = lambda island: False
+        machines[taker.ctx.me].processes[0].loop.call_soon(taker.breeder.resume)
+        await asyncio.sleep(1)
+        assert holders() == before | {taker.ctx.me}
+
+    follow(heavy(8, duration_s=25), script)
+
+
+def test_a_slow_download_outlasts_its_first_source():
+    async def script(stage, machines):
+        record, asker = a_member_and_a_peer_without_it(nodes := await rest(machines, 8))
         narrow(machines, 0.25)
 
         async def download():
@@ -158,23 +172,27 @@ def test_a_download_outlasts_its_first_source():
 
         began, task = stage.now(), machines[asker.ctx.me].processes[0].loop.create_task(download())
         await asyncio.sleep(25)
-        (source,) = [id for id, node in nodes.items() if node.ctx.bundles.lender._loans]
+        (source,) = [id for id, node in nodes.items() if node.ctx.bundles.lender.serves(asker.ctx.me)]
         machines[source].take_down("power_loss")
-        await asyncio.sleep(30)
+        narrow(machines, 100)
+        await asyncio.sleep(10)
         return task.result() - began
 
-    assert 40 <= follow(heavy(8, duration_s=75), script)[1] < 50
+    assert 25 < follow(heavy(8, duration_s=52), script)[1] < 32
 
 
 @pytest.mark.parametrize("kind", ["slow_link", "slow_disk"])
 def test_status_names_what_keeps_evaluators_idle_until_it_is_faster(monkeypatch, kind):
+    seen, adopt = [], bundles.Bundles.adopt
+
+    async def adopt_slowly(self, bundle):
+        await asyncio.sleep(15 * (kind == "slow_disk" and not seen))
+        return await adopt(self, bundle)
+
     async def script(stage, machines):
-        seen = []
+        monkeypatch.setattr(bundles.Bundles, "adopt", adopt_slowly)
         for mb_s in (4, 400):
             narrow(machines, mb_s if kind == "slow_link" else 400)
-            monkeypatch.setattr(
-                bundles, "DISK_BYTES_PER_S", MB * (mb_s / 8 if (kind, mb_s) == ("slow_disk", 4) else 400)
-            )
             await asyncio.sleep(50)
             seen.append(await obstacles(machines[0]) & {"slow_link", "slow_disk"})
         return seen

@@ -3,15 +3,14 @@
 from random import Random
 from types import SimpleNamespace
 
-from evoring.model.search import IslandSettings
 from evoring.peer.orders import Failed
 from evoring.peer.ports import History
 from evoring.peer.search.state import State
+from tests.peer.watched import context
 
 
 def process(session, *versions):
-    ctx = SimpleNamespace(
-        run=SimpleNamespace(islands=IslandSettings()),
+    ctx = context(
         members=SimpleNamespace(mine=SimpleNamespace(incarnation=session)),
         sign=1.0,
         rng=Random(session),

@@ -1,5 +1,7 @@
 """Simulated rings that a test can look into while they run."""
 
+import asyncio
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -7,6 +9,7 @@ from msgspec.structs import replace
 
 from evoring.model.elites import Elites
 from evoring.model.search import Search
+from evoring.peer.ports import Bundles
 from evoring.proving.history import Event
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate, world
@@ -15,6 +18,7 @@ from evoring.proving.sim.machine import Machine
 
 def context(**parts):
     """Stands in for that of a peer with one objective."""
+    parts.setdefault("bundles", SimpleNamespace(in_use=asyncio.Event(), has=Bundles().has, holding=nullcontext))
     return SimpleNamespace(**{"run": Search(), "elites": Elites(()), "has_elites": False, **parts})
 
 
