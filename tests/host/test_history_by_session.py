@@ -11,17 +11,16 @@ from evoring.host.history.folder import find, sizes
 from evoring.host.history.log import HistoryLog
 from evoring.model.gaps import Count
 from evoring.model.history import DESCENT, History, Store
-from evoring.model.search import IslandSettings
 from evoring.peer.orders import Evaluate, Failed
 from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.peer.search.state import State
+from tests.peer.watched import context
 
 
 class Process:
     def __init__(self, log, session, *versions):
         self.log, self.session = log, session
-        ctx = SimpleNamespace(
-            run=SimpleNamespace(islands=IslandSettings()),
+        ctx = context(
             members=SimpleNamespace(mine=SimpleNamespace(incarnation=session)),
             sign=1.0,
             rng=Random(session),

@@ -10,7 +10,7 @@ from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.copies.bundles import Fetcher, Got
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.search.weights import Weights
-from evoring.proving.faults import PowerLoss
+from evoring.proving.faults import Partition, Pause, PowerLoss, Stop, Twin
 from evoring.proving.generate import generate
 from evoring.proving.sim import bundles
 from evoring.proving.work_shapes import FIRST_BUNDLED_SEED
@@ -126,7 +126,8 @@ def test_no_peer_is_sent_a_bundle_twice(monkeypatch):
     arrived, fetch = Counter(), bundles.Bundles.fetch
 
     async def counted(self, bundle, address, progress):
-        return await fetch(self, bundle, address, lambda n: (arrived.update({(self, bundle): n}), progress(n)))
+        counts = arrived if self._stage.now() < 25 else Counter()  # the audit's downloads come later
+        return await fetch(self, bundle, address, lambda n: (counts.update({(self, bundle): n}), progress(n)))
 
     monkeypatch.setattr(bundles.Bundles, "fetch", counted)
     watch(heavy(8))
@@ -163,7 +164,7 @@ def test_a_migrant_costs_nothing_until_it_is_chosen():
 
 def test_a_slow_download_outlasts_its_first_source():
     async def script(stage, machines):
-        record, asker = a_member_and_a_peer_without_it(nodes := await rest(machines, 8))
+        record, asker = a_member_and_a_peer_without_it(await rest(machines, 8))
         narrow(machines, 0.25)
 
         async def download():
@@ -172,7 +173,7 @@ def test_a_slow_download_outlasts_its_first_source():
 
         began, task = stage.now(), machines[asker.ctx.me].processes[0].loop.create_task(download())
         await asyncio.sleep(25)
-        (source,) = [id for id, node in nodes.items() if node.ctx.bundles.lender.serves(asker.ctx.me)]
+        source = asker.ctx.bundles._wants[record.bundle.name].sources[0]
         machines[source].take_down("power_loss")
         narrow(machines, 100)
         await asyncio.sleep(10)
@@ -201,3 +202,29 @@ def test_status_names_what_keeps_evaluators_idle_until_it_is_faster(monkeypatch,
     workload = replace(scenario.workload, trend=100.0, rediscover_share=0.0)
     scenario = replace(scenario, workload=workload, ring=replace(scenario.ring, evaluators=2))
     assert follow(scenario, script)[1] == [{kind}, set()]
+
+
+def test_a_replaced_process_hands_over_the_bytes_of_what_it_made_while_cut_off():
+    faults = (
+        Partition(at_s=4, for_s=20, victims=(0,)),
+        Pause(at_s=23, for_s=20, victims=(0,)),
+        Twin(at_s=25, victims=(0,)),
+        Stop(at_s=26),
+    )
+    run = watch(heavy(size=100 * MB, cost_s=4.0, duration_s=70, faults=faults))
+    assert events(run, "replaced") and not events(run, "weights_lost")
+
+
+def test_a_holder_gets_back_the_bundles_of_a_peer_that_is_down():
+    async def script(stage, machines):
+        nodes = await rest(machines, 10)
+        machines[0].take_down("power_loss")
+        await asyncio.sleep(15)
+        names = [each.name for each in nodes[1].snapshots.of(0)[0].head.bundles]
+        stage.harmed.update(files := machines[1].medium.files)
+        files.clear()
+        await asyncio.sleep(15)
+        return list(map(files.is_whole, names))
+
+    are_whole = follow(heavy(duration_s=50), script)[1]
+    assert are_whole and all(are_whole)

@@ -40,6 +40,8 @@ from evoring.peer.waiting import now
 
 OFFERS_WITHIN_S = 4.0
 NEW_ENTRIES_S = 10.0
+FAIR_SHARE = 0.25  # of this peer's link
+LEAST_BYTES_PER_S = 1e6
 AUDIT_S = 300.0
 RING_START_S = 15.0
 BEHIND_S = 15.0  # unless it is offered again: the sender may be gone
@@ -156,7 +158,13 @@ class Repair(Keeper[Span, Version]):
     def _unable(self, key: Span) -> set[int]:
         """On a full core every copy takes long, and more of them would not help."""
         new = {} if self._ctx.health.is_crowded else self._new_since.get(key, {})
-        return super()._unable(key) | {peer for peer, since in new.items() if now() - since > SLOW_JOB_S}
+        return super()._unable(key) | {peer for peer, since in new.items() if now() - since > self._patience_s(key)}
+
+    def _patience_s(self, span: Span) -> float:
+        """Stand-ins for one that is fetching bundles at a fair pace would only take the link from it."""
+        bundles, segment = self._archive.bundles, self._archive.segments.get(span)
+        size_bytes = sum(each.size for id, each in bundles.items() if segment and id in segment.entries)
+        return SLOW_JOB_S + size_bytes / max(FAIR_SHARE * self._ctx.bundles.lender.bytes_per_s, LEAST_BYTES_PER_S)
 
     async def _look(self) -> None:
         await super()._look()

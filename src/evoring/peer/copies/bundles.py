@@ -126,7 +126,7 @@ class Fetcher:
         return want.got.result()
 
     async def obtain_all(self, bundles: Collection[Bundle], source: int, priority: Priority) -> Got:
-        """A few at a time. It gives up once the source or this disk has failed."""
+        """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring."""
         lacking, worst = iter([each for each in bundles if not self.has(each.name)]), Got.HERE
 
         async def work() -> None:

@@ -18,6 +18,7 @@ from evoring.peer.context import Context
 from evoring.peer.copies import hand_over
 from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.history import HistoryCopies
+from evoring.peer.copies.lending import Borrow, Return
 from evoring.peer.copies.offers import Offers
 from evoring.peer.copies.records import first_that_fit
 from evoring.peer.copies.transfer import Blob, Pull, Received, Transfer, Wanted
@@ -86,7 +87,7 @@ class Courier:
     async def _wait(self, must_exit: asyncio.Event) -> None:
         seen, ends = set[object](), now() + PATIENCE_S
         while self._left() and now() < ends:
-            progress = len(self._left()), len(self._pulls)
+            progress = len(self._left()), len(self._pulls), self._ctx.bundles.lender.lent_bytes
             if must_exit.is_set():
                 ends = min(ends, now() + HURRIED_S)
             elif progress not in seen:
@@ -115,7 +116,7 @@ class Courier:
             await until_readable(part.load)
         owners = sorted({self._id, *self._snapshots.manifests})
         self._states = {(owner, each.version): each for owner in owners for each in self._held(owner)}
-        ctx.rpc.open_only(GetManifest, ListSegment, Pull, Received)
+        ctx.rpc.open_only(GetManifest, ListSegment, Pull, Received, Borrow, Return)
         for keeper in (self._repair, self._history, self._own, self._others):
             ctx.spawn(keeper.run())
         for copy in self._states:

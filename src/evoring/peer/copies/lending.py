@@ -61,6 +61,7 @@ class _Loan:
 class Lender:
     def __init__(self, rpc: Rpc, has: Callable[[bytes], bool]) -> None:
         self.priority_of_copy: Callable[[int], Priority] = lambda holder: Priority.LATE_COPIES  # of the own islands
+        self.lent_bytes = 0
         self._rpc = rpc
         self._has = has
         self._loans: dict[int, _Loan] = {}
@@ -118,4 +119,5 @@ class Lender:
         more_bytes = max(0, arrived_bytes - self._loans[number].arrived_bytes) if number in self._loans else 0
         kept = 0.5 ** (busy_s / HALF_LIFE_S)
         self._carried_bytes, self._busy_s = kept * self._carried_bytes + more_bytes, kept * self._busy_s + busy_s
+        self.lent_bytes += more_bytes
         self._rpc.sent_bytes["repair"] += more_bytes

@@ -15,6 +15,8 @@ from typing import Literal
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.copies.bundles import Got
+from evoring.peer.copies.priority import Priority
 from evoring.peer.copies.records import intact_records
 from evoring.peer.copies.transfer import Blob, Transfer
 from evoring.peer.membership.failure_detector import FailureDetector
@@ -144,6 +146,9 @@ class Restart:
                 if not self._state.vector.includes(version):
                     await self._merge_copy(holder, version)
                     self._report()
+            # The holder may then drop that version, so its bundles must have come too.
+            if await self._ctx.bundles.obtain_all(self._state.owed(), holder, Priority.FURTHER_COPIES) >= Got.UNREACHED:
+                return False
         return version is None or self._state.vector.includes(version)
 
     def _report(self) -> None:

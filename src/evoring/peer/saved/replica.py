@@ -114,7 +114,17 @@ class SavedStateReplica(PassedOn):
     async def run(self) -> None:
         self._ctx.spawn(self._clear_unfinished())
         self._ctx.spawn(self._snapshots.scrub())
+        self._ctx.spawn(self._mend_bundles())
         await super().run()
+
+    async def _mend_bundles(self) -> None:
+        """The others believe that this peer has them, and an owner that is down offers nothing new."""
+        await self._ctx.bundles.in_use.wait()
+        while True:
+            await asyncio.sleep(self._ctx.tick_in(STALE_S))
+            for owner in sorted(self._snapshots.manifests.keys() - {self._ctx.me}):
+                for manifest in self._snapshots.of(owner):
+                    await self._ctx.bundles.obtain_all(manifest.head.bundles, self._ctx.me, Priority.FURTHER_COPIES)
 
     async def _look(self) -> None:
         await super()._look()
