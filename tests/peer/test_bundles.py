@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.copies.bundles import Fetcher, Got
+from evoring.peer.copies.bundles import RESERVE_BYTES, Fetcher, Got
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.search.weights import Weights
 from evoring.proving.faults import Partition, Pause, PowerLoss, Stop, Twin
@@ -228,3 +228,24 @@ def test_a_holder_gets_back_the_bundles_of_a_peer_that_is_down():
 
     are_whole = follow(heavy(duration_s=50), script)[1]
     assert are_whole and all(are_whole)
+
+
+def test_fetches_that_begin_together_leave_the_database_its_room(monkeypatch):
+    free, least = {}, []
+
+    async def free_bytes(self):
+        return free[self._socket.peer]() if self._socket.peer in free else 2**60
+
+    async def script(stage, machines):
+        await rest(machines, 10)
+        stage.harmed.update(files := machines[0].medium.files)
+        files.clear()
+        free[0] = lambda: RESERVE_BYTES + 25 * MB - sum(file.size for file in files.values())
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            least.append(free[0]())
+        free.clear()
+
+    monkeypatch.setattr(bundles.Bundles, "free_bytes", free_bytes)
+    follow(heavy(duration_s=30), script)
+    assert min(least) == RESERVE_BYTES + 5 * MB

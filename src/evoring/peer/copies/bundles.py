@@ -32,6 +32,7 @@ LINGER_S = 2.0  # a caller that asks again within this time finds its fetch stil
 STALLED_S = 10.0
 SYNC_BYTES_PER_S = 5e6  # the least that is expected of a disk that checks a partial bundle, or syncs a whole one
 QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
+COURIER_S = 30.0
 FETCHES = 6  # at once, not counting less urgent ones
 RESERVE_BYTES = 16_000_000  # left to the database, which must commit before any bundle can go
 
@@ -56,6 +57,7 @@ class _Want:
     asked_at: float = 0.0
     sources: list[int] = field(default_factory=list)
     has_begun: bool = False
+    has_room: bool = False
 
     @property
     def is_abandoned(self) -> bool:
@@ -78,6 +80,8 @@ class Fetcher:
         self._spawn = tasks.create_task
         self._numbers = itertools.count(session)
         self._wants: dict[bytes, _Want] = {}
+        self._couriers: dict[str, float] = {}  # by address: when each last offered a state. No poll finds them
+        self._taking_room = asyncio.Lock()
         self._held: Counter[bytes] = Counter()
 
     @property
@@ -129,13 +133,19 @@ class Fetcher:
         """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring."""
         lacking, worst = iter([each for each in bundles if not self.has(each.name)]), Got.HERE
 
+        def note_the_source() -> bool:
+            if isinstance(source, Stranger):
+                self._couriers[source.address] = now()
+            return True
+
         async def work() -> None:
             nonlocal worst
             while worst < Got.UNREACHED and (bundle := next(lacking, None)):
-                got = await self.obtain(bundle, [source], priority)
+                got = await self.obtain(bundle, [source], priority, note_the_source)
                 worst = max(worst, got)
 
         if not self.has_all(bundles):
+            note_the_source()
             await asyncio.wait([self._spawn(work()) for _ in range(FETCHES // 3)])
         return worst
 
@@ -163,9 +173,7 @@ class Fetcher:
 
     async def _try_the_sources(self, want: _Want) -> Got:
         name, got, who_has = want.bundle.name, Got.LOST if self.who_has else Got.ABSENT, self.who_has
-        short_bytes = want.bundle.size + RESERVE_BYTES - await self.port.free_bytes()
-        if short_bytes > 0 and short_bytes > (await self.port.names()).get(name, 0):
-            raise DiskError(f"the disk is too full for weights of {want.bundle.size:,} bytes")
+        await self._take_room(want)
         while not self.has(name):
             if want.is_abandoned:
                 return Got.UNWANTED
@@ -176,11 +184,24 @@ class Fetcher:
                 got = Got.UNREACHED if turn is None else got
             elif who_has:
                 (found, have_all_answered), who_has = await who_has(name), None
-                want.sources += found
+                want.sources += found + [
+                    Stranger(at) for at, time in self._couriers.items() if now() - time < COURIER_S
+                ]
                 got = max(got, Got.LOST if have_all_answered else Got.ABSENT)
             else:
                 return got
         return Got.HERE
+
+    async def _take_room(self, want: _Want) -> None:
+        """Beside what the other fetches have yet to write. Raises DiskError."""
+        async with self._taking_room:
+            bundles = [each.bundle for each in self._wants.values() if each.has_room or each is want]
+            needed_bytes = RESERVE_BYTES + sum(each.size for each in bundles)
+            if needed_bytes > await self.port.free_bytes():
+                written = await self.port.names()
+                if needed_bytes - sum(written.get(each.name, 0) for each in bundles) > await self.port.free_bytes():
+                    raise DiskError(f"the disk is too full for weights of {want.bundle.size:,} bytes")
+            want.has_room = True
 
     async def _borrow(self, want: _Want, source: int) -> Turn | None:
         """Fetches for as long as it has a turn. None if the source is silent, or nothing comes from it."""

@@ -295,6 +295,7 @@ class Replicator:
             self._committing = None
             for waiter in waiters:
                 resolve(waiter, saved)
+            self._hurry_the_bundles()
             if not saved:
                 await asyncio.sleep(COMMIT_WAIT_S)
 
@@ -422,6 +423,15 @@ class Replicator:
             self._refusing[holder] = None  # a leaver waits for all its copies, so it also replaces a silent holder
         del self._sending[holder]
         self._review_the_room()
+        if stored == Stored.YES:
+            self._hurry_the_bundles()
+
+    def _hurry_the_bundles(self) -> None:
+        """While evaluators wait for the link, it must not wait for a holder's turn."""
+        if self.lacks_room and self.committed and (bundles := set(self.committed.manifest.head.bundles)):
+            idle = (each for peer, each in self._confirmed.items() if peer not in self._sending)
+            if any(bundles.difference(each.manifest.head.bundles) for each in idle):
+                self.hurry.set()
 
     async def _offer_delta(self, holder: int, delta: Delta, note: Callable[[Stored], None]) -> Stored | None:
         ctx, size_bytes, once_within_s = self._ctx, sum(len(record.body) for record in delta.records), 0.0

@@ -1,0 +1,44 @@
+# Bundles in the protocols
+
+## The problem
+
+Weights were part of a record, and so of every island, message and row. At 16 MiB goodput was 60% and a peer took 2.3 GB. At 4 MiB each byte was sent four times, and on 100 Mbit/s links goodput was 3 to 7%.
+Large weights are now *bundles*: files that a record only names. This entry is about keeping the promises with the bytes, and not just the names.
+
+## Decisions
+
+Options without figures were judged on paper, and not built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where is the invariant? | In the three places that store a copy: `ArchiveStore.put`, a holder's save of a manifest, and the best. All call one `obtain` | In `Transfer.pull`. Small records also travel inside `Keep` and `Delta`, and migrants and `get` must not fetch bytes |
+| Which bundles does a copy of islands need? | Those that the owner lists in the manifest's head. The holder decodes no record, and the collector reads no row | All that its records name. Each migrant would then cost four transfers |
+| When does a restored peer get its bytes? | After its report, in the background, and parents first. Meanwhile its head lists them as `lacking`, which holders keep but need not get | Before the report: 8 members of 20 GB would idle it for 21 minutes at 1 Gbit/s. Only when chosen: new holders would never get them, and the copies would die out |
+| Who sets priorities? | The sender, whose link is the scarce one. It gives turns by deadline: the start of the wait plus a second for each rank. A turn is a lease, and can be taken back | Credit for each batch, as for small blobs, which puts the loop into every megabyte. Strict priority, which starves |
+| Timeouts | None by size. A fetch ends when no byte arrives, or nobody has asked for it for 2 s. A holder answers `Keep` with "coming", which puts off the hedge | Scaling the old timeouts. A hedge on a full link makes another copy, and so a fuller link |
+| Garbage | One look at all lists in memory, and the deletion in the same step of the loop. Whatever is between two lists is held | Counts of references, where one missed path leaks for ever or deletes too early |
+| Cost to small weights | A body that has a bundle ends with a Boolean, so one byte is tested. The collector sleeps until a bundle is seen | A field beside the body, which changes every row and message |
+
+## What the simulator found
+
+Its bundles have sizes and no bytes. The checker compares every folder with its database throughout a run. `tests/peer/test_bundles.py` shows that it catches a holder that confirms without bytes, a peer that never deletes, and one that gives up what its holders have.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| A sync that fails may fail the job | A disk that was full for 4 s cost a finished leader, and `top` called its ranks exact | It tries for 2 minutes, and the result counts as overdue meanwhile |
+| A holder that lacks a bundle of the version that it offers has lost it | It had only moved on, or adopted the state and deleted it. The receiver stored a copy without 13 bundles | The receiver asks whether the sender still holds that version |
+| The old best may go once the new one is in memory | The write failed, and after a kill the disk named a deleted file | It goes after the write |
+| An owner that has merged a version has it | A replaced process exited with the only bytes of what it had made while cut off | The owner confirms only once it has the bytes, and couriers count as sources |
+
+## Keeping a narrow link full
+
+Holders take turns, so each hears of a change every 3 s. Admission allows a backlog of 4 s, most of which was then spent waiting for a turn. Now a peer that admission holds back offers new bundles at once.
+Simulated: 4 peers of 8 evaluators, 2 s and 4.2 MB a result, 11.9 MB/s, two seeds.
+
+| | Link in use | Goodput | Oldest copy |
+|---|---|---|---|
+| Turns only | 74.7, 76.7% | 22.9, 28.9% | 11.3, 12.0 s |
+| At once (chosen) | 82.9, 83.9% | 26.8, 32.6% | 11.0, 12.0 s |
+| That, and `BACKLOG_S = 5` | 87.5, 88.0% | 28.3, 32.3% | 12.4, 11.1 s |
+
+The longer backlog gained little goodput, and would spend P2's margin in every search.
