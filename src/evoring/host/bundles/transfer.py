@@ -36,7 +36,12 @@ SENDERS = 32  # at once; a further receiver is turned away
 STALLED_S = 1.0
 STALLED_BYTES = 16 * 1024  # a connection that carries less in that time has stalled
 LOOK_S = 0.1
+QUEUE_S = 0.008  # that transfers may add to a round trip
+ROUND_TRIP_KEPT_S = 60.0
+FIRST_BYTES_PER_S = 3e6
+LEAST_SEGMENTS, MOST_WINDOW_BYTES = 8, 2**30
 
+_TCP_INFO = struct.Struct("=84xI60xI")  # tcpi_advmss and tcpi_min_rtt
 _PADDING = bytes(DATAGRAM_PAYLOAD_BYTES)  # the network repeats only what is larger than a datagram
 
 
@@ -73,6 +78,7 @@ class Carrier:
         self.network = network
         self.loop = asyncio.get_running_loop()
         self.awaited: dict[int, queue.SimpleQueue[Part]] = {}  # by ticket
+        self.round_trips: dict[str, tuple[int, float]] = {}  # by address: the least, and until when it is believed
         self.tickets = itertools.count(random.getrandbits(62))
         self._folder, self._has, self._doubt = folder, has, doubt
         self._senders = threading.Semaphore(SENDERS)
@@ -196,9 +202,27 @@ class Download:
         with connection:
             _make_blocking(connection, STALLED_S)
             asks, frames = _ciphers(key, _receive(connection, SALT_BYTES, lambda count: None))
+            self._limit_window(connection, FIRST_BYTES_PER_S)
             connection.sendall(_framed(asks, msgspec.msgpack.encode(Ask(self._name, self._offset))))
             while True:
-                yield _receive_frame(connection, frames, self.note)
+                began = time.monotonic()
+                frame = _receive_frame(connection, frames, self.note)
+                self._limit_window(connection, len(frame) / (time.monotonic() - began + 1e-6))
+                yield frame
+
+    def _limit_window(self, connection: socket.socket, bytes_per_s: float) -> None:
+        """TCP would fill the link's queue, in which every vote and probe then waits.
+
+        This window grows while the queue is shorter than QUEUE_S and a bare round trip, and shrinks while it is longer.
+        A connection that begins behind others never sees a bare round trip, so it goes by what those have seen.
+        """
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        (segment_bytes, least_us), now = _TCP_INFO.unpack(info), time.monotonic()
+        bare_us, until = self._carrier.round_trips.get(self._address, (0, 0.0))
+        if least_us < bare_us or now > until:
+            self._carrier.round_trips[self._address] = (bare_us := least_us), now + ROUND_TRIP_KEPT_S
+        window = max(LEAST_SEGMENTS * segment_bytes, int(bytes_per_s * (2 * bare_us / 1e6 + QUEUE_S)))
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, min(window, MOST_WINDOW_BYTES))
 
     def _by_message(self) -> bytes:
         carrier, ticket = self._carrier, next(self._carrier.tickets)
