@@ -63,6 +63,7 @@ PEER_PARTS = [
     "status",
     "peer",
     "submits",
+    "loans",
     "api",
 ]
 

@@ -13,7 +13,7 @@ from typing import Any, Self, TypeVar
 import msgspec
 
 from evoring.model import views
-from evoring.model.candidate import Structure, canonical, parse_id
+from evoring.model.candidate import Candidate, Structure, canonical, parse_id
 from evoring.model.errors import (
     Conflict,
     Deadly,
@@ -28,8 +28,11 @@ from evoring.model.errors import (
 from evoring.model.files import load_run
 from evoring.model.gaps import Count
 from evoring.model.history import History, Store
+from evoring.model.record import Bundle, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
+from evoring.system.bundles.copies import Copies
+from evoring.system.bundles.unread import candidate_of, save_files, save_weights
 from evoring.web.access import viewing_key
 from evoring.web.link import Dropped, Endpoint, Link, Request
 
@@ -227,7 +230,32 @@ class Client:
         return self._read(_candidate_path(id, "", local), views.Entry)
 
     def weights(self, id: str, local: bool = False) -> bytes:
-        return self._call(Request("GET", _candidate_path(id, "/weights", local)))
+        return self._call(Request("GET", _candidate_path(id, "/weights", local), is_slow=True))
+
+    def candidate(self, id: str, local: bool = False) -> Candidate:
+        """Its `weights` or its `files`, if they are large, are fetched when they are first asked for."""
+        encoded = self._call(Request("GET", _candidate_path(id, "/record", local)))
+        record = msgspec.msgpack.decode(encoded, type=Record)
+        return candidate_of(record, lambda bundle: self._copies_of(record, bundle))
+
+    def save_weights(self, id: str, path: str | os.PathLike[str]) -> None:
+        """To a file, without holding them in memory."""
+        save_weights(self.candidate(id), Path(path))
+
+    def save_files(self, id: str, path: str | os.PathLike[str]) -> None:
+        """To a new or empty folder."""
+        save_files(self.candidate(id), Path(path))
+
+    def _copies_of(self, record: Record, bundle: Bundle, query: str = "") -> Copies:
+        """Each chunk is a call of its own, so a download goes on at another peer if one fails."""
+        path = f"/v1/bundles/{bundle.name.hex()}?ref={record.ref.hex()}{query}"
+
+        def read(offset: int, size: int) -> bytes:
+            while not (part := self._call(Request("GET", f"{path}&offset={offset}&size={size}"))):
+                continue  # that peer is still fetching it
+            return part
+
+        return Copies(bundle, [read])
 
     def submit(self, structure: Structure) -> views.Acknowledged:
         """Waits for the evaluation, however long, while the peer shows that it is alive."""

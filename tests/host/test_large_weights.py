@@ -13,7 +13,7 @@ from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.protocol import DATA
 from evoring.evaluate.samples import Samples
-from evoring.evaluate.weights import INLINE_BYTES
+from evoring.model.limits import INLINE_BYTES
 from evoring.peer.orders import WITHDRAWN, Breed
 from evoring.system.bundles.format import DRAFT, PINNED, path_of
 from tests.host.support import a_run, on_uvloop, settings, until

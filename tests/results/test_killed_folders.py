@@ -16,7 +16,7 @@ from evoring.peer.membership.totals import Totals
 from evoring.peer.saved.manifest import Head, Session, Stamp, VersionVector
 from evoring.peer.storage import meta
 from evoring.results.backup.folder import Backup
-from evoring.results.held import weights_of
+from evoring.results.held import candidates_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.progress import progress_of
 from tests.peer.watched import calm, events, evolving, watch
@@ -58,7 +58,7 @@ def test_a_backup_has_the_outcomes_that_are_only_in_the_spool(tmp_path):
     test_backup.back_up(run, tmp_path)
     assert read(run, tmp_path).candidates == test_backup.read(run, tmp_path).candidates == ENTRIES
     assert Backup.open(tmp_path / "backup").seal.progress.totals == Totals(42, 3, 1)
-    assert list(weights_of([folder], [(BEST.id, BEST.fitness)])) == [BEST.weights]
+    assert [each.weights for each in candidates_of([folder], [(BEST.id, BEST.fitness)])] == [BEST.weights]
 
 
 def test_no_rank_is_exact_below_a_spooled_result_without_weights(tmp_path):

@@ -14,8 +14,8 @@ from evoring.cli.words import candidate
 from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.files import FILE_BYTES, read_text
-from evoring.model.syncing import sync_written
 from evoring.model.views import Lineages
+from evoring.system.bundles.unread import save_files, save_weights
 from evoring.system.terminal import print_json, say, warn
 
 
@@ -61,6 +61,7 @@ def get(
     /,
     *,
     weights: Path | None = None,
+    files: Path | None = None,
     local: bool = False,
     target: Target = ANY,
     json: Json = False,
@@ -72,6 +73,8 @@ def get(
         The candidate's id.
     weights
         Also save its weights to this file.
+    files
+        Also save its files to this new or empty folder.
     local
         Ask only the disk of the peer that answers.
     """
@@ -79,12 +82,9 @@ def get(
     with (target.connect if local else target.read)(run_file) as ring:
         entry = ring.get(id, local)
         if weights:
-            content = ring.weights(id, local)
-            try:
-                weights.write_bytes(content)
-                sync_written(weights)
-            except OSError as error:
-                raise InvalidInput(f"cannot write {weights}: {error.strerror}") from None
+            save_weights(ring.candidate(id, local), weights)
+        if files:
+            save_files(ring.candidate(id, local), files)
     print_json(entry) if json else say(candidate(entry))
 
 

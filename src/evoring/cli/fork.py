@@ -68,7 +68,7 @@ def fork(
         raise InvalidInput(f"--drop-peer takes a peer's id, not {min(drop_peer)}")
     refuse_existing(out)
     folders.refuse_half_an_import(old, folders_in)
-    run = _forked(old, settings, (old.peers or None) if peers is None else peers, folders_in)
+    run = _forked(old, settings, (old.peers or None) if peers is None else peers, folders_in, search)
     run = replace(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
     )
@@ -102,7 +102,7 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
     else:
         before = Backup.open(old).load_run() if is_backup(old) else RingFolder(old).load_run()
         count = len(folders.data_folders(old)) or local_peers(before) if peers is None else peers
-        run = _forked(before, load_search(file) if file else before, count, old)
+        run = _forked(before, load_search(file) if file else before, count, old, file)
     folders.check(run, old, new.path)
     say(describe(run, old))
     return run
@@ -124,8 +124,8 @@ def describe(run: Run, old: Path | None) -> str:
     )
 
 
-def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None) -> Run:
-    run = new_run(search, peers, old)
+def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None, file: Path | None) -> Run:
+    run = new_run(search, peers, old, file)
     rescore = not _is_known_to_score_alike(run, old) or bool(folders_in and _read_undeclared_files(old, folders_in))
     fork = Fork(
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init

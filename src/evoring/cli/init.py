@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from evoring.cli.reading import with_record_of_split
 from evoring.evaluate import snapshot
 from evoring.evaluate.updates import latest, operator_key
-from evoring.host.footprint import describe
+from evoring.host.footprint import describe, fitted, spell_bytes
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
-from evoring.model.files import load_run, load_search, refuse_existing, write_run
-from evoring.model.search import Run, Search
+from evoring.model.files import load_run, load_search, refuse_existing, settings_in, write_run
+from evoring.model.search import Run, Search, configured
 from evoring.system.terminal import say, warn
 
 
@@ -29,7 +29,7 @@ def init(search_file: Path, /, *, peers: int | None = None, out: Path = Path("ru
     """
     search = load_search(search_file)
     refuse_existing(out)
-    run = new_run(search, peers)
+    run = new_run(search, peers, file=search_file)
     write_new_run(run, out)
     size = f" of {peers} peers" if peers else ""
     say(f"Wrote {out}: run {run.run_id}{size}. Keep it private; `evoring client-file` makes one to hand out.")
@@ -49,8 +49,8 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
     say(f"Wrote {out}. It has the api_token and not the peers' secret.")
 
 
-def new_run(search: Search, peers: int | None, old: Run | None = None) -> Run:
-    """`old` is the run that it is a fork of."""
+def new_run(search: Search, peers: int | None, old: Run | None = None, file: Path | None = None) -> Run:
+    """`old` is the run that it is a fork of. What the search's `file` leaves open is fitted to large candidates."""
     from evoring.results.reference import with_reference
 
     search = replace(search, problem=with_record_of_split(search.problem, old))
@@ -60,7 +60,11 @@ def new_run(search: Search, peers: int | None, old: Run | None = None) -> Run:
             run = replace(run, operator=operator_key().public_key().public_bytes_raw().hex())
         except InvalidInput as error:
             warn(f"{error}. So `evoring update` cannot change this run's code")
-    return with_reference(run, say)
+    run = with_reference(run, say)
+    if changes := fitted(run, settings_in(file)) if file else {}:
+        settings = ", ".join(f"{name} = {value}" for name, value in changes.items())
+        say(f"For candidates of {spell_bytes(run.candidate_bytes)}, the defaults are {settings}.")
+    return configured(run, changes)
 
 
 def write_new_run(run: Run, path: Path) -> None:

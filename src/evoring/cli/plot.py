@@ -41,12 +41,13 @@ def plot(
     with stopped_source(run, target, data) as source:
         if source:
             history = list(source.seal.progress.samples)
-            best, weights = next(((c.fitness, c.weights) for c in from_seal(run, source, 1).candidates), (None, b""))
+            for first in from_seal(run, source, 1).candidates[:1]:
+                best, weights = first.fitness, first.weights if is_pitch else b""
     if not source:
         with target.connect(run_file, usual_wait_s=10.0) as client, contextlib.suppress(NotFound):
             history = client.ring(member=True).history
             found = client.best()
-            best, weights = found.fitness, client.weights(found.id)
+            best, weights = found.fitness, client.weights(found.id) if is_pitch else b""
     if history and best is not None:  # the last sample may be older than the last record
         history.append(replace(history[-1], best=best))
     panels = _pitch_panels(run, weights, log) if is_pitch and weights else []

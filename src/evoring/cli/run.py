@@ -17,7 +17,7 @@ from evoring.evaluate import workspace
 from evoring.evaluate.check import DIFFERS, Passes, Standing
 from evoring.evaluate.hashing import lacks_hashes
 from evoring.evaluate.memory import recall
-from evoring.host.footprint import describe
+from evoring.host.footprint import describe, fitted
 from evoring.launch import resume
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
@@ -26,7 +26,7 @@ from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.causes import almost_all_failed
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
-from evoring.model.files import load_run_as_written, write_run
+from evoring.model.files import load_run_as_written, settings_in, write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
@@ -88,10 +88,10 @@ def run(
             the_run = replace(the_run, peers=create_run(the_run, peers, {}).peers or local_peers(the_run))
             room_for(the_run, folder, list(range(the_run.peers)), evaluators)
             write_run(replace(load_run_as_written(folder.run_file), peers=the_run.peers), folder.run_file, update=True)
-        resume.refuse_changes(folder, the_run, search, peers)
+        resume.refuse_changes(folder, the_run, search and _as_fitted(search, search_file, the_run), peers)
     else:
         forked = old and fork.for_local_ring(search_file, old, folder, peers)
-        the_run = _create(folder, forked or search, peers, evaluators)
+        the_run = _create(folder, forked or search, search_file, peers, evaluators)
     remember(the_run, old, folder)
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
@@ -125,6 +125,15 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
         return _see_through(plan, the_run, None, keep_serving=False, changes=changes).stop
 
 
+def _as_fitted(search: Search, file: Path | None, run: Run) -> Search:
+    """The defaults that were fitted as the run began are no change to its search."""
+    for name, value in fitted(replace(run, islands=search.islands, archive=search.archive), settings_in(file)).items():
+        section, key = name.split(".")
+        if getattr(getattr(run, section), key) == value:
+            search = replace(search, **{section: replace(getattr(search, section), **{key: value})})
+    return search
+
+
 def _record_hashes(folder: RingFolder) -> None:
     """A run that has become noisy may have none. All its peers are here, so this machine's are the run's."""
     if lacks_hashes(run := folder.load_run()):
@@ -139,14 +148,14 @@ def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:
     return Plan(folder, run.run_id, folder.remaining(run), evaluators=evaluators, is_local=True)
 
 
-def _create(folder: RingFolder, search: Search | None, peers: int | None, evaluators: int) -> Run:
+def _create(folder: RingFolder, search: Search | None, file: Path | None, peers: int | None, evaluators: int) -> Run:
     if folder.memory.exists() or folder.all_whereabouts():
         raise InvalidInput(
             f"{folder.path} holds peers but not their {folder.run_file.name}; restore it or give a new --dir"
         )
     if peers is None:
         peers = local_peers(search) if search else BUILT_IN_PEERS
-    created = search if isinstance(search, Run) else new_run(search or BUILT_IN, peers)
+    created = search if isinstance(search, Run) else new_run(search or BUILT_IN, peers, file=file)
     room_for(created, folder, list(range(created.peers)), evaluators)  # refused before there is a run to resume
     folder.create()
     write_new_run(created, folder.run_file)

@@ -17,7 +17,7 @@ import msgspec
 
 from evoring.evaluate.seeding import Seeded
 from evoring.evaluate.traits import measured
-from evoring.evaluate.weights import INLINE_BYTES, is_here, job, pack, source_of, with_bundle
+from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, fitness_of, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
@@ -188,7 +188,7 @@ def sealed(id: bytes, structure: bytes, parents: Sequence[Parent], result: Check
     """For a result of `score`."""
     origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
     bundle, ids = None, tuple([parent.id for parent in parents])
-    if result.files or len(result.weights) > INLINE_BYTES:
+    if result.files or len(result.weights) > limits.INLINE_BYTES:
         bundle, result = pack(result), msgspec.structs.replace(result, weights=b"")
     if parents and parents[0].id == id:
         ids = tuple(map(bytes.fromhex, parents[0].candidate().parents))

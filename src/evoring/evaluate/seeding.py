@@ -32,7 +32,8 @@ class Seeded:
         self._seeds = [read_candidate(export, entry) for entry in entries]
         self._by_structure = {canonical(seed.structure): seed for seed in self._seeds}
         self._not_offered = self._seeds[::-1]
-        digest = hashlib.sha256("".join(entry.id + entry.weights_sha256 for entry in entries).encode()).hexdigest()
+        named = "".join(entry.id + entry.weights_sha256 + entry.files_sha256 for entry in entries)
+        digest = hashlib.sha256(named.encode()).hexdigest()
         if hasattr(problem, "rescore"):
             self.rescore = problem.rescore
         self.identity = {**getattr(problem, "identity", {}), IDENTITY_KEY: digest[:16]}

@@ -10,9 +10,9 @@ import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
-from msgspec.structs import astuple, force_setattr, replace
+from msgspec.structs import replace
 
 from evoring.evaluate import audit, protocol
 from evoring.model.candidate import Candidate, Result
@@ -20,8 +20,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.record import Bundle
 from evoring.system.bundles.format import BUNDLES, LOST, UNPACKED, BundleDamaged, open_any, require_room
 from evoring.system.bundles.packing import Source, pack_weights, read_weights, unpack
-
-INLINE_BYTES = 16 * 1024 * 1024  # larger weights become a bundle
+from evoring.system.bundles.unread import unread
 
 
 class Job:
@@ -58,36 +57,12 @@ class Job:
 job = Job()
 
 
-class _Unread(Candidate, frozen=True, dict=True):
-    """Its `weights` or its `files` are unset until they are asked for."""
-
-    def __getattr__(self, name: str) -> bytes | Path:
-        if name not in ("weights", "files"):
-            raise AttributeError(f"a Candidate has no attribute {name!r}")
-        bundle = self.__dict__["bundle"]
-        with _opened(bundle) as stream:
-            value = _unpacked(stream, bundle) if bundle.is_folder else read_weights(stream, bundle)
-        force_setattr(self, name, value)
-        return value
-
-    def __copy__(self) -> Candidate:
-        return Candidate(*(getattr(self, name) for name in self.__struct_fields__))
-
-    def __reduce__(self) -> str | tuple[Any, ...]:
-        return self.__copy__().__reduce__()
-
-    def __eq__(self, other: object) -> bool:
-        return self is other or (isinstance(other, Candidate) and self.id == other.id and self.__copy__() == other)
-
-    def __repr__(self) -> str:
-        return f"Candidate(id={self.id!r}, structure={self.structure!r}, fitness={self.fitness!r}, ...)"
-
-
 def with_bundle(candidate: Candidate, bundle: Bundle) -> Candidate:
-    unread = _Unread(*astuple(candidate))
-    unread.__dict__["bundle"] = bundle
-    vars(Candidate)["files" if bundle.is_folder else "weights"].__delete__(unread)
-    return unread
+    def load() -> bytes | Path:
+        with _opened(bundle) as stream:
+            return _unpacked(stream, bundle) if bundle.is_folder else read_weights(stream, bundle)
+
+    return unread(candidate, bundle, load)
 
 
 def source_of(files: object, weights: bytes) -> Source:

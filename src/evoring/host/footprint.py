@@ -4,13 +4,18 @@ The size of a candidate and of an evaluator come from a trial evaluation, made w
 studies/footprint.py compares these estimates with real rings.
 """
 
+import bisect
 import math
 import shutil
+from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from evoring.host.resources import allowed_memory
+from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
 from evoring.peer.archive.budget import Budget, expected_elites
@@ -24,9 +29,13 @@ BUFFERED_CANDIDATES = 30  # in messages, in the disk's queue and as parents
 LOGS_BYTES = 130e6  # the write-ahead log, the event log and the printed output, each at its limit
 SPOOL_BYTES = 67e6  # an evaluator's latest results, at their limit
 SPOOLED_CANDIDATES = 1000
+BUNDLES_IN_HAND = 6  # for each evaluator, as parents, copies of them and results; and as many for the check
 PAGE_SLACK = 1.1
 ELITE_BYTES = 2000  # in the index and the store
 NOTABLE_SHARE = 0.25
+ISLANDS_BYTES, ARCHIVE_BYTES = 1e9, 2e9  # on one peer, unless that would hold fewer than the next
+FEWEST_MEMBERS, FEWEST_ENTRIES = 4, 12  # on a peer, and in a segment
+SMALL_ISLAND = 8
 OPEN_RING_PEERS = 10  # for a run file that gives no count
 
 
@@ -40,19 +49,62 @@ class Need:
         return f"{spell_bytes(self.least)} to {spell_bytes(self.most)}"
 
 
+def fitted(run: Run, chosen: Collection[str]) -> dict[str, float]:
+    """Other defaults, by their dotted names, where candidates are large. What the user has `chosen` stays."""
+    size, islands, archive = run.candidate_bytes, run.islands, run.archive
+    if size <= limits.INLINE_BYTES:
+        return {}
+    changes: dict[str, float] = {}
+
+    def fit(name: str, default: float, fitting: int) -> float:
+        return default if name in chosen or fitting == default else changes.setdefault(name, fitting)
+
+    members = max(FEWEST_MEMBERS, int(ISLANDS_BYTES // size))
+    each = islands.population if "islands.population" in chosen else SMALL_ISLAND
+    count = fit("islands.count", islands.count, max(1, min(islands.count, members // each)))
+    fit("islands.population", islands.population, min(islands.population, max(FEWEST_MEMBERS, int(members // count))))
+    needed = max(ARCHIVE_BYTES, archive.copies * FEWEST_ENTRIES * size)
+    disk_mb = fit("archive.disk_mb", archive.disk_mb, math.ceil(max(archive.disk_mb, needed / 1e6)))
+
+    def crowds_out_submits(leaders: int) -> bool:
+        budget = Budget(replace(archive, size=leaders, disk_mb=disk_mb), _peers(run))
+        return budget.for_submits(size) < budget.segment_bytes / 3
+
+    fit("archive.size", archive.size, 1 + bisect.bisect(range(2, archive.size + 1), False, key=crowds_out_submits))
+    return changes
+
+
+def _record_bytes(run: Run) -> int:
+    return run.candidate_bytes if run.candidate_bytes <= limits.INLINE_BYTES else MEMBER_BYTES
+
+
+def _link_need(run: Run, evaluators: int) -> str:
+    """For a result that is kept and leads, as most do early in a search."""
+    others = _peers(run) - 1
+    bits = 8 * run.candidate_bytes * min(others, COPIES + run.archive.copies)
+    keeping_up = bits * evaluators / max(run.reference.seconds, 0.001)
+    return (
+        f"A kept result is sent up to {bits // 8 // run.candidate_bytes} times. With under {keeping_up / 1e6:,.0f} "
+        f"Mbit/s a peer, evaluation may wait for those copies. One copy takes over 15 s (P2) below "
+        f"{8 * run.candidate_bytes / 15e6:,.1f} Mbit/s, and a full archive's lost disk over 30 s (P1) below "
+        f"{8 * run.archive.disk_mb / run.archive.copies / 30:,.0f}."
+    )
+
+
 def disk_need(run: Run, evaluators: int) -> Need:
     islands = _members(run) * run.candidate_bytes
     copies, cached = (1 + min(count, _peers(run) - 1) for count in (COPIES, COPIES + CACHED_OWNERS))
     elites = _elites(run) * run.candidate_bytes * min(1, run.archive.copies / _peers(run))  # whatever the budget
     archive = 2 * max(1e6 * run.archive.disk_mb, elites)  # with its spare copies
-    spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * run.candidate_bytes)
+    spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * _record_bytes(run))
+    spools += BUNDLES_IN_HAND * (evaluators + 1) * (run.candidate_bytes - _record_bytes(run))
     history = 2e6 * run.history.disk_mb  # with its copies of others'
     most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES + history
     return Need(copies * islands, most, copies * _leaders(run) * run.candidate_bytes)
 
 
 def memory_need(run: Run, evaluators: int) -> Need:
-    each = run.candidate_bytes + MEMBER_BYTES
+    each = _record_bytes(run) + MEMBER_BYTES
     shared = 0 if run.problem.gpus else min(run.shared_bytes, run.evaluator_bytes)
     least = PEER_BYTES + shared + evaluators * (run.evaluator_bytes - shared) + _members(run) * each
     # A restart holds the islands twice over for a moment, and a peer keeps the leaders that it found.
@@ -95,7 +147,12 @@ def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:
     budgets = [("memory", memory_need(run, evaluators), memory, f"{source} {spell_bytes(memory)}")]
     used = 0
     with suppress(OSError):  # a disk that fails is the peer's to report
-        used = sum(file.stat().st_size for folder in folders for file in folder.glob("peer.db*"))
+        used = sum(
+            file.stat().st_size
+            for folder in folders
+            for name in ("peer.db*", "bundles/*")
+            for file in folder.glob(name)
+        )
         place = next(path for path in (folders[0], *folders[0].absolute().parents) if path.exists())
         free = shutil.disk_usage(place).free
         budgets.append(("disk", disk_need(run, evaluators), used + free, f"{place} has {spell_bytes(free)} free"))
@@ -131,6 +188,8 @@ def describe(run: Run, evaluators: int) -> str:
             f"Only the best {fitting:,} or so will fit once joins have made the ring uneven, not the "
             f"{budget.leaders:,} of archive.size; archive.disk_mb = {enough_mb} would hold them all."
         )
+    if run.candidate_bytes > limits.INLINE_BYTES and _peers(run) > 1:
+        lines.append(_link_need(run, evaluators))
     return "\n".join(lines)
 
 

@@ -64,7 +64,7 @@ def repeat_of(record: Record, sign: float) -> Record:
 
 
 def original_of(repeat: Record) -> Record:
-    return _renamed(repeat, structure_id(repeat.candidate().structure), is_repeat=False)
+    return _renamed(repeat, structure_id(repeat.without_weights().structure), is_repeat=False)
 
 
 def _renamed(record: Record, id: bytes, is_repeat: bool) -> Record:

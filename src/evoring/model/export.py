@@ -2,7 +2,7 @@
 
 export.json       the manifest
 archive.csv       every entry of the archive, best first
-1/, 2/, ...       the best candidates by rank: structure.json, weights.bin, and what the problem adds
+1/, 2/, ...       the best candidates by rank: structure.json, weights.bin or files/, and what the problem adds
 average/          for pitch, several networks as one model
 reevaluated/      for a noisy fitness, the leader that did best when they were evaluated again
 """
@@ -24,6 +24,7 @@ from evoring.model.search import ProblemSettings
 FORMAT = 4
 MANIFEST = "export.json"
 WEIGHTS = "weights.bin"
+FILES = "files"
 AVERAGE = "average"
 REEVALUATED = "reevaluated"
 _TOLERANCE = 1e-5  # another BLAS kernel moves a float32 result in about its seventh digit
@@ -43,6 +44,7 @@ class Exported(msgspec.Struct):
     origin: Origin | None = None
     objectives: tuple[float, ...] = ()
     niche: tuple[int, ...] = ()
+    files_sha256: str = ""  # of its folder of files, if it has one
 
     @property
     def reproduces(self) -> bool:
@@ -118,6 +120,7 @@ def write_files(folder: Path, candidate: Candidate) -> str:
 
 def read_candidate(export: Path, entry: Exported) -> Candidate:
     weights = read_weights(export / str(entry.rank), entry.weights_sha256)
+    files = _checked_files(export / str(entry.rank) / FILES, entry.files_sha256) if entry.files_sha256 else None
     return Candidate(
         entry.id,
         entry.structure,
@@ -128,7 +131,22 @@ def read_candidate(export: Path, entry: Exported) -> Candidate:
         entry.origin,
         objectives=entry.objectives,
         niche=entry.niche,
+        files=files,
     )
+
+
+def digest_of_files(folder: Path) -> str:
+    hashed = hashlib.sha256()
+    for path in sorted(filter(Path.is_file, folder.rglob("*"))):
+        with path.open("rb") as file:
+            hashed.update(bytes(path.relative_to(folder)) + b"\0" + hashlib.file_digest(file, "sha256").digest())
+    return hashed.hexdigest()
+
+
+def _checked_files(folder: Path, sha256: str) -> Path:
+    if digest_of_files(folder) != sha256:
+        raise InvalidInput(f"{folder} is damaged or was changed: its checksum is not the one in {MANIFEST}")
+    return folder.absolute()
 
 
 def write_weights(folder: Path, weights: bytes) -> str:

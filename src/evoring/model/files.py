@@ -47,6 +47,12 @@ def is_run_file(path: Path) -> bool:
     return "run_id" in _read(path)
 
 
+def settings_in(path: Path | None) -> set[str]:
+    """The dotted names of those that the file gives."""
+    sections = _read(path).items() if path else ()
+    return {f"{section}.{name}" for section, table in sections if isinstance(table, dict) for name in table}
+
+
 def load_search(path: Path) -> Search:
     """Read a search file. The problem's module and relative paths are looked for beside it."""
     document = _read(path)

@@ -3,6 +3,7 @@
 STRUCTURE_BYTES = 64 * 1024
 STRUCTURE_DEPTH = 32
 WEIGHTS_BYTES = 1024**3
+INLINE_BYTES = 256 * 1024  # larger weights become a bundle; see journal/bundle-files.md
 FILES_BYTES = 20 * 1024**3
 FILES = 100_000  # and folders, in one result
 LIST_BYTES = 16 * 1024 * 1024  # of their names

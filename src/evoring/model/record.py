@@ -120,14 +120,22 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return _decode_body(self.body)
 
     def candidate(self) -> Candidate:
-        body = self.open()
+        """Not for one with a bundle; see `system.bundles.unread`."""
+        if (body := self.open()).bundle:
+            raise ValueError(f"the weights of {self.id.hex()} are a bundle, which its record only names")
+        return self._candidate(body, body.weights)
+
+    def without_weights(self) -> Candidate:
+        return self._candidate(self.open(), b"")
+
+    def _candidate(self, body: Body, weights: bytes) -> Candidate:
         structure = msgspec.json.decode(body.structure)
         parents = tuple(parent.hex() for parent in body.parents)
         return Candidate(
             self.id.hex(),
             structure,
             self.fitness,
-            body.weights,
+            weights,
             body.metrics,
             parents,
             body.origin,

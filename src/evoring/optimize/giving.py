@@ -13,9 +13,11 @@ from evoring.optimize import outcome, sameness
 from evoring.optimize.reports import Earlier, Request, aims_of
 from evoring.results.fork import given
 from evoring.results.fork.given import Batch, Batches, Given
-from evoring.results.held import weights_of
+from evoring.results.held import candidates_of
+from evoring.system.bundles.unread import copies_of
 
 SHARE_OF_THE_BUDGET = 4  # at most one in so many evaluations goes to earlier leaders
+LARGEST_BYTES = 16 * 1024 * 1024  # of one kept result; larger weights count as lost, and so do files
 WEIGHTS_BYTES = 64_000_000  # of kept results, the best first; every peer holds them in memory
 
 
@@ -51,9 +53,11 @@ def _kept(earlier: Earlier, count: int) -> list[Given]:
     """If the best has lost its weights, as one far down an earlier ranking has, it is evaluated again."""
     folder, size = RingFolder(Path(earlier.dir)), 0
     kept = [Given(*each, traits=traits) for each, traits in zip(earlier.results[:count], earlier.traits, strict=False)]
-    if outcome.stored(folder).best.weights:
+    if copies_of(best := outcome.stored(folder).best) or best.weights:
         wanted = ((id, fitness) for id, (_, fitness, _) in zip(earlier.ids, earlier.results[:count], strict=False))
-        for at, weights in enumerate(weights_of(folder.all_data(), wanted)):
+        for at, found in enumerate(candidates_of(folder.all_data(), wanted)):
+            is_too_large = found and (copies := copies_of(found)) and copies.bundle.size > LARGEST_BYTES
+            weights = found.weights if found and not is_too_large else b""
             kept[at] = replace(kept[at], weights=weights) if weights or at else Given(kept[at].structure)
             if (size := size + len(weights)) > WEIGHTS_BYTES:
                 break

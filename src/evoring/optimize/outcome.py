@@ -25,10 +25,11 @@ from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
 from evoring.results.collect import from_disks
 from evoring.results.elites import doubts_about, elites_of
-from evoring.results.held import weights_of, with_held_records
+from evoring.results.held import candidates_of, with_held_records
 from evoring.results.history import COLUMNS, history_of_disks, trait_cells
 from evoring.results.seal.folders import Folders
 from evoring.results.violations import nothing_feasible
+from evoring.system.bundles.unread import loaded, without_bundle
 
 if TYPE_CHECKING:
     import pandas
@@ -163,12 +164,13 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     def typed(each: Scored) -> Scored:
         return msgspec.structs.replace(each, structure=encoding.value(each.structure)) if encoding else each
 
-    top, best = list(map(typed, raw.top)), typed(raw.best)
+    best = typed(loaded(raw.best))
+    top = [best, *map(typed, map(without_bundle, raw.top[1:]))]
     if raw.reevaluated:
         winner = raw.reevaluated[0]
         best = next(each for each in top if each.id == winner.id)
-        weights = best.weights or next(weights_of(folder.all_data(), [(best.id, best.fitness)]))
-        best = msgspec.structs.replace(best, fitness=winner.mean, weights=weights)
+        whole = best if best is top[0] else next(candidates_of(folder.all_data(), [(best.id, best.fitness)])) or best
+        best = msgspec.structs.replace(best, fitness=winner.mean, weights=whole.weights, files=whole.files)
     elif folder.load_run().problem.noisy:
         warnings.warn(
             "no leader of this noisy search was evaluated again, so `best` is the luckiest draw", stacklevel=3

@@ -10,9 +10,10 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import msgspec
 
 from evoring.model import elites, limits, views
-from evoring.model.candidate import Metrics, Origin, Structure, parse_id, structure_id
+from evoring.model.candidate import ID_BYTES, Metrics, Origin, Structure, parse_id, structure_id
 from evoring.model.checks import check_k
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound, Unsure
+from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.archive.listing import Entry
@@ -22,6 +23,7 @@ from evoring.peer.change.founding import USED_UP
 from evoring.peer.change.operator import Operator, RulesPatch
 from evoring.peer.copies import history
 from evoring.peer.inventory import AskInventory, AskRecords
+from evoring.peer.loans import Loans
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.search.lineages import LineageBest, best_of_each
@@ -93,6 +95,7 @@ class PeerApi:
     def __init__(self, peer: Peer) -> None:
         self.reads = asyncio.Semaphore(1)
         self._peer = peer
+        self._loans = Loans()
         self._submits: dict[bytes, asyncio.Task[views.Acknowledged | EvoringError]] = {}
         self._clients: Counter[bytes] = Counter()  # that wait for each submit
 
@@ -291,12 +294,35 @@ class PeerApi:
         lookup = self.member.lookup
         return await (lookup.find_here(id) if local else lookup.find_and_remember(id, self.node.index.get(id)))
 
+    async def weights(self, id: str, local: bool = False) -> bytes | Record:
+        """The record, if they are a bundle."""
+        record = await self.record(id, local)
+        return record if record.bundle else record.open().weights
+
     @_sheddable
     @_in_the_node
-    async def weights(self, id: str, local: bool = False) -> bytes:
+    async def record(self, id: str, local: bool = False) -> Record:
         key, lookup = parse_id(id), self._restored(local).lookup
-        record = await lookup.fetch_found(key, await (lookup.find_here(key) if local else lookup.find(key)))
-        return record.open().weights
+        return await lookup.fetch_found(key, await (lookup.find_here(key) if local else lookup.find(key)))
+
+    async def record_naming(self, name: bytes, ref: bytes, peer: int | None) -> Record:
+        """An entry, or else any record on that peer's disk. A client's word for what a bundle is would not do."""
+        if record := self._loans.record_of(name):
+            return record
+        if peer is None:
+            records = [await self.record(ref[:ID_BYTES].hex())]
+        else:
+            records = msgspec.msgpack.decode(await self.holdings(peer, [ref]), type=list[Record])
+        for record in records:
+            if record.is_intact() and record.bundle and record.bundle.name == name:
+                return record
+        raise NotFound(f"the ring no longer has those weights of {ref[:ID_BYTES].hex()}")
+
+    @_in_the_node
+    async def part_of(self, record: Record, offset: int, size: int) -> bytes:
+        """Of its bundle's file. Empty while that is on its way to this peer."""
+        assert record.bundle
+        return await self._loans.read(self.node.ctx, record, record.bundle, offset, size)
 
     async def submit(self, structure: Structure) -> views.Acknowledged:
         """If the last client that waits for it leaves, it is dropped, unless its evaluation has begun."""

@@ -215,6 +215,14 @@ class Bundles:
         """
         return False
 
+    async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
+        """Copy it from the folders of an old run's peers, or of a backup. Gives `has`. Raises DiskError."""
+        return False
+
+    async def read(self, bundle: Bundle, offset: int, size: int) -> bytes:
+        """A part of its file, for a client. Empty if it is not had, or a chunk that begins there is damaged."""
+        return b""
+
     async def verify(self, bundle: Bundle) -> bool:
         """Read it all. Gives `has`."""
         return False

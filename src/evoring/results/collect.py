@@ -29,6 +29,9 @@ from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import NOT_IMPORTED, Seal, Sealed
+from evoring.system.bundles.copies import on_disks
+from evoring.system.bundles.format import BUNDLES
+from evoring.system.bundles.unread import candidate_in, copies_of, loaded
 
 _REPORT_EVERY_S = 5.0
 _DAMAGE = (OSError, sqlite3.Error, UnicodeDecodeError)
@@ -104,8 +107,10 @@ def _with_weights(
                 break
             asked = hasty if away else client
             try:
-                candidate = found.pop(id) if id in found else _candidate(asked.get(id))
-                best.append(replace(candidate, weights=asked.weights(id)))
+                found.pop(id, None)
+                if copies := copies_of(candidate := asked.candidate(id)):
+                    next(iter(copies))  # that peer now has the bundle, and keeps it for a while
+                best.append(candidate)
             except (NotFound, Unsure) as error:  # displaced meanwhile, lost, or out of reach
                 read_to = min(read_to, len(best))
                 if isinstance(error, Unsure):
@@ -139,8 +144,10 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     found: dict[bytes, Candidate] = {}
     best: dict[bytes, Record] = {}
     for record in source.records([ref for ref in seal.entries() if not is_repeat(seal.results[ref].traits)]):
+        if (bundle := record.bundle) and not on_disks(bundle, [each / BUNDLES for each in source.folders]).exist():
+            continue
         if record.id not in found or record.fitness * sign > found[record.id].fitness * sign:
-            found[record.id], best[record.id] = replace(record.candidate(), weights=b""), record
+            found[record.id], best[record.id] = record.without_weights(), record
             if len(best) > 2 * top:
                 best = _best(best, top, run)
     held, notes = {id: each.fitness * sign for id, each in found.items()}, list(dict.fromkeys(source.notes))
@@ -150,9 +157,11 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
             f"the best has the fitness {lost[-1].score * sign + 0.0!r}"
         )
     notes, exact_to = ([NOT_IMPORTED, *notes], 0) if seal.is_half_imported else (notes, seal.exact_to(held))
-    found |= {id: each.candidate() for id, each in _best(best, top, run).items()}
+    found |= {id: candidate_in(each, source.folders) for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
-    lineages = [each.candidate() for each in lineages_of(source, LINEAGES)] if run.is_pitch else []
+    lineages = (
+        [loaded(candidate_in(each, source.folders)) for each in lineages_of(source, LINEAGES)] if run.is_pitch else []
+    )
     return Collected(ranked, notes, exact_to, min(top, len(ranked)), lineages, seal.settings)
 
 

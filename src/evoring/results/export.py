@@ -14,6 +14,7 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.evaluate import updates
 from evoring.evaluate.child import LOAD_TIMEOUT_S, ONE_THREAD
@@ -21,9 +22,12 @@ from evoring.evaluate.workspace import Workspace
 from evoring.model.candidate import Candidate
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.export import (
+    FILES,
     REEVALUATED,
+    WEIGHTS,
     Manifest,
     Reevaluated,
+    digest_of_files,
     read_manifest,
     write_candidate,
     write_files,
@@ -33,6 +37,7 @@ from evoring.model.search import ProblemSettings, Run
 from evoring.model.syncing import put_in_place
 from evoring.results.collect import Collected
 from evoring.results.history import inert, trait_cells
+from evoring.system.bundles.unread import copies_of, loaded, save_files, save_weights, without_bundle
 
 _METRIC_COLUMNS = 200
 _AVERAGE_AMONG = 1000
@@ -66,9 +71,12 @@ def write_export(
             draft.mkdir()
             _write_table(draft / "archive.csv", collected.candidates, run.problem)
             weighted = collected.candidates[: collected.with_weights]
-            best = [write_candidate(draft, rank, each) for rank, each in enumerate(weighted[:top], 1)]
+            best = [
+                replace(write_candidate(draft, rank, without_bundle(each)), **_add_bundle(draft / str(rank), each))
+                for rank, each in enumerate(weighted[:top], 1)
+            ]
             to_average = Path(scratch, "candidates")
-            leaders = weighted[:_AVERAGE_AMONG] if run.is_pitch and not collected.is_chosen else []
+            leaders = list(map(loaded, weighted[:_AVERAGE_AMONG])) if run.is_pitch and not collected.is_chosen else []
             last = leaders[-1].fitness if leaders else -math.inf
             behind = [each for each in collected.lineages if each.fitness < last]
             to_average.write_bytes(msgspec.json.encode(leaders + behind))
@@ -80,7 +88,8 @@ def write_export(
             manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
             manifest.reevaluated = list(ranking)
             if ranking and (place := ranking[0].archived_rank - 1) < len(weighted):
-                write_files(draft / REEVALUATED, weighted[place])
+                write_files(draft / REEVALUATED, without_bundle(weighted[place]))
+                _add_bundle(draft / REEVALUATED, weighted[place])
             write_manifest(draft, manifest)
             if verify:
                 manifest = _inspect(run, draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
@@ -88,6 +97,14 @@ def write_export(
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
     return manifest
+
+
+def _add_bundle(folder: Path, candidate: Candidate) -> dict[str, str]:
+    """Gives the checksum, under its name in the manifest."""
+    if (copies := copies_of(candidate)) and copies.bundle.is_folder:
+        save_files(candidate, folder / FILES)
+        return {"files_sha256": digest_of_files(folder / FILES)}
+    return {"weights_sha256": save_weights(candidate, folder / WEIGHTS)} if copies else {}
 
 
 def _inspect(run: Run, export: Path, to_average: Path, timeout_s: float) -> Manifest:

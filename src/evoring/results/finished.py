@@ -23,6 +23,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.results.collect import agreed_on, lineages_of, saved_records, top_of
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
+from evoring.system.bundles.unread import candidate_in
 
 
 class FinishedRing:
@@ -108,6 +109,9 @@ class FinishedRing:
     def weights(self, id: str, local: bool = False) -> bytes:
         return self._find(id)[0].weights
 
+    def candidate(self, id: str, local: bool = False) -> Candidate:
+        return self._find(id)[0]
+
     def _find(self, id: str) -> tuple[Candidate, bool, list[int]]:
         key = parse_id(id)
         held: dict[int, Record] = {}
@@ -122,4 +126,4 @@ class FinishedRing:
         if not held:
             raise NotFound(f"no peer's disk holds {key.hex()}")
         best = max(held.values(), key=lambda each: each.fitness * self._run.problem.sign)
-        return best.candidate(), archived, list(held)
+        return candidate_in(best, list(self._folders.values())), archived, list(held)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import untouched
+from evoring.model.candidate import Candidate
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.membership.config import Config
@@ -14,12 +15,14 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
 from evoring.results.collect import Collected, agreed_on, saved_records
 from evoring.results.seal.spools import held_records, trusted_outcomes
+from evoring.system.bundles.unread import candidate_in, copies_of
 
 
 def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
     """They come first, and no rank is exact until they are confirmed."""
     listed = {each.id for each in collected.candidates}
-    held = [each.candidate() for each in held_records(_awaited(run, folders)) if each.id.hex() not in listed]
+    records = held_records(_awaited(run, folders))
+    held = [candidate_in(each, folders) for each in records if each.id.hex() not in listed]
     if not (held := [each for each in held if not each.violation]):
         return collected
     return collected._replace(
@@ -38,8 +41,8 @@ def _awaited(run: Run, folders: Sequence[Path]) -> list[Path]:
     return [folder for folder in folders if (id := id_in(folder)) is not None and id in awaited]
 
 
-def weights_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) -> Iterator[bytes]:
-    """Of each id with its fitness. Empty if no disk has them."""
+def candidates_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) -> Iterator[Candidate | None]:
+    """Of each id with its fitness. None if no disk has it."""
     databases, connections = [folder / DATABASE for folder in folders], []
     unsent = [*held_records(folders), *(each for path in databases for each in saved_records(path, "outbox"))]
     spooled = (each.outcome for folder in folders for each in trusted_outcomes(folder))
@@ -53,4 +56,10 @@ def weights_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) ->
             for connection in connections:
                 with suppress(sqlite3.Error):
                     copies.append(archive.get(connection, bytes.fromhex(id)))
-            yield max((each.open().weights for each in copies if each and each.fitness == fitness), default=b"")
+            found = max((each for each in copies if each and each.fitness == fitness), key=_size, default=None)
+            candidate = candidate_in(found, folders) if found else None
+            yield None if candidate and (files := copies_of(candidate)) and not files.exist() else candidate
+
+
+def _size(record: Record) -> int:
+    return record.size

@@ -31,9 +31,11 @@ from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
 from evoring.model.record import Record, seal
 from evoring.model.search import Run
-from evoring.peer.orders import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output
+from evoring.peer.orders import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output, Parents
 from evoring.results.halving import field_for, measure, successive_halving
 from evoring.results.trial import do
+from evoring.system.bundles.format import BUNDLES, DRAFT, path_of
+from evoring.system.bundles.unread import copies_of, without_bundle
 
 LEADERS_WITH_PARENTS = 30  # among which an update looks for a leader's parents
 BREEDING_TRIES = 8  # of each method, in an update
@@ -105,13 +107,14 @@ def evaluators(
     """Of this machine, outside any ring. With a `leader` of the run, they must have the run's fitness function."""
     numbers = itertools.count()
     with asyncio.Runner() as runner, ExitStack() as held:
-        pool = runner.run(_pool(run, workers, held))
+        spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
+        pool = runner.run(_pool(run, workers, spool, held))
         if leader and (run.reference.hashes or run.problem.inputs):
-            runner.run(_refuse_another_fitness(run, pool.first_worker, leader, disks))
+            runner.run(_refuse_another_fitness(run, pool.first_worker, leader, disks, spool))
 
         def evaluate(structures: Sequence[tuple[bytes, Structure]]) -> list[Output]:
             jobs = [Evaluate.one(next(numbers), id, msgspec.json.encode(structure)) for id, structure in structures]
-            return runner.run(_evaluate(pool, jobs))
+            return runner.run(_evaluate(pool, jobs, spool))
 
         yield evaluate
 
@@ -121,10 +124,12 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
     by_id = {each.id: each for each in leaders[:LEADERS_WITH_PARENTS]}
     whole = [each for each in by_id.values() if by_id.keys() >= set(each.parents) or not _inherits(each)]
     families = ([each, *map(by_id.__getitem__, takewhile(by_id.get, each.parents))] for each in whole[:BEST])
-    samples = [tuple(map(_sealed, each)) for each in families] + [(each,) for each in [run.reference.record()] if each]
     scale = min(abs(run.reference.fitness), LARGEST_SCALE)
     with asyncio.Runner() as runner, ExitStack() as held:
-        worker = runner.run(_pool(run, 1, held)).first_worker
+        spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
+        samples = [tuple(_sealed(each, spool) for each in family) for family in families]
+        samples += [(each,) for each in [run.reference.record()] if each]
+        worker = runner.run(_pool(run, 1, spool, held)).first_worker
         for sample in samples:
             if isinstance(again := runner.run(worker.repeat(sample, scale)), Failed) or not again.agrees:
                 now = f"fails: {again.error}" if isinstance(again, Failed) else f"gives {again.record.fitness!r}"
@@ -137,11 +142,12 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
 
 def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> None:
     """A method that fails only now and then passes, since a run outlives that."""
-    best = tuple(map(_sealed, leaders[:2]))
-    methods: dict[str, tuple[Record, ...]] = {"random": (), "breed": (best[0], best[-1])} if best else {"random": ()}
     numbers = itertools.count(1)
     with asyncio.Runner() as runner, ExitStack() as held:
-        pool = runner.run(_pool(run, 1, held))
+        spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
+        best = [_sealed(each, spool) for each in leaders[:2]]
+        methods: dict[str, Parents] = {"random": (), "breed": (best[0], best[-1])} if best else {"random": ()}
+        pool = runner.run(_pool(run, 1, spool, held))
         for name, parents in methods.items():
             for tries, job in enumerate(numbers, 1):
                 if not isinstance(bred := runner.run(do(pool, Breed(job, job, [parents]))), Failed) or bred.infeasible:
@@ -154,14 +160,18 @@ def _inherits(candidate: Candidate) -> bool:
     return any(parent.encode() in canonical(candidate.structure) for parent in candidate.parents)
 
 
-def _sealed(each: Candidate) -> Record:
-    result = Result(each.fitness, each.weights, each.metrics)
-    return seal(bytes.fromhex(each.id), msgspec.json.encode(each.structure), (), result)
+def _sealed(each: Candidate, spool: Path) -> Record:
+    """Its bundle is put where the workers look."""
+    if copies := copies_of(each):
+        (spool / BUNDLES).mkdir(exist_ok=True)
+        with path_of(spool / BUNDLES, copies.bundle.name).open("wb") as file:
+            file.writelines(copies)
+    result, bundle = Result(each.fitness, without_bundle(each).weights, each.metrics), copies.bundle if copies else None
+    return seal(bytes.fromhex(each.id), msgspec.json.encode(each.structure), (), result, bundle=bundle)
 
 
-async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
+async def _pool(run: Run, workers: int, spool: Path, held: ExitStack) -> WorkerPool:
     settings, identity = replace(run.problem, seed_from=""), without_seeds(run.identity)
-    spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
     workspace = held.enter_context(closing(Workspace(run)))
     environments = [environment_of(slot, settings.gpus) for slot in range(within_gpus(workers, settings.gpus))]
     environments = [each | workspace.environment | {SCRATCH: str(spool)} for each in environments]
@@ -171,14 +181,16 @@ async def _pool(run: Run, workers: int, held: ExitStack) -> WorkerPool:
     return held.enter_context(closing(WorkerPool(processes, identity, spool)))
 
 
-async def _refuse_another_fitness(run: Run, worker: Subject, leader: Candidate, disks: Sequence[Path]) -> None:
+async def _refuse_another_fitness(
+    run: Run, worker: Subject, leader: Candidate, disks: Sequence[Path], spool: Path
+) -> None:
     """An evaluation shows which files are the problem's outputs, and, without noise, whether an edit matters."""
     outputs = {name: each for disk in disks for name, each in recall(disk, Passes).files.items() if each == OUTPUT}
     if (found := await hash_for(run, outputs, worker.hash)).broken != ():
         raise InvalidInput(f"the problem's declared inputs are missing, or are not the run's.{which_files(found)}")
     if found.hash in run.reference.hashes or not run.reference.hashes:
         return
-    again = await worker.repeat((_sealed(leader),), 0.0)
+    again = await worker.repeat((_sealed(leader, spool),), 0.0)
     if isinstance(again, Repeat) and again.agrees and not run.problem.noisy:
         return
     if not (found := await hash_for(run, outputs, worker.hash)).hash:
@@ -187,13 +199,15 @@ async def _refuse_another_fitness(run: Run, worker: Subject, leader: Candidate, 
         raise InvalidInput(f"the problem's code or data is not the run's.{which_files(found)} {advice_for(found)}")
 
 
-async def _evaluate(pool: WorkerPool, jobs: list[Evaluate]) -> list[Output]:
+async def _evaluate(pool: WorkerPool, jobs: list[Evaluate], spool: Path) -> list[Output]:
     """In the order of the jobs, and without their weights."""
     outputs: dict[int, Output] = {}
     pool.submit(jobs)
     while len(outputs) < len(jobs):
         for each in await pool.outputs():
             if isinstance(each, Evaluated):
+                if bundle := each.record.bundle:
+                    path_of(spool / BUNDLES, bundle.name, DRAFT).unlink()
                 each = replace(each, kept={0: replace(each.record, body=b"")})
             if each.job != COMPLAINT:
                 outputs[each.job] = each

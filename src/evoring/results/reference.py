@@ -49,7 +49,7 @@ async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
         result = sorted(results, key=lambda each: abs(each.record.fitness))[len(results) // 2]
         run = replace(
             run,
-            candidate_bytes=len(result.record.body),
+            candidate_bytes=result.record.size,
             evaluator_bytes=peak_memory(pool.first_pid),
             shared_bytes=0 if run.snapshot and run.problem.has_project else process.loaded.shared_bytes,
         )

@@ -91,7 +91,7 @@ async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int
         evaluation = Evaluate.one(job, output.ids[0], output.structures[0], breeding.parents[0], urgent=True)
         output = await do(pool, evaluation)
         if isinstance(output, Evaluated):
-            attempt.fitness, attempt.size_bytes = output.record.fitness, len(output.record.body)
+            attempt.fitness, attempt.size_bytes = output.record.fitness, output.record.size
             attempt.seconds = output.seconds[0]
             return _Step(attempt, breeding, evaluation, output.record)
     assert isinstance(output, Failed)

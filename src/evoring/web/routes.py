@@ -17,11 +17,14 @@ from evoring.model import limits as model_limits
 from evoring.model import views
 from evoring.model.candidate import Structure
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.record import REF_BYTES, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
+from evoring.system.bundles.format import CHUNK_BYTES
 from evoring.web import dashboard, late, limits
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
+from evoring.web.bundles import send_weights
 from evoring.web.commands import under_a_revision
 from evoring.web.connections import Connection
 from evoring.web.downloads import Downloads
@@ -74,6 +77,8 @@ class Routes:
             "/v1/candidates": {"GET": self._page, "POST": self._submit},
             "/v1/candidates/*": {"GET": self._get},
             "/v1/candidates/*/weights": {"GET": self._weights},
+            "/v1/candidates/*/record": {"GET": self._record},
+            "/v1/bundles/*": {"GET": self._bundle},
             "/v1/status": {"GET": self._status},
             "/v1/overview": {"GET": self._overview},
             "/v1/ring": {"GET": self._ring},
@@ -158,14 +163,34 @@ class Routes:
         return as_json(await self._look_up(self._api.get, request))
 
     async def _weights(self, request: web.BaseRequest) -> web.StreamResponse:
-        async def read() -> bytes:
+        async def read() -> bytes | Record:
             await self._budget.turn(0)  # many waits for a slot can end together
             return await self._look_up(self._api.weights, request)
 
         # Weights can be large, so the slot is held until they have left this process.
         async with self._downloads.of(read) as weights:
+            if isinstance(weights, Record):
+                return await send_weights(request, self._api, self._budget, weights)
             self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
             return await send(request, answer(weights, "application/octet-stream"))
+
+    async def _record(self, request: web.BaseRequest) -> web.StreamResponse:
+        async with self._downloads.of(lambda: self._look_up(self._api.record, request)) as record:
+            self._budget.charge(limits.LOOKUP_PRICE_S + len(record.body) * limits.BYTE_PRICE_S)
+            return await send(request, answer(msgspec.msgpack.encode(record), "application/octet-stream"))
+
+    async def _bundle(self, request: web.BaseRequest) -> web.StreamResponse:
+        name, ref = _hex("a bundle's name", _subject(request), 32), _hex("ref", request.query.get("ref", ""), REF_BYTES)
+        offset = _number("offset", request.query.get("offset", ""), 0, 2 * model_limits.FILES_BYTES)
+        size, peer = _number("size", request.query.get("size", ""), 1, CHUNK_BYTES), request.query.get("peer")
+        holder = None if peer is None else _number("a peer's id", peer, 0, model_limits.IDS - 1)
+
+        async def read() -> bytes:
+            return await self._api.part_of(await self._api.record_naming(name, ref, holder), offset, size)
+
+        self._budget.charge(limits.LOOKUP_PRICE_S + size * limits.BYTE_PRICE_S)
+        async with self._downloads.of(read) as part:
+            return await send(request, answer(part, "application/octet-stream"))
 
     async def _status(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(await self._api.status(of_a_member=_flag(request, "member")))
@@ -314,6 +339,13 @@ def _number(name: str, text: str, least: int, most: int) -> int:
     if not (text.isascii() and text.isdigit() and len(text) < 20 and least <= int(text) <= most):
         raise InvalidInput(f"{name} is a whole number from {least} to {most}, not {text[:40]!r}")
     return int(text)
+
+
+def _hex(name: str, text: str, size: int) -> bytes:
+    with suppress(ValueError):
+        if len(parsed := bytes.fromhex(text)) == size:
+            return parsed
+    raise InvalidInput(f"{name} is {2 * size} hex digits, not {text[:80]!r}")
 
 
 def _optional(request: web.BaseRequest, name: str) -> int | None:

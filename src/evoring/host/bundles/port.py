@@ -10,7 +10,7 @@ import contextlib
 import shutil
 import threading
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -22,7 +22,8 @@ from evoring.host.network.transport import SocketNetwork
 from evoring.model.record import Bundle
 from evoring.peer.ports import DiskError
 from evoring.system.background import spawn
-from evoring.system.bundles.format import DRAFT, BundleDamaged, path_of
+from evoring.system.bundles.copies import on_disks
+from evoring.system.bundles.format import BUNDLES, DRAFT, BundleDamaged, path_of
 
 T = TypeVar("T")
 Turn = asyncio.Task[DiskError | None]
@@ -101,6 +102,24 @@ class FileBundles(CheckedBundles):
         finally:
             download.is_wanted = False
             self._downloads.pop(bundle.name, None)
+
+    async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
+        def copy() -> bool | None:
+            with contextlib.suppress(BundleDamaged):
+                if not self.has(bundle.name):
+                    copies = on_disks(bundle, [Path(folder, BUNDLES) for folder in folders])
+                    self._shelf.receive(bundle, copies.from_offset, lambda: None)
+                return True
+            return None
+
+        return await self._outcome(bundle, copy)
+
+    async def read(self, bundle: Bundle, offset: int, size: int) -> bytes:
+        with contextlib.suppress(DiskError):
+            if (part := await self._on_thread(partial(self._shelf.read, bundle, offset, size))) is not None:
+                return part
+        self.doubt(bundle)
+        return b""
 
     async def verify(self, bundle: Bundle) -> bool:
         if self.has(bundle.name):

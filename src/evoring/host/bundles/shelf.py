@@ -92,6 +92,15 @@ class Shelf:
                 format.append(file, chunk)
         _settle(path)
 
+    def read(self, bundle: Bundle, offset: int, size: int) -> bytes | None:
+        """None if it is damaged."""
+        with contextlib.suppress(BundleDamaged), path_of(self.folder, bundle.name).open("rb") as file:
+            head = format.read_head(file, bundle)
+            if file.seek(offset) in head.offsets:
+                return head.chunk(file, head.offsets.index(offset))[:size]
+            return file.read(size)
+        return None
+
     def pin(self, names: Iterable[bytes]) -> None:
         pins = {path_of(self.folder, name, PINNED) for name in names}
         for pin in pins:

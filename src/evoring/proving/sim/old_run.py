@@ -94,6 +94,8 @@ class OldFolders:
 class _Disk:
     """The seal of one simulated disk, which has no history."""
 
+    folders = ()
+
     def __init__(self, run: Run, connection: sqlite3.Connection, id: int) -> None:
         self.merge = Merge(run_before(run))
         self.merge.add(str(id), inventory.take(connection, id))

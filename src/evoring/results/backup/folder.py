@@ -5,6 +5,7 @@
     incomplete, ...copy    likewise, a later one that lacks something
     packs/SHA256           records, one after another
     files/SHA256           a file of the history
+    bundles/NAME           large weights, as in a peer's folder
     evoring-snapshots/     the project's snapshots, as beside a run file
 
 A pack or a file is synced before any seal names it, never changes, and is deleted only when no seal names it any more.
@@ -27,10 +28,11 @@ from msgspec.structs import replace
 from evoring.model.errors import Conflict, InvalidInput, NotFound
 from evoring.model.files import load_run_as_written
 from evoring.model.history import Store
-from evoring.model.record import Record
+from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE
 from evoring.results.seal.seal import Seal
+from evoring.system.bundles.format import BUNDLES, BundleDamaged, checked
 
 T = TypeVar("T")
 
@@ -46,12 +48,17 @@ class Place(NamedTuple):
     length: int
 
 
-class _Files(msgspec.Struct, frozen=True):
+class _Bundles(msgspec.Struct, frozen=True, kw_only=True):
+    bundles: dict[bytes, Bundle] = {}  # by the ref of the record that names each
+
+
+class _Files(_Bundles, frozen=True):
     packs: list[str]
     history: dict[str, str]  # the hash of each file, by name
 
     def paths(self) -> set[str]:
-        return {*(f"{PACKS}/{each}" for each in self.packs), *(f"{FILES}/{each}" for each in self.history.values())}
+        hashed = {*(f"{PACKS}/{each}" for each in self.packs), *(f"{FILES}/{each}" for each in self.history.values())}
+        return hashed.union(map(place_of, self.bundles.values()))
 
 
 class Contents(_Files, frozen=True):
@@ -74,6 +81,7 @@ class Backup:
 
     def __init__(self, path: Path, contents: Contents) -> None:
         self.path, self.contents, self.seal = path, contents, contents.seal
+        self.folders = [path]
         self.notes = [f"incomplete: {each}" for each in contents.lacks]
 
     @classmethod
@@ -130,16 +138,23 @@ class Backup:
         """Reads every pack and file. Gives those that do not have their hash, each with a sentence that says so."""
 
         def is_intact(name: str) -> bool:
-            with suppress(OSError), (self.path / name).open("rb") as file:
+            with suppress(OSError, BundleDamaged), (self.path / name).open("rb") as file:
+                if name in bundles:
+                    return all(checked(file, bundles[name]))
                 return hashlib.file_digest(file, "sha256").hexdigest() == self.contents.snapshot.get(
                     name, Path(name).name
                 )
             return False
 
+        bundles = {place_of(each): each for each in self.contents.bundles.values()}
         names = sorted({*self.contents.paths(), *self.contents.snapshot})
         with ThreadPoolExecutor(THREADS) as threads:
             verdicts = zip(names, threads.map(is_intact, names), strict=True)
             return {name: _damage(self.path / name) for name, verdict in verdicts if not verdict}
+
+
+def place_of(bundle: Bundle) -> str:
+    return f"{BUNDLES}/{bundle.name.hex()}"
 
 
 def read_contents(path: Path) -> Contents | None:

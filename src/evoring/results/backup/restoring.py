@@ -43,7 +43,7 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
             run = _going_on(old, backup.seal, peers)
             folder.create()
             with writing(folder.path / RESTORED, old) as writer:
-                writer.add(backup.records([ref for ref in backup.seal.results if ref not in writer]))
+                writer.add_from(backup, backup.seal.results)
                 writer.add_history(catalogue(backup.history()))
                 seal = _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer])
                 backup.seal = writer.commit(seal, []).seal

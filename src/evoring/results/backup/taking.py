@@ -31,7 +31,7 @@ from evoring.model import views
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.gaps import Count
 from evoring.model.history import Store, catalogue
-from evoring.model.record import Record
+from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.peer.inventory import BATCH_BYTES, Inventory
 from evoring.peer.membership.totals import Totals
@@ -41,6 +41,7 @@ from evoring.results.backup.cut import Cut
 from evoring.results.backup.writer import Writer
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.seal import Progress, Seal, Sealed
+from evoring.system.bundles.copies import Copies
 from evoring.web.link import Request
 
 PEERS_AT_ONCE = 16
@@ -55,7 +56,7 @@ NAMED = 12
 
 def from_stopped(source: Sealed, writer: Writer) -> tuple[Seal, list[str]]:
     seal = _with_earlier(source.seal, writer)
-    writer.add(source.records([ref for ref in seal.results if ref not in writer]))
+    writer.add_from(source, seal.results)
     files = writer.add_history(found := catalogue(source.history()))
     return seal, list(_lacks(seal, writer, None, [*files, *found.silent]))
 
@@ -135,6 +136,7 @@ class _Peer(_Reader):
     def __init__(self, run: Run, id: int, addresses: list[str]) -> None:
         super().__init__(run, addresses)
         self.id = id
+        self._patient = Client(run, addresses)  # one bundle that is out of reach does not make the peer silent
 
     def inventory(self) -> Inventory | None:
         with suppress(EvoringError, msgspec.DecodeError):
@@ -146,6 +148,13 @@ class _Peer(_Reader):
         with suppress(EvoringError, msgspec.DecodeError):
             return list(filter(Record.is_intact, msgspec.msgpack.decode(self._call(request), type=list[Record])))
         return None
+
+    def copies_of(self, record: Record, bundle: Bundle) -> Copies:
+        return self._patient._copies_of(record, bundle, f"&peer={self.id}")
+
+    def close(self) -> None:
+        super().close()
+        self._patient.close()
 
     def history_files(self) -> Store:
         return self._history_of(self.id)
@@ -187,7 +196,7 @@ class _Fetch:
         left = deque(offered)
         while batch := self._take(left):
             records = peer.records(list(batch))
-            self._writer.add(records or ())
+            self._writer.add(records or (), peer.copies_of)
             with self._lock:
                 self._wanted.update((ref, size) for ref, size in batch.items() if ref not in self._writer)
             if records is None:

@@ -7,7 +7,7 @@ import tempfile
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -16,10 +16,10 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import write_private, write_run
 from evoring.model.history import Catalogue, size_of
-from evoring.model.record import Record
+from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.model.syncing import sync, sync_content
 from evoring.results.backup.folder import (
@@ -32,10 +32,13 @@ from evoring.results.backup.folder import (
     encode_contents,
     locked,
     paths_in,
+    place_of,
     read_contents,
 )
 from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE, is_backup
-from evoring.results.seal.seal import Seal
+from evoring.results.seal.seal import Seal, Sealed
+from evoring.system.bundles.copies import Copies, on_disks
+from evoring.system.bundles.format import BUNDLES
 
 PACK_BYTES = 16_000_000
 PACKS_AT_ONCE = 4  # that are hashed, written and synced while the next records are read
@@ -49,12 +52,14 @@ def writing(path: Path, run: Run) -> Iterator["Writer"]:
     """Raises InvalidInput, also for an error of the disk in the block."""
     try:
         others = (
-            each for each in path.glob("*") if each.name not in (PACKS, FILES, "lost+found") or any(each.glob("*"))
+            each
+            for each in path.glob("*")
+            if each.name not in (PACKS, FILES, BUNDLES, "lost+found") or any(each.glob("*"))
         )
         if not is_backup(path) and any(others):
             raise InvalidInput(f"{path} holds something other than a backup; give a new or empty folder as --out")
         path.mkdir(0o700, parents=True, exist_ok=True)
-        for name in (PACKS, FILES):
+        for name in (PACKS, FILES, BUNDLES):
             (path / name).mkdir(exist_ok=True)
         with locked(path, to_write=True):
             if not (path / MARK).stat().st_size:
@@ -81,6 +86,7 @@ class Writer:
         self._path, self._run, self._began = path, run, time.time()
         self._places: dict[bytes, tuple[str, int, int]] = {}
         self._snapshots: dict[bytes, str | None] = {}  # of every record that is in a pack or about to be
+        self._bundles: dict[bytes, Bundle] = {}
         self._project: dict[str, str] = {}
         self._unwritten: dict[bytes, bytes] = {}
         self._unwritten_bytes = 0
@@ -93,9 +99,21 @@ class Writer:
     def __contains__(self, ref: object) -> bool:
         return ref in self._snapshots
 
-    def add(self, records: Iterable[Record]) -> None:
+    def add(self, records: Iterable[Record], find: Callable[[Record, Bundle], Copies]) -> None:
+        """It leaves out a record whose bundle cannot be read."""
         for record in records:
+            if bundle := record.bundle:
+                try:
+                    self._put(BUNDLES, find(record, bundle), bundle.name.hex())
+                except EvoringError:
+                    continue
+                self._bundles[record.ref] = bundle
             self._add(record.ref, msgspec.msgpack.encode(record), record.snapshot)
+
+    def add_from(self, source: Sealed, refs: Iterable[bytes]) -> None:
+        """Those that it lacks."""
+        folders = [folder / BUNDLES for folder in source.folders]
+        self.add(source.records([ref for ref in refs if ref not in self]), lambda _, each: on_disks(each, folders))
 
     def add_history(self, found: Catalogue) -> list[str]:
         """Copies the files that are new or have grown. Gives those of which it could not get the largest copy."""
@@ -139,8 +157,9 @@ class Writer:
         places = {ref: Place(packs[self._places[ref][0]], *self._places[ref][1:]) for ref in held}
         history = {name: digest for name, (_, digest) in self.history.items()}
         about = FORMAT, self._run.run_id, _without_keys(self._run), self._began
-        contents = Contents(list(packs), history, *about, seal, places, lacks, self._project)
-        for folder in (PACKS, FILES):
+        bundles = {ref: self._bundles[ref] for ref in held if ref in self._bundles}
+        contents = Contents(list(packs), history, *about, seal, places, lacks, self._project, bundles=bundles)
+        for folder in (PACKS, FILES, BUNDLES):
             sync(self._path / folder)
         _write_seal(self._path, contents)
         for name in () if lacks else (INCOMPLETE + COPY, INCOMPLETE):
@@ -154,10 +173,12 @@ class Writer:
             raise InvalidInput(f"{self._path} holds a backup of another run, {contents.run_id}; give another --out")
         self.damaged |= (damaged := backup.damaged())
         for ref, (pack, offset, length) in contents.places.items():
-            if f"{PACKS}/{contents.packs[pack]}" not in damaged:
+            bundle = contents.bundles.get(ref)
+            if f"{PACKS}/{contents.packs[pack]}" not in damaged and not (bundle and place_of(bundle) in damaged):
                 self._places[ref] = contents.packs[pack], offset, length
                 self._snapshots[ref] = contents.seal.results[ref].snapshot
-        self.add(backup.records([ref for ref in contents.places if ref not in self]))
+        self._bundles |= contents.bundles
+        self.add_from(backup, contents.places)
         self.earlier.append(contents.seal)
         for name, digest in contents.history.items():
             if f"{FILES}/{digest}" not in damaged:
@@ -202,21 +223,21 @@ class Writer:
                 with (self._path / PACKS / pack).open("rb", buffering=0) as file:
                     self._add(ref, os.pread(file.fileno(), length, offset), self._snapshots[ref])
 
-    def _put(self, folder: str, parts: Collection[bytes]) -> str:
-        hashed = hashlib.sha256()
+    def _put(self, folder: str, parts: Iterable[bytes], name: str = "") -> str:
+        hashed, size = hashlib.sha256(), 0
         draft = self._path / folder / f"draft-{threading.get_ident()}"
         try:
             with draft.open("wb", buffering=WRITE_BYTES) as file:
                 for part in parts:
-                    hashed.update(part)
-                    file.write(part)
+                    hashed.update(b"" if name else part)
+                    size += file.write(part)
                 file.flush()
                 os.fsync(file.fileno())
-            draft.replace(draft.with_name(digest := hashed.hexdigest()))
+            draft.replace(draft.with_name(digest := name or hashed.hexdigest()))
         finally:
             draft.unlink(missing_ok=True)
         with self._lock:
-            self.added_bytes += sum(map(len, parts))
+            self.added_bytes += size
         return digest
 
 
@@ -228,7 +249,7 @@ def _sweep(path: Path) -> None:
             return
         named |= paths or set()
     sync(path)
-    for folder in (PACKS, FILES):
+    for folder in (PACKS, FILES, BUNDLES):
         for name in os.listdir(path / folder):
             if f"{folder}/{name}" not in named:
                 (path / folder / name).unlink()

@@ -5,18 +5,22 @@ They take the paths of the peer's own results, so every promise covers them from
 
 import asyncio
 import bisect
+import contextlib
 import hashlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Literal
 
 from evoring.model.candidate import ID_BYTES
+from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
+from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.node import Node
 from evoring.peer.orders import WITHDRAWN, Failed
+from evoring.peer.ports import DiskError
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
@@ -231,15 +235,37 @@ class Intake:
             if scored is None:
                 return "failed"
             record = scored
+        async with at_hand(self.ctx, record):
+            return await self._place(record, homes, archived, is_late=rescore is None)
+
+    @contextlib.asynccontextmanager
+    async def with_bundles(
+        self, records: Sequence[Record], folders: Sequence[str]
+    ) -> AsyncIterator[tuple[Record, ...]]:
+        """Those whose bundles could be copied from the old run's folders. They stay for the block. Raises Unsure."""
+        bundles, found = self.ctx.bundles, []
+        with bundles.holding([record.bundle for record in records]):
+            for record in records:
+                try:
+                    if not record.bundle or await bundles.port.take(record.bundle, folders):
+                        found.append(record)
+                except DiskError as error:
+                    raise Unsure(f"cannot copy the weights of {record.id.hex()}: {error}") from None
+            yield tuple(found)
+
+    async def _place(
+        self, record: Record, homes: Sequence[tuple[int | None, int]], archived: bool, is_late: bool
+    ) -> Outcome:
+        node = self._node
         for owner, island in homes:
-            if not await self._pass_on(self._heir(owner), Inherit(island, record), len(record.body)):
+            if not await self._pass_on(self._heir(owner), Inherit(island, record), record.size):
                 node.state.islands.inherit(island, record)
         if not homes and not record.is_repeat:
             node.state.islands.inherit(None, record)
         if archived and not record.violation:
             await asyncio.shield(node.migration.send_with_receipt(record))
             return "added"
-        node.outbox.post(record, late=rescore is None)  # a new score has its usual time to get its copies
+        node.outbox.post(record, late=is_late)  # a new score has its usual time to get its copies
         while (not homes or node.outbox.rank(record) in self.expected) and record.id in node.outbox.records:
             await asyncio.sleep(LOOK_S)
         return "added"
@@ -280,7 +306,11 @@ class Intake:
         node = self._node
         if node.register.exiting or not (node.ctx.members.stays(node.ctx.me) and request.record.is_intact()):
             return False
-        node.state.islands.inherit(request.island, request.record)
+        try:
+            async with at_hand(self.ctx, request.record):
+                node.state.islands.inherit(request.island, request.record)
+        except Unsure:
+            return False
         node.replicator.changed()
         return await asyncio.shield(node.replicator.commit())
 

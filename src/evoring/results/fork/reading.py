@@ -8,6 +8,8 @@ for data that no snapshot covers. Otherwise the result is scored again, and its 
 import asyncio
 import functools
 from collections import Counter, deque
+from collections.abc import Sequence
+from contextlib import AbstractAsyncContextManager
 
 from evoring.evaluate.problem import is_close
 from evoring.model.elites import original_of
@@ -81,8 +83,11 @@ class Reader:
     async def _probe(self, part: Part) -> str | None:
         """A probe that differs speaks for the other parts too, if it had all its parents and the same code."""
         problem, code = self._run.problem, None
-        for probe in await self._source.call(lambda: part.probes(self._run.snapshot)):
-            found = await self._scoring.score(probe, is_probe=True)
+        for listed in await self._source.call(lambda: part.probes(self._run.snapshot)):
+            async with self._with_bundles(part, listed) as probe:
+                if probe[:1] != listed[:1]:
+                    continue
+                found = await self._scoring.score(probe, is_probe=True)
             code = _code(found or probe[0])
             if found is None or not (problem.noisy or is_close(found.fitness, probe[0].fitness, problem.tolerance)):
                 should_repeat = len(probe) > len(probe[0].open().parents) and code == _code(probe[0])
@@ -105,9 +110,21 @@ class Reader:
         if record is None or part.is_dropped(record):
             self._counts["dropped" if record else "unreadable"] += 1
             return
+        async with self._with_bundles(part, [record]) as found:
+            if found:
+                await self._add(part, item, record)
+            elif part.has_copies:
+                self._counts["unreadable"] += 1
+            else:
+                raise InvalidInput(f"its file for the weights of {record.id.hex()} is missing or damaged")
 
+    def _with_bundles(self, part: Part, records: Sequence[Record]) -> AbstractAsyncContextManager[tuple[Record, ...]]:
+        return self._intake.with_bundles(records, list(map(str, part.source.folders)))
+
+    async def _add(self, part: Part, item: Item, record: Record) -> None:
         async def rescore() -> Record | None:
-            scored = await self._scoring.score(await self._source.call(lambda: part.with_parents(old)))
+            async with self._with_bundles(part, await self._source.call(lambda: part.with_parents(old))) as family:
+                scored = await self._scoring.score(family)
             self._counts["rescored"] += scored is not None
             return scored
 

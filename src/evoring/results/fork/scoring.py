@@ -17,6 +17,7 @@ from contextlib import suppress
 
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
+from evoring.peer.copies.stock import at_hand
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage import meta
 from evoring.peer.waiting import within
@@ -72,6 +73,11 @@ class Scoring:
                     await self._intake.await_a_turn()
                     sent = () if verdict.stage == Stage.BUSY else old
                     verdict = await self._ask(peer, ScoreAgain(id, sent, is_probe), old)
+                if verdict and verdict.record:
+                    with suppress(Unsure):
+                        async with at_hand(ctx, verdict.record):
+                            return verdict.record
+                    verdict = await self._evaluate(old, is_probe)  # a verdict does not keep its bundle
                 if verdict:
                     return verdict.record
 

@@ -40,7 +40,7 @@ class Folders:
         """
         self.notes: list[str] = []
         self.merge = Merge(run)
-        self._run, self._folders, self._is_strict = run, folders, is_strict
+        self._run, self.folders, self._is_strict = run, folders, is_strict
         self._refs: dict[Path, set[bytes]] = {}  # by database
         self._open: dict[Path, tuple[ExitStack, sqlite3.Connection]] = {}
         self._damaged: set[Path] = set()
@@ -76,7 +76,7 @@ class Folders:
                 yield from self._reading(database, read)
 
     def history(self) -> list[Store]:
-        return list(map(history_in, self._folders))
+        return list(map(history_in, self.folders))
 
     def __enter__(self) -> Self:
         return self

@@ -7,6 +7,7 @@ as its source. Backups store seals, so nothing here depends on the peers' own st
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter
+from pathlib import Path
 from typing import Any, Protocol
 
 import msgspec
@@ -155,6 +156,10 @@ class Sealed(Protocol):
     @property
     def notes(self) -> list[str]:
         """What is missing or damaged. Reading may add to them."""
+
+    @property
+    def folders(self) -> Sequence[Path]:
+        """Those that have the records' bundles."""
 
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
         """Those that have an intact copy, in any order."""

@@ -58,12 +58,18 @@ class Head(NamedTuple):
 
     def chunks(self, stream: Stream, first: int = 0) -> Iterator[bytes]:
         """The stream stands at chunk `first`. Raises BundleDamaged in place of a wrong chunk."""
-        size = self.list_bytes + self.bundle.size
-        for index in range(first, _chunks_in(size)):
-            chunk = stream.read(min(CHUNK_BYTES, size - index * CHUNK_BYTES))
-            if not self.encoded.startswith(_hash(chunk), _FIELDS.size + index * _HASH_BYTES):
-                raise BundleDamaged(self.bundle, f"chunk {index} is wrong or cut short")
-            yield chunk
+        return (self.chunk(stream, index) for index in range(first, len(self.offsets)))
+
+    def chunk(self, stream: Stream, index: int) -> bytes:
+        chunk = stream.read(min(CHUNK_BYTES, self.offsets.stop - self.offsets[index]))
+        if not self.encoded.startswith(_hash(chunk), _FIELDS.size + index * _HASH_BYTES):
+            raise BundleDamaged(self.bundle, f"chunk {index} is wrong or cut short")
+        return chunk
+
+    @property
+    def offsets(self) -> range:
+        """Of the chunks, in the file."""
+        return range(len(self.encoded), len(self.encoded) + self.list_bytes + self.bundle.size, CHUNK_BYTES)
 
 
 def path_of(folder: Path, name: bytes, suffix: str = "") -> Path:
@@ -76,6 +82,11 @@ def open_any(folder: Path, name: bytes, spell: Callable[[Path], str] = str) -> B
         with contextlib.suppress(FileNotFoundError):
             return open(spell(path_of(folder, name, suffix)), "rb")
     return None
+
+
+def most_head_bytes(bundle: Bundle) -> int:
+    """It is less than a chunk."""
+    return _FIELDS.size + _HASH_BYTES * _chunks_in(limits.LIST_BYTES + bundle.size)
 
 
 def read_head(stream: Stream, bundle: Bundle) -> Head:

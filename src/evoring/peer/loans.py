@@ -1,0 +1,61 @@
+"""Keeps a bundle on this disk while clients read it, one part in each request."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass, field
+
+from evoring.model.errors import Unsure
+from evoring.model.record import Bundle, Record
+from evoring.peer.context import Context
+from evoring.peer.copies.stock import at_hand
+from evoring.peer.waiting import now, within
+
+KEPT_S = 60.0  # after the last request
+PATIENCE_S = 2.0
+
+
+@dataclass
+class _Loan:
+    record: Record
+    ends: float
+    is_settled: asyncio.Event = field(default_factory=asyncio.Event)
+    refusal: Unsure | None = None
+
+
+class Loans:
+    def __init__(self) -> None:
+        self._loans: dict[bytes, _Loan] = {}
+
+    def record_of(self, name: bytes) -> Record | None:
+        return loan.record if (loan := self._loans.get(name)) else None
+
+    async def read(self, ctx: Context, record: Record, bundle: Bundle, offset: int, size: int) -> bytes:
+        """Of its file. Empty while it is on its way here. Raises Unsure."""
+        if (loan := self._loans.get(bundle.name)) is None:
+            loan = self._loans[bundle.name] = _Loan(record, 0.0)
+            ctx.spawn(_lend(ctx, loan)).add_done_callback(lambda _: self._end(bundle, loan))
+        loan.ends = now() + KEPT_S
+        await within(PATIENCE_S, loan.is_settled.wait())
+        if loan.refusal:
+            raise loan.refusal
+        if not loan.is_settled.is_set():
+            return b""
+        if not (part := await ctx.bundles.port.read(bundle, offset, size)):
+            self._end(bundle, loan)
+            raise Unsure(f"this peer cannot read that part of the weights of {record.id.hex()}")
+        return part
+
+    def _end(self, bundle: Bundle, loan: _Loan) -> None:
+        if self._loans.get(bundle.name) is loan:
+            del self._loans[bundle.name]
+
+
+async def _lend(ctx: Context, loan: _Loan) -> None:
+    async with contextlib.AsyncExitStack() as held:
+        try:
+            await held.enter_async_context(at_hand(ctx, loan.record))
+        except Unsure as error:
+            loan.refusal = error
+        loan.is_settled.set()
+        while not loan.refusal and now() < loan.ends:
+            await asyncio.sleep(loan.ends - now() + 1)

@@ -1,0 +1,120 @@
+"""Large weights and folders come out of a ring as they went in, by every way there is."""
+
+import json
+import random
+import shutil
+
+import pytest
+
+from evoring import Float, Result, minimize
+from evoring.model.files import load_run
+from tests.host.test_bundles import flip
+from tests.ring.harness import ask, evoring, refusal, write_search
+
+PROBLEM = """
+import random, time, evoring
+
+def model(x):
+    return random.Random(x).randbytes(1_100_000)
+
+class Hill:
+    def random(self, rng):
+        return {"x": rng.randrange(10**6)}
+
+    def breed(self, parents, rng):
+        return {"x": parents[0].structure["x"] + rng.randrange(-10**5, 10**5)}
+
+    def evaluate(self, structure, parents):
+        time.sleep(0.1)
+        assert all(self.read(each) == model(each.structure["x"]) for each in parents)
+        return self.result(structure["x"], model(structure["x"]))
+
+    def rescore(self, candidate):
+        x = candidate.structure["x"]
+        return self.result(x if self.read(candidate) == model(x) else -1, self.read(candidate))
+
+    def read(self, candidate):
+        return (candidate.files / "model").read_bytes() if candidate.structure["x"] % 2 else candidate.weights
+
+    def result(self, x, weights):
+        (evoring.trial().dir / "model").write_bytes(weights)
+        return evoring.Result(x, files=evoring.trial().dir) if x % 2 else evoring.Result(x, weights)
+"""
+
+
+def model(x):
+    return random.Random(x).randbytes(1_100_000)
+
+
+def search_in(folder, stop=""):
+    search = write_search(folder, stop, population=4)
+    (folder / "hill.py").write_text(PROBLEM)
+    return search
+
+
+def exported(out, *source):
+    """The ids, once their weights have been found right."""
+    evoring("export", *source, "--out", out, "--top", 6)
+    entries = json.loads((out / "export.json").read_text())["candidates"]
+    for entry in entries:
+        x = entry["structure"]["x"]
+        content = (out / str(entry["rank"]) / ("files/model" if x % 2 else "weights.bin")).read_bytes()
+        assert (content == model(x)) is True and entry["rescored"] == x
+    assert len(entries) == 6
+    return [entry["id"] for entry in entries]
+
+
+def test_a_live_ring_gives_them_from_any_peer_and_past_a_damaged_copy(tmp_path, new_ring):
+    ring = new_ring(search_in(tmp_path / "project"), 4)
+    ring.start()
+    even, odd = (ring.anyone.submit({"x": x}).id for x in (10**9, 10**9 + 1))
+    for client in ring.clients.values():
+        assert (client.weights(even) == model(10**9)) is True
+    at = ring.run_file, "--at", ring.clients[0].address
+    evoring("get", *at, odd, "--files", tmp_path / "files")
+    assert ((tmp_path / "files/model").read_bytes() == model(10**9 + 1)) is True
+    assert "never replace" in refusal("get", *at, odd, "--files", tmp_path / "files")
+    assert "--files DIR" in refusal("get", *at, odd, "--weights", tmp_path / "none")
+    ring.await_evaluations(0, 10)
+    assert exported(tmp_path / "live", *at)[:2] == [odd, even]
+    evoring("backup", *at, "--out", tmp_path / "backup")
+    assert exported(tmp_path / "saved", "--dir", tmp_path / "backup")[:2] == [odd, even]
+
+    name = next(each.name for each in (tmp_path / "backup/bundles").iterdir() if model(10**9) in each.read_bytes())
+    shutil.rmtree(tmp_path / "backup")
+    for copy in sorted(tmp_path.rglob(name))[:-1]:
+        flip(copy, -1)
+    ring.anyone.save_weights(even, tmp_path / "weights")
+    assert ((tmp_path / "weights").read_bytes() == model(10**9)) is True
+
+
+def test_they_outlast_a_backup_a_restore_and_forks_whose_sources_are_then_deleted(tmp_path):
+    search, first = search_in(tmp_path / "project", "evaluations = 24"), tmp_path / "first"
+    search.write_text(search.read_text().replace("population = 4\n", ""))
+    assert "archive.disk_mb = 2000" in evoring("run", search, "--peers", 3, "--dir", first).stdout
+    evoring("run", search, "--dir", first)  # the fitted defaults are no change
+    assert load_run(first / "run.toml").archive.size == 20
+    best = exported(tmp_path / "of-first", "--dir", first)
+    evoring("backup", "--dir", first, "--out", tmp_path / "backup")
+    shutil.rmtree(first)
+    evoring("restore", tmp_path / "backup", "--dir", restored := tmp_path / "restored")
+    evoring("run", "--dir", restored)
+    shutil.rmtree(restored / "restored")
+    assert exported(tmp_path / "of-restored", "--dir", restored) == best
+
+    edited = PROBLEM.replace("10**5, 10**5", "10**8, -(10**7)").replace("randrange(10**6)", "randrange(-99, 0)")
+    (search.parent / "hill.py").write_text(edited)  # so all are scored again, and nothing new is as good
+    search.write_text(search.read_text().replace("evaluations = 24", "evaluations = 60"))
+    evoring("run", search, "--from", restored, "--dir", tmp_path / "fork")
+    shutil.rmtree(restored)
+    assert exported(tmp_path / "of-fork", "--dir", tmp_path / "fork") == best
+    assert ask("status", "--dir", tmp_path / "fork")["failures"] == 0
+
+
+@pytest.mark.parametrize("noisy", [False, True])
+def test_minimize_gives_those_of_the_best(tmp_path, noisy):
+    def train(x):
+        return Result(x * x, repr(x).encode() * 100_000)
+
+    best = minimize(train, Float(-1, 1), evaluations=20, noisy=noisy, workers=2, dir=tmp_path / "search").best
+    assert (best.weights == repr(best.structure).encode() * 100_000) is True
