@@ -9,7 +9,7 @@ import pytest
 from evoring import Float, Result, minimize
 from evoring.model.files import load_run
 from tests.host.test_bundles import flip
-from tests.ring.harness import ask, evoring, refusal, write_search
+from tests.ring.harness import evoring, refusal, write_search
 
 PROBLEM = """
 import random, time, evoring
@@ -68,7 +68,7 @@ def test_a_live_ring_gives_them_from_any_peer_and_past_a_damaged_copy(tmp_path, 
     ring = new_ring(search_in(tmp_path / "project"), 4)
     ring.start()
     even, odd = (ring.anyone.submit({"x": x}).id for x in (10**9, 10**9 + 1))
-    for client in ring.clients.values():
+    for client in ring.clients:
         assert (client.weights(even) == model(10**9)) is True
     at = ring.run_file, "--at", ring.clients[0].address
     evoring("get", *at, odd, "--files", tmp_path / "files")
@@ -76,6 +76,7 @@ def test_a_live_ring_gives_them_from_any_peer_and_past_a_damaged_copy(tmp_path, 
     assert "never replace" in refusal("get", *at, odd, "--files", tmp_path / "files")
     assert "--files DIR" in refusal("get", *at, odd, "--weights", tmp_path / "none")
     ring.await_evaluations(0, 10)
+    assert ring.anyone.status().failures == 0
     assert exported(tmp_path / "live", *at)[:2] == [odd, even]
     evoring("backup", *at, "--out", tmp_path / "backup")
     assert exported(tmp_path / "saved", "--dir", tmp_path / "backup")[:2] == [odd, even]
@@ -98,7 +99,7 @@ def test_they_outlast_a_backup_a_restore_and_forks_whose_sources_are_then_delete
     evoring("backup", "--dir", first, "--out", tmp_path / "backup")
     shutil.rmtree(first)
     evoring("restore", tmp_path / "backup", "--dir", restored := tmp_path / "restored")
-    evoring("run", "--dir", restored)
+    evoring("run", "--dir", restored, "--peers", 3)
     shutil.rmtree(restored / "restored")
     assert exported(tmp_path / "of-restored", "--dir", restored) == best
 
@@ -108,7 +109,6 @@ def test_they_outlast_a_backup_a_restore_and_forks_whose_sources_are_then_delete
     evoring("run", search, "--from", restored, "--dir", tmp_path / "fork")
     shutil.rmtree(restored)
     assert exported(tmp_path / "of-fork", "--dir", tmp_path / "fork") == best
-    assert ask("status", "--dir", tmp_path / "fork")["failures"] == 0
 
 
 @pytest.mark.parametrize("noisy", [False, True])
