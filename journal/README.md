@@ -36,6 +36,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Seals, backups and restores](seals.md) | One merged list of what a run holds, which backups, exports, forks and restores all read |
 | | [What a fork owes](what-a-fork-owes.md) | Every old folder is read or given up before the finish |
 | | [One reliable transport](one-transport.md) | One queue and one acknowledgement, over TCP or datagrams; QUIC was too slow |
+| | [Bundles as files](bundle-files.md), [their transfer](bundle-transfer.md), [their readers](bundle-readers.md) | One salted file each, and a private copy for each child; TCP on threads, with a window set by delay; one chunk a request |
 | | [Reads beside syncs](reads-beside-syncs.md) | A second connection, under the same lock |
 | | [Congestion](congestion.md) | A window of bytes on archive entries |
 | | [Overload](overload.md) | Timeouts follow measured round trips; no fall-back costs O(N) for every peer |

@@ -381,7 +381,7 @@ async def test_a_losers_weights_never_leave_its_worker(tmp_path):
         jobs = [job(n, f"Result({n}, bytes(10**6), {{'n': {n}}})") for n in range(3)]
         pool.submit([msgspec.structs.replace(each, bars=[1.0]) for each in jobs])
         loser, *others = await collect(pool, 3)
-    assert [len(each.record.open().weights) for each in others] == [10**6, 10**6]
+    assert [each.record.bundle.size for each in others] == [10**6, 10**6]
     assert (loser.fitness, loser.metrics, loser.kept) == ([0], {0: {"n": 0}}, {})
     assert sum(path.stat().st_size for path in (tmp_path / "spool").iterdir()) < 2.01e6
 

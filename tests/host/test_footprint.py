@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from evoring.host import footprint
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
-from evoring.model.search import ArchiveSettings, Search, StopRules
+from evoring.model.search import ArchiveSettings, IslandSettings, Search, StopRules, configured
 from evoring.peer.archive.budget import Budget
 from evoring.peer.membership.config import Config
 
@@ -34,7 +34,8 @@ def test_the_peers_of_one_machine_add_up(room):
     with pytest.raises(InvalidInput, match=r"4 peers need 26 GB to .* of disk, and .* has 20 GB free"):
         room(4, disk_gb=20)
     with pytest.raises(InvalidInput, match=r"of memory, and its cgroup allows 5\.0 GB"):
-        room(4, memory_gb=5)
+        room(4, memory_gb=5, run=replace(HEAVY, candidate_bytes=200_000, islands=IslandSettings(population=2000)))
+    assert room(4, memory_gb=5) == []  # bundles take no memory
 
 
 def test_a_peer_that_has_files_is_credited_with_them_and_never_refused(room, tmp_path):
@@ -67,3 +68,19 @@ def test_the_advice_holds_for_the_segments_of_a_ring_that_has_grown(peers):
         ids = Random(seed).randbytes(16 * run.archive.size)
         fullest = max(Counter(config.span_of(ids[at : at + 16]) for at in range(0, len(ids), 16)).values())
         assert fullest * run.candidate_bytes <= Budget(ArchiveSettings(disk_mb=advised), peers).leader_bytes
+
+
+@pytest.mark.parametrize("size", [300_000, 16 * 2**20, GB, 20 * GB])
+@pytest.mark.parametrize("peers", [1, 4, 600])
+def test_fitted_defaults_bound_the_islands_and_leave_room_for_submits(size, peers):
+    run = replace(HEAVY, candidate_bytes=size, peers=peers)
+    fitted = configured(run, footprint.fitted(run, ()))
+    assert 4 <= fitted.islands.count * fitted.islands.population <= max(4, GB / size)
+    budget = Budget(fitted.archive, peers)
+    assert budget.for_submits(size) >= 4 * size and budget.leaders_that_fit(size) >= 5
+
+
+def test_neither_small_candidates_nor_chosen_settings_are_fitted():
+    assert footprint.fitted(replace(HEAVY, candidate_bytes=200_000), ()) == {}
+    changes = footprint.fitted(replace(HEAVY, candidate_bytes=GB), {"islands.population", "archive.disk_mb"})
+    assert changes.keys() == {"islands.count", "archive.size"}

@@ -111,8 +111,7 @@ def answering(monkeypatch, away, is_gone=False):
     monkeypatch.setattr(Client, "full_pages", lambda client, partial: [page])
     monkeypatch.setattr(Client, "top", top)
     monkeypatch.setattr(Client, "status", lambda client: SimpleNamespace(settings={}))
-    monkeypatch.setattr(Client, "get", get)
-    monkeypatch.setattr(Client, "weights", lambda client, id: get(client, id).weights)
+    monkeypatch.setattr(Client, "candidate", get)
     return waited
 
 

@@ -22,7 +22,7 @@ class Hill:
         return {"x": rng.randrange(10**6)}
 
     def breed(self, parents, rng):
-        return {"x": parents[0].structure["x"] + rng.randrange(-10**5, 10**5)}
+        return {"x": parents[0].structure["x"] + rng.randrange(-10**5, 0)}
 
     def evaluate(self, structure, parents):
         time.sleep(0.1)
@@ -83,9 +83,9 @@ def test_a_live_ring_gives_them_from_any_peer_and_past_a_damaged_copy(tmp_path, 
 
     name = next(each.name for each in (tmp_path / "backup/bundles").iterdir() if model(10**9) in each.read_bytes())
     shutil.rmtree(tmp_path / "backup")
-    for copy in sorted(tmp_path.rglob(name))[:-1]:
+    for copy in sorted(tmp_path.glob(f"*/bundles/{name}"))[:-1]:
         flip(copy, -1)
-    ring.anyone.save_weights(even, tmp_path / "weights")
+    ring.clients[0].save_weights(even, tmp_path / "weights")
     assert ((tmp_path / "weights").read_bytes() == model(10**9)) is True
 
 
@@ -103,7 +103,7 @@ def test_they_outlast_a_backup_a_restore_and_forks_whose_sources_are_then_delete
     shutil.rmtree(restored / "restored")
     assert exported(tmp_path / "of-restored", "--dir", restored) == best
 
-    edited = PROBLEM.replace("10**5, 10**5", "10**8, -(10**7)").replace("randrange(10**6)", "randrange(-99, 0)")
+    edited = PROBLEM.replace("10**5, 0", "10**8, -(10**7)").replace("randrange(10**6)", "randrange(-99, 0)")
     (search.parent / "hill.py").write_text(edited)  # so all are scored again, and nothing new is as good
     search.write_text(search.read_text().replace("evaluations = 24", "evaluations = 60"))
     evoring("run", search, "--from", restored, "--dir", tmp_path / "fork")

@@ -42,7 +42,8 @@ class Loans:
             return b""
         if not (part := await ctx.bundles.port.read(bundle, offset, size)):
             self._end(bundle, loan)
-            raise Unsure(f"this peer cannot read that part of the weights of {record.id.hex()}")
+            if ctx.bundles.has(bundle.name):  # otherwise it was damaged, and the next request fetches it again
+                raise Unsure(f"this peer cannot read that part of the weights of {record.id.hex()}")
         return part
 
     def _end(self, bundle: Bundle, loan: _Loan) -> None:

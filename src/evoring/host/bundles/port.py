@@ -118,7 +118,7 @@ class FileBundles(CheckedBundles):
         with contextlib.suppress(DiskError):
             if (part := await self._on_thread(partial(self._shelf.read, bundle, offset, size))) is not None:
                 return part
-        self.doubt(bundle)
+        await self.verify(bundle)
         return b""
 
     async def verify(self, bundle: Bundle) -> bool:
