@@ -120,7 +120,7 @@ def _with_weights(
 
 
 def one_of_ring(client: Client, id: str) -> Collected:
-    found = replace(_candidate(client.get(id)), weights=client.weights(id))
+    found = client.candidate(id)
     return Collected([found], [], 0, 1, settings=client.status().settings, is_chosen=True)
 
 
@@ -129,7 +129,7 @@ def one_of_seal(source: Sealed, id: str) -> Collected:
     refs = {*seal.entries(), *(ref for each in seal.islands for ref in each.lineage_bests)}
     if not (held := list(source.records([ref for ref in refs if ref.startswith(key)]))):
         raise NotFound(f"no peer's disk holds {id}")
-    found = max(held, key=lambda each: each.fitness * seal.sign).candidate()
+    found = candidate_in(max(held, key=lambda each: each.fitness * seal.sign), source.folders)
     return Collected([found], [], 0, 1, settings=seal.settings, is_chosen=True)
 
 
