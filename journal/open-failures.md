@@ -96,7 +96,7 @@ The first two fail on `7334a86`, the third on `0493294`, the fourth on `3dac19c`
 | 133001346, with `--elastic` | The standing order retired a peer that was up, and was right. The peer had come back at a new address, 0.3 s before all its join addresses lost power and moved too. The simulator's tables show that it knew no live address from then on, and that nobody knew its own. Mended in the checker, which excuses only a peer that no address can lead to or from (`test_narrow_excuses.py`) |
 | 135002202, with `--elastic` | A majority decided the finish as a partition began. A peer that had missed that later ran `recover` alone, completed the same decision, and logged it as declared. That is right: Paxos must complete a proposal that may have been decided. The checker allows it within that peer's `recover`, and the seed passes on `3dac19c` with those very events. `tests/peer/test_recover.py` and `tests/proving/check/test_finish.py` now stage it |
 | 8830074 | A partition begins while the network loses a tenth of its packets and delays others by 5 s. The smaller side takes 24 s to find the rest down, and one of its peers evaluates nothing for 13 s, where P7 allows 10. Of 50 other seeds of that scenario, 2 failed so on `e28a5a8d`, and none on a later commit. Mended: [it waited for peers that were cut off](bugs/smaller-side-idles-after-a-bad-network.md) |
-| 77420032, with evaluations of 8 ms | Open. Long after a bad network, `top` counts one peer as unreachable though all are up. It showed once children came [in batches](orders.md#testing) |
+| 77420032, with evaluations of 8 ms | Long after a bad network, `top` counts one peer as unreachable though all are up. Mended [in the simulator](bugs/simulated-loss-outlasts-its-fault.md) |
 
 ## The outside check after orders
 

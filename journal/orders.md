@@ -120,7 +120,7 @@ At 50 ms nothing was gained. All of the above is 75 of the widest peer's 250 µs
 300 new random scenarios of up to 16 peers passed (seeds from 77410000). Their evaluations take 0.1 s or more, so only their first, random structures share orders. The scenario `quick-evaluations` and
 `tests/peer/test_orders.py` therefore kill peers and workers within orders, under an exact budget.
 
-We also ran 56 random scenarios of up to four peers with one evaluator each, at 8 ms an evaluation and with 100 bytes of weights. One failed, and its cause is not known (seed 77420032, which passes as generated):
+We also ran 56 random scenarios of up to four peers with one evaluator each, at 8 ms an evaluation and with 100 bytes of weights. One failed, by [a fault of the simulator](bugs/simulated-loss-outlasts-its-fault.md) (seed 77420032, which passes as generated):
 30 s after a bad network, `top` counted one peer as unreachable, though all were up. No other check was reported as broken.
 
 The new stream of random numbers shifted every simulated test, and four that had passed by luck showed faults elsewhere. Two were fixed with this work:

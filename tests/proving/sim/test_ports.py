@@ -281,3 +281,19 @@ def test_a_short_payload_overtakes_a_full_queue_of_long_ones(world):
     assert [socket.send("at1", bytes(size)) for size in (40_000_000, 1_000_000, 5000)] == [True, False, True]
     world.run(1)
     assert list(map(len, heard)) == [5000]
+
+
+def test_payloads_that_loss_has_held_up_arrive_soon_after_it_ends_once_and_in_order(world):
+    (socket, _), (_, heard) = world.socket(0), world.socket(1)
+    bad = BadNetwork(loss=0.9, delay_s=0.5)
+    for peer in (0, 1):
+        world.network.conditions[peer].append(bad)
+    for size in (6000, 5000):
+        socket.send("at1", bytes(size))
+    world.run(1)
+    for peer in (0, 1):
+        world.network.mend(peer, bad)
+    socket.send("at1", bytes(4000))
+    for seconds in (3, 1000):
+        world.run(seconds)
+        assert list(map(len, heard)) == [6000, 5000, 4000]

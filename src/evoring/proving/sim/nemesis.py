@@ -183,6 +183,7 @@ class Nemesis:
                 (machine.health.faults.append if begins else machine.health.faults.remove)(fault)
             case faults.ClockJump():
                 machine.clock_error_s += fault.by_s if begins else -fault.by_s
+            case faults.BadNetwork() if begins:
+                self._stage.network.conditions[machine.id].append(fault)
             case faults.BadNetwork():
-                conditions = self._stage.network.conditions[machine.id]
-                (conditions.append if begins else conditions.remove)(fault)
+                self._stage.network.mend(machine.id, fault)

@@ -47,6 +47,11 @@ class Network:
     def is_cut(self, sender: int, receiver: int) -> bool:
         return any(receiver in cut for cut in self.cuts[sender])
 
+    def mend(self, peer: int, bad: BadNetwork) -> None:
+        self.conditions[peer].remove(bad)
+        for socket in self.sockets.values():
+            socket.end_rounds()
+
     def latency_s(self, sender: int, receiver: int) -> float:
         machines = self.machines
         between_sites_s = machines.site_round_trip_s / 2 if self.sites[sender] != self.sites[receiver] else 0.0
@@ -71,6 +76,8 @@ class Socket:
         self._dialers: dict[Socket, float] = {}  # when each last used its stream, or its last short payload arrives
         self._link_free_at = self._short_free_at = 0.0  # when all payloads will have left, and all short ones
         self._rounds_end_at: dict[int, float] = {}  # by receiver, under loss
+        # By receiver, the payloads that loss holds up: when each arrives, and how long one of its rounds takes.
+        self._in_rounds: dict[Socket, dict[object, tuple[bytes, float, float]]] = {}
         self._queued: deque[tuple[float, Socket, int]] = deque()  # when each payload has left, its receiver, its bytes
         network.sockets[address] = self
 
@@ -170,8 +177,31 @@ class Socket:
             at = target._dialers[self] = max(at, target._dialers.get(self, 0.0))
         else:
             target._dialers[self] = max(now, target._dialers.get(self, 0.0))
-        network.clock.post(at, target._loop, target._take_stream, self, payload)
+        if arriving * answered < 1:
+            self._arrive_after_rounds(target, payload, at, 2 * one_way_s + RETRANSMIT_S)
+        else:
+            network.clock.post(at, target._loop, target._take_stream, self, payload)
         return "stream"
+
+    def _arrive_after_rounds(self, target: "Socket", payload: bytes, at: float, round_s: float) -> None:
+        held, key = self._in_rounds.setdefault(target, {}), object()
+        held[key] = payload, at, round_s
+        self._network.clock.post(at, target._loop, self._arrive, target, key)
+
+    def _arrive(self, target: "Socket", key: object) -> None:
+        if held := self._in_rounds[target].pop(key, None):
+            target._take_stream(self, held[0])
+
+    def end_rounds(self) -> None:
+        """A payload's rounds are drawn when it is sent. Once nothing is lost, it needs this round and one more."""
+        network = self._network
+        for target, held in self._in_rounds.items():
+            if held and not any(bad.loss for peer in (self.peer, target.peer) for bad in network.conditions[peer]):
+                due = max(network.clock.now, self._link_free_at) + 2 * max(round_s for *_, round_s in held.values())
+                target._dialers[self] = min(target._dialers.get(self, 0.0), due)
+                self._rounds_end_at.pop(target.peer, None)
+                for key in [key for key, (_, at, _) in held.items() if at > due]:
+                    network.clock.post(due, target._loop, self._arrive, target, key)
 
     def _depart(self, target: "Socket", size_bytes: int, arriving: float) -> float:
         """Queues a payload for the sender's bandwidth, and gives the time when it has left."""
