@@ -307,6 +307,16 @@ def an_archived_submit_evaluated_again(record):
     record.launches[4].evaluations.append(Evaluation(submit.request["structure"]["name"], 0, now + 0.1, now + 0.2))
 
 
+@caught_by(requests.archived_submits_are_not_evaluated_again)
+def a_submit_evaluated_again_though_one_holder_kept_its_disk(record):
+    submit, now = record.answers("submit")[0], record.commanded("stop")[0].start
+    submit.body["holders"] = [0, 1, 4]
+    for slot in (0, 1, 2):
+        restart(record, slot)[1].disk = "empty"
+    record.calls = [submit, msgspec.structs.replace(submit, start=now, end=now + 0.2)]
+    record.launches[4].evaluations.append(Evaluation(submit.request["structure"]["name"], 0, now + 0.1, now + 0.2))
+
+
 @caught_by(ending.done_peers_begin_nothing)
 def work_after_done(record):
     record.launches[4].evaluations[-1].end = record.launches[4].logged("done")[0]["time"] + 0.1

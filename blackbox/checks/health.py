@@ -31,6 +31,8 @@ def calm_rings_are_normal(record: Record, timeline: Timeline, verdict: Verdict) 
         for call in record.calls
         if call.kind in ("best", "top", "get") and "due" not in call.request
         if timeline.is_calm(call.start - settled_s, call.end)
+        # A newcomer that may give way leaves the ring calm, but needs as long to start as any other.
+        if not any(call.start - settled_s < each.start <= call.end for each in timeline.launches(call.slot))
     ]
     if refused := [call for call in reads if call.status not in (200, 404)]:
         first = f"{refused[0].kind} at slot {refused[0].slot} at {record.at(refused[0].start)}: {refused[0].body}"

@@ -5,7 +5,7 @@ from collections import defaultdict
 from blackbox.checks.archive import SETTLED_S, acknowledgements
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
-from blackbox.record import Record
+from blackbox.record import Call, Record
 
 PAGE_ENTRIES = 2_000
 CANNOT_SAY = (0, 408, 429, 503)
@@ -43,14 +43,24 @@ def lineages_are_distinct(record: Record, timeline: Timeline, verdict: Verdict) 
 
 
 def archived_submits_are_not_evaluated_again(record: Record, timeline: Timeline, verdict: Verdict) -> None:
-    """In a calm ring. A result that may be a record is evaluated again as a check, which the log leaves out."""
+    """In a calm ring. A result that may be a record is evaluated again as a check, which the log leaves out.
+
+    So may one whose holders have all lost their disks together, as P1 allows, until it is acknowledged again.
+    """
     starts = defaultdict(list)
     for each in (each for launch in record.launches for each in launch.evaluations):
         starts[each.name].append(each.start)
-    first: dict[str, float] = {}
+    earlier: dict[str, list[Call]] = defaultdict(list)
+
+    def must_be_there(answer: Call, time: float) -> bool:
+        lost = timeline.disks_lost_together(answer.end, time)
+        return answer.end < time and not any(group >= set(answer.body["holders"]) for group in lost)
+
     for call in sorted(record.answers("submit"), key=lambda call: call.end):
         name = call.request["structure"]["name"]
-        if first.setdefault(name, call.end) < call.start and timeline.is_calm(call.start - SETTLED_S, call.end):
+        is_archived = any(must_be_there(answer, call.start) for answer in earlier[name])
+        earlier[name].append(call)
+        if is_archived and timeline.is_calm(call.start - SETTLED_S, call.end):
             is_repeated = any(call.start < start < call.end for start in starts[name])
             verdict.demand(not is_repeated, f"{name} was archived, and evaluated again at {record.at(call.start)}")
 
