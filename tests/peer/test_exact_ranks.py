@@ -10,7 +10,7 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.leaderboard import EXACT_FOR_S
+from evoring.peer.archive.leaderboard import EXACT_FOR_S, SLOW_S
 from evoring.peer.archive.poll import HIGHEST, LeaderPoll
 from evoring.peer.archive.promotion import HOLD_UP_THE_FINISH_S, Promoter
 from evoring.peer.archive.store import ArchiveStore
@@ -232,3 +232,21 @@ def test_a_peer_whose_clock_is_ahead_calls_its_list_exact_on_a_slow_network():
     run = watch(replace(scenario, machines=machines, clients=clients))
     tops = [each for each in run.history.all(Call) if each.operation == "top" and 15 < each.begin - run.zero_s < 25]
     assert {each.exact_to for each in tops if each.peer == 1} == {5}
+
+
+def test_a_slow_newcomer_waits_for_the_next_poll_before_it_answers():
+    tops = []
+
+    def look(stage, machines):
+        if not tops and (node := evolving(machines).get(5)) and node.ctx.health.slack_s > SLOW_S:
+            tops.append(node.leader_poll.outcome)
+            spawn(stage, machines[5], read(node))
+
+    async def read(node):
+        tops.append(await node.leaderboard.top(10))
+
+    faults = {"kind": "join", "at_s": 3, "victims": [5]}, {"kind": "stop", "at_s": 9}
+    scenario = ring(5, ArchiveSettings(size=100), *faults, spare=1, duration_s=10)
+    watch(replace(scenario, machines=replace(scenario.machines, latency_s=0.03)), look, every_s=0.02)
+    assert tops[0].unsure == HIGHEST, "it had heard of no poll"
+    assert tops[1].exact_to >= 10

@@ -21,7 +21,7 @@ from evoring.peer.quorum.best import BestReader
 from evoring.peer.quorum.register import Register
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
-from evoring.peer.waiting import now
+from evoring.peer.waiting import now, until, within
 
 REFRESH_AFTER_S = 2.3  # a heartbeat has been missed
 REFRESH_WAIT_S = 2.5  # then the list is given with no rank exact
@@ -58,6 +58,13 @@ class Leaderboard:
             is_worth_waiting = self._register.finished or not ctx.members.suspects
             if is_worth_waiting and not self._is_fresh(self._polls.outcome, EXACT_FOR_S, asked, epoch):
                 await asyncio.wait([refresh], timeout=None if self._register.finished else REFRESH_WAIT_S)
+
+        def is_exact() -> bool:
+            return self._is_fresh(self._polls.outcome, EXACT_FOR_S, asked, epoch)
+
+        # Under load the next heartbeat's poll is late, but it does come, and waiting for it adds no work.
+        if ctx.members.margin >= 0 and not (is_exact() or ctx.members.suspects or ctx.health.loss_s or may_poll):
+            await within(REFRESH_WAIT_S, until(self._polls.listeners, is_exact))
         return lambda outcome: self._is_fresh(outcome, EXACT_FOR_S, asked, epoch)
 
     async def top(self, count: int, partial: bool = False) -> Top:

@@ -142,6 +142,7 @@ class LeaderPoll:
         self.ranking: list[Label] = []  # that index, when it was taken in
         self.missing: list[Label] = []  # at this peer's own last poll, best first
         self.overdue_score = -math.inf  # as the last poll found it
+        self.listeners: list[Callable[[], None]] = []  # told of a new `outcome`
         self._complete = self.outcome  # the latest outcome that every live peer answered for
         self._ctx = ctx
         self._register = register
@@ -349,6 +350,8 @@ class LeaderPoll:
         if is_later and outcome.unsure < HIGHEST:
             self.outcome, self.ranking = outcome, self._index.ranking
             self._complete = outcome if outcome.is_complete else self._complete
+            for listener in self.listeners:
+                listener()
         elif is_later and outcome.committed == outcome.digest:
             # No list is exact, but the finish must not wait for leaders that are archived already.
             self.outcome = replace(self.outcome, unarchived=outcome.unarchived)
