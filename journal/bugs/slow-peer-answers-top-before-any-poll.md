@@ -7,7 +7,8 @@
 **Cause.** A peer whose list is too old asks for a poll and waits for it. Under load it rightly asks for none, but it then did not wait either, though the token's holder polls every 2 s anyway.
 The record does not show that peer's slack. A simulated newcomer with round trips of 60 ms shows the same answer for this reason.
 
-**Fix.** It waits for the next poll, for the same 2.5 s at most. It still answers at once while it suspects a peer, loses packets or has no majority.
+**Fix.** It waits for the next poll, for the same 2.5 s at most. It still answers at once while it suspects a peer, loses packets, has poor links or has no majority.
+A first form waited on poor links too, and made reads take 4 s in `test_poor_links_in_a_large_ring.py`.
 
 **Cost.** On a ring so overloaded that no poll succeeds, each `top` takes 2.5 s longer. `crowded-reads` passed once with the fix and once without it, so no gain is shown there.
 

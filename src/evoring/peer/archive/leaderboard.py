@@ -63,7 +63,8 @@ class Leaderboard:
             return self._is_fresh(self._polls.outcome, EXACT_FOR_S, asked, epoch)
 
         # Under load the next heartbeat's poll is late, but it does come, and waiting for it adds no work.
-        if ctx.members.margin >= 0 and not (is_exact() or ctx.members.suspects or ctx.health.loss_s or may_poll):
+        has_bad_links = ctx.members.suspects or ctx.health.loss_s or ctx.health.slack_s > ctx.health.prompt_s
+        if ctx.members.margin >= 0 and not (may_poll or is_exact() or has_bad_links):
             await within(REFRESH_WAIT_S, until(self._polls.listeners, is_exact))
         return lambda outcome: self._is_fresh(outcome, EXACT_FOR_S, asked, epoch)
 
