@@ -55,7 +55,8 @@ def report(name: str, folder: Path) -> bool:
     breached = [promise for promise, verdict in verdicts.items() if verdict.breaches]
     counts = " ".join(f"{promise}:{verdict.checked}" for promise, verdict in verdicts.items() if verdict.checked)
     outcome = f"BREACHED {', '.join(breached)}" if breached else "kept"
-    lines = [f"{name}: {outcome}  ({record.end - record.start:.0f} s at load {record.load:.1f}; checked {counts})"]
+    took = f"{record.end - record.start:.0f} s at a load of {record.load:.1f} a core"
+    lines = [f"{name}: {outcome}  ({took}; checked {counts})"]
     for what, sizes, _ in growth.series(record, 8):
         lines.append(f"    {what} by eighths, MB: {' '.join(f'{each:.1f}' for each in sizes)}")
     for promise in breached:
