@@ -100,15 +100,22 @@ The first two fail on `7334a86`, the third on `0493294`, the fourth on `3dac19c`
 
 ## The outside check after orders
 
-On `dbca46a7`, with 32 cores at a load of about 10, `python -m blackbox` passed 113 scenarios, failed 8 and skipped `upgrade-and-grow`. It reported no lost entry and no best that fell.
-`crowded-reads` and `crowded-rejoin` were known. The others are not traced, and it is not known which change brought them.
+On `dbca46a7`, `python -m blackbox` passed 113 scenarios, failed 8 and skipped `upgrade-and-grow`. A second run failed 8 too, but partly others. Its load was 6 to 9 for each of the 32 cores.
+We suspected [the batches](orders.md), and traced no failure to them. Each *quiet* result below is one run at a load of under 1 a core, so it does not rule out a rare fault.
 
-| Scenario | Breach |
-|---|---|
-| `poor-submits`, `notice-while-others-are-down`, `readers-at-56-peers` | P8: in a calm ring, `top` called as few as 4, 28 and 0 ranks exact |
-| `uneven-split` | P7: a peer on a smaller side idled for 10.4 s |
-| `crowd-at-one-peer` | With 1,200 readers, the answers fell under 100 a second |
-| `join-at-the-finish` | A calm ring refused 14 of 578 requests, such as one to a peer that was still starting |
+| Scenario | Breach | Finding |
+|---|---|---|
+| `upgrade-and-grow`, from 0.3.0 | The ring waited for a retired peer | Mended: [a config's digest had changed](bugs/upgrade-drops-the-agreement.md) |
+| `all-full-then-freed` | The disks filled again, and `stop` was refused | Mended: [the log kept a third of the disk](bugs/log-takes-a-small-disk.md). It was not run again under that load |
+| `join-at-the-finish` | A newcomer called no rank exact | Mended: [it did not wait for a poll](bugs/slow-peer-answers-top-before-any-poll.md) |
+| `join-at-the-finish` | A calm ring refused 2% of the reads | The check was wrong. It demanded answers 10 ms after a launch, if that newcomer might give way. Reads at such a process now count after as long as at any other; those at the rest count throughout |
+| `every-triple-in-turn`, `four-neighbours-retired` | An archived submit was evaluated again | The check was wrong. All three holders had lost their disks together, which P1 excuses. It now excuses just that, until the next acknowledgement |
+| `uneven-split` | P7: a peer idled for 10.4 s | Open. A launch takes over 4 s on busy cores, and the peer then waits 5 s for holders that are cut off. Side by side, 0.3.0 took 11.2 s and this version 11.1 s; when quiet, 8.1 s. A shorter wait would risk P2 just when holders are slow |
+| `poor-submits`, `notice-while-others-are-down` | P8: as few as 4 and 28 ranks were exact | Both pass when quiet. With eight scenarios on two cores, both failed three times of three. The second then also [lost its majority](bugs/wave-on-starved-cores.md), and `get` named holders over 4 s after their end, probably from its cache. Open |
+| `crowd-at-one-peer` | The answers fell under 100 a second | It passes when quiet, as 0.3.0 does. Not traced further |
+| `readers-at-56-peers` | P8: no rank was exact | Open. On five shared cores, 11 lists had too few exact ranks and 79 of 1,781 reads were refused. No run had quiet cores |
+| `crowded-reads` | [Known](bugs/full-core-stays-full.md) | It passed twice at a load of under 2 a core |
+| `crowded-rejoin` | [Known](bugs/full-core-stays-full.md) | Open: 165 of 878 reads were refused, at a load of 4.4 a core |
 
 ## A dashboard that misses the last best
 
