@@ -113,7 +113,7 @@ We suspected [the batches](orders.md), and traced no failure to them. Each *quie
 | `uneven-split` | P7: a peer idled for 10.4 s | Open. A launch takes over 4 s on busy cores, and the peer then waits 5 s for holders that are cut off. Side by side, 0.3.0 took 11.2 s and this version 11.1 s; when quiet, 8.1 s. A shorter wait would risk P2 just when holders are slow |
 | `poor-submits`, `notice-while-others-are-down` | P8: as few as 4 and 28 ranks were exact | Both pass when quiet. With eight scenarios on two cores, both failed three times of three. The second then also [lost its majority](bugs/wave-on-starved-cores.md), and `get` named holders over 4 s after their end, probably from its cache. Open |
 | `crowd-at-one-peer` | The answers fell under 100 a second | It passes when quiet, as 0.3.0 does. Not traced further |
-| `readers-at-56-peers` | P8: no rank was exact | Open. On five shared cores, 11 lists had too few exact ranks and 79 of 1,781 reads were refused. No run had quiet cores |
+| `readers-at-56-peers` | P8: no rank was exact | Open. On five shared cores, 11 lists had too few exact ranks and 79 of 1,781 reads were refused. 0.3.0 had 18 such lists there, but kept its progress, and took 348 s of CPU against 467. That is one run each, ten minutes apart, and may be a regression. No run had quiet cores |
 | `crowded-reads` | [Known](bugs/full-core-stays-full.md) | It passed twice at a load of under 2 a core |
 | `crowded-rejoin` | [Known](bugs/full-core-stays-full.md) | Open: 165 of 878 reads were refused, at a load of 4.4 a core |
 
