@@ -29,6 +29,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Every limit, judged](limits.md) | Gone, unavoidable, or never promised |
 | | [What `resumed` rests on](witness.md) | A count of evaluations beside the database |
 | | [The leaderboard](leaderboard.md) | Two classes in one store |
+| | [Elites](elites.md) | A front on the grid of short floats, which needs no scale; why it has no fixed size; two results of one structure |
+| | [Editions](editions.md) | The register names the front and does not hold it; a read must be clean |
 | | [The index of the leaders](index-of-leaders.md) | On every peer, merged by each heartbeat's poll |
 | | [The ring's clock](ring-clock.md) | Every message moves it forward, so a peer that slept knows how old its list is |
 | | [Epochs](epochs.md) | Paxos inside the register; ids by agreement; leaving by ordinary repair |

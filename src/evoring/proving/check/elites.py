@@ -126,7 +126,7 @@ def _falls(facts: Facts, truth: Truth, answers: list[_Answer]) -> Iterator[Breac
 def _lacking(facts: Facts, truth: Truth, answer: _Answer) -> Iterator[Breach]:
     call, as_of = answer.call, truth.as_of(answer.call)
     due = (each for each in facts.history.all(Evaluation) if each.end <= as_of and facts.score(each) > -inf)
-    lacking = [each for each in due if not answer.covers(each) and truth.is_owed(each, call)]
+    lacking = [each for each in due if not answer.covers(each) and truth.is_owed(each, call, or_a_better=False)]
     lacking += [each for each in truth.held_too_long(call) if facts.score(each) > -inf and not answer.covers(each)]
     for each in lacking:
         yield answer.breach(f"as complete without {each.id}, which peer {each.peer} found at {facts.when(each.end)}")

@@ -192,12 +192,14 @@ class Truth:
             and not facts.machines.has_twin(finder, *span)
         )
 
-    def is_owed(self, result: Evaluation, call: Call) -> bool:
+    def is_owed(self, result: Evaluation, call: Call, or_a_better: bool = True) -> bool:
         """It is kept if it has had its copies and a disk still holds one, or if it is in its finder's state.
 
         It is owed if a peer that keeps it was in reach. It is also owed if all its holders have merely crashed, since
         the ring can tell that it may lack something. So can the rest of a ring in which only its holders have failed,
         even with their disks, and any ring of which a majority has heard of it.
+
+        With `or_a_better`, the copies of a better result of its structure count as its own.
         """
         facts, as_of = self._facts, self.as_of(call)
         # The ring has had time to settle after a start or a heal. A finish is proof of that.
@@ -205,6 +207,7 @@ class Truth:
         if not facts.is_connected(call.peer, *span):
             return False
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
+        copied = [each for each in copied if or_a_better or each.fitness == result.fitness]
         if timely := [each for each in copied if each.time <= as_of]:
             is_intact = all(peer in self._holders(timely, call, only=peer) for peer in timely[0].holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
