@@ -105,8 +105,8 @@ class Elites:
 
     def would_keep(self, score: float, id: bytes, traits: bytes) -> bool:
         """Whether it is a member, or would become one."""
-        if not traits:
-            return False
+        if not (traits and self):
+            return bool(traits)
         point, cell = self._place(score, id, traits)
         if cell and point[0] >= self._cells.get(cell, 0):
             return True

@@ -117,6 +117,14 @@ async def first_successes(
     return successes
 
 
+async def in_slices(items: list[T], size: int = 1000) -> AsyncIterator[list[T]]:
+    """Other tasks run between two slices."""
+    for start in range(0, len(items), size):
+        if start:
+            await asyncio.sleep(0)
+        yield items[start : start + size]
+
+
 class Batcher(Generic[Wish, T]):
     """Serves many callers with one round of work, which always begins after each of them has asked.
 

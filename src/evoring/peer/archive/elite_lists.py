@@ -13,13 +13,12 @@ from evoring.peer.archive.editions import Editions
 from evoring.peer.archive.lookup import BATCH_ENTRIES, Lookup
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.context import Context
-from evoring.peer.waiting import now
+from evoring.peer.waiting import in_slices, now
 
 DESCRIBE_S = 2.0
 DESCRIBED_AT_MOST = 10_000  # a client reads more from the archive's pages
 DESCRIBED_BYTES = 8_000_000
 READERS = 4
-VIEWS_AT_A_TIME = 1000
 
 
 class EliteLists:
@@ -35,14 +34,14 @@ class EliteLists:
         members, shown = await self._editions.read(partial)
         labels = members.front if kind == "front" else members.niches
         described = await self._describe(kind, labels[:DESCRIBED_AT_MOST])
-        listed: list[views.Elite] = []
-        for label in labels:
+
+        def view(label: Label) -> views.Elite:
             structure, metrics, _ = described.get(label[:2], (None, msgspec.UNSET, 0))
             traits, fitness = elites.unpack(label.traits), label.score * self._ctx.sign + 0.0
             fields = traits.objectives, traits.niche, msgspec.json.decode(structure) if structure else msgspec.UNSET
-            listed.append(views.Elite(label.id.hex(), fitness, label.is_archived, *fields, metrics))
-            if len(listed) % VIEWS_AT_A_TIME == 0:
-                await asyncio.sleep(0)
+            return views.Elite(label.id.hex(), fitness, label.is_archived, *fields, metrics)
+
+        listed = [view(label) async for some in in_slices(labels) for label in some]
         return views.Elites(listed, shown.unreachable, shown.is_complete, resolution)
 
     async def _describe(self, kind: elites.Kind, labels: list[Label]) -> dict[Rank, tuple[bytes, Metrics, int]]:

@@ -23,14 +23,13 @@ from evoring.peer.storage import leaders
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST, Coverage, Edition
 from evoring.peer.storage.leaders import Proof as Proof
-from evoring.peer.waiting import now
+from evoring.peer.waiting import in_slices, now
 
 LABEL_BYTES = 40
 PEERS_TOLD = (2, 4)  # of a new leader, at least and at most
 PARTS = 100  # on disk, before they are written again as one
 COMMIT_DELAY_S = 0.5
 DIGESTS_REMEMBERED = 16
-MERGED_AT_A_TIME = 2000
 
 
 class Leaders(Request[None], frozen=True):
@@ -220,10 +219,8 @@ class Index:
         if not reply or self._ctx.ring_time() - reply[1] > as_of:
             return None
         part = reply[0]
-        news = self.merge(Leaders(part.floor, Coverage(), part.labels[:MERGED_AT_A_TIME], part.best))
-        for start in range(MERGED_AT_A_TIME, len(part.labels), MERGED_AT_A_TIME):
-            await asyncio.sleep(0)
-            news += self.add(part.labels[start : start + MERGED_AT_A_TIME])
+        self._register.merge(RunState(best=part.best, floor=part.floor))
+        news = [label async for some in in_slices(part.labels) for label in self.add(some)]
         self.coverage = self.coverage.merge(part.coverage)
         self.covers = self.covers.merge(part.proof[0]) if part.proof else self.covers
         return news
@@ -232,7 +229,8 @@ class Index:
         self._began = now()
         if saved := await self._ctx.store.read(leaders.read):
             self.coverage = self.coverage.merge(saved[0])
-            self.add(sorted(saved[1]))
+            async for some in in_slices(sorted(saved[1])):
+                self.add(some)
         if self._ctx.has_elites:
             self.take_proof(await self._ctx.store.read(leaders.read_proof))
 

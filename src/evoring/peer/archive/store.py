@@ -33,7 +33,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Label as Label
 from evoring.peer.storage.leaders import Rank as Rank
 from evoring.peer.storage.store import until_readable
-from evoring.peer.waiting import AutoResetEvent, now
+from evoring.peer.waiting import AutoResetEvent, in_slices, now
 
 BUCKETS = 16
 LEAVES = 256  # an id's last byte is its leaf
@@ -211,8 +211,9 @@ class ArchiveStore:
 
     async def load(self) -> None:
         labels, bundles = await self._ctx.store.read(lambda c: (archive.labels(c), archive.bundles(c))) or ([], {})
-        for label in sorted(map(self._from_disk, labels)):
-            self._add(label)
+        async for some in in_slices(sorted(map(self._from_disk, labels))):
+            for label in some:
+                self._add(label)
         self._note_bundles(bundles)
         self._ctx.bundles.port.attach(lambda _: self._note_bundles(dict(self.bundles)))
 
