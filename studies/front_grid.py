@@ -24,7 +24,9 @@ from evoring.model.record import Traits
 EVALUATIONS = 25_000
 BITS = {2: (6, 8, 10), 3: (4, 5, 6), 4: (3, 4, 5)}
 PROBLEMS = [(f"zdt{n}", 2) for n in (1, 2, 3, 4, 6)] + [
-    (name, count) for count in BITS for name in ("dtlz1", "dtlz2", "dtlz5", "dtlz7", "wfg1", "wfg2", "wfg4", "wfg9")
+    (name, count)
+    for count in BITS
+    for name in ("dtlz1", "dtlz2", "dtlz4", "dtlz5", "dtlz7", "wfg1", "wfg2", "wfg4", "wfg9")
 ]
 
 

@@ -4,8 +4,9 @@ from random import Random
 import pytest
 
 from evoring.model import maxima
-from evoring.model.elites import Elites, pack, unpack
+from evoring.model.elites import Elites, pack, too_coarse, unpack
 from evoring.model.record import Traits
+from evoring.model.search import ProblemSettings
 
 
 def results(rng, count, signs, cells=0):
@@ -20,8 +21,8 @@ def results(rng, count, signs, cells=0):
     return made
 
 
-def keep(some, signs):
-    elites, held = Elites(signs), {}
+def keep(some, signs, steps=()):
+    elites, held = Elites(signs, steps), {}
     for result in some:
         is_foreseen = elites.would_keep(*result)
         for id in elites.add(*result):
@@ -58,6 +59,15 @@ def test_a_front_has_one_member_for_each_step():
     rng = Random(2)
     line = [(x, rng.randbytes(16), pack(Traits((x, x)))) for x in (rng.uniform(1, 2) for _ in range(15_000))]
     assert len(keep(line, (1.0, -1.0))[0]) == 1024
+
+
+@pytest.mark.parametrize("steps, members, coarse", [({}, 2, ("cost",)), ({"cost": 0.01}, 51, ())])
+def test_an_objective_with_a_large_offset_is_named_until_it_is_given_a_step(steps, members, coarse):
+    problem, rng = ProblemSettings(objectives={"gain": "maximize", "cost": "minimize"}, steps=steps), Random(3)
+    line = [(x / 1000, rng.randbytes(16), pack(Traits((x / 1000, 1000 + x / 1000)))) for x in range(501)]
+    kept, *_ = keep(rng.sample(line, len(line)), problem.signs, problem.step_sizes)
+    assert kept == keep(line, problem.signs, problem.step_sizes)[0]
+    assert (len(kept), too_coarse(problem, [unpack(each[2]).objectives for each in kept])) == (members, coarse)
 
 
 def test_a_result_that_breaks_a_constraint_is_no_elite():

@@ -6,7 +6,8 @@ So results may arrive in any order and any number of times, and a set that is ou
 The front is thinned on a fixed grid. One result *covers* another if it is no worse in the first objective, exactly, and
 lies in no worse a step of each other objective. The steps are those of a float with a short mantissa, so they need no
 scale: each doubling of a value has `2 ** GRID_BITS` of them. Ties go by the exact objectives in their order, and then
-by id, so no result that was ever added dominates a member. See journal/elites.md.
+by id, so no result that was ever added dominates a member. An objective may be given steps of one size instead.
+See journal/elites.md.
 
 A structure that is evaluated twice may have two results, of which neither covers the other. Its id names only the
 better (P3), and dropping the other would make a front or a niche worse. So that one stays as a *repeat*, under an id of
@@ -28,10 +29,13 @@ from evoring.model.search import ProblemSettings
 
 GRID_BITS = {2: 10, 3: 5, 4: 3}  # by the number of objectives
 
+FEW_STEPS = 10
+
 Cell = tuple[int, ...]
 Kind = Literal["front", "niches"]
 
 _HEAD_BYTES = 2
+_MOST_STEPS = 2**53
 _KEY_BYTES = 8  # the start of an id, which decides its holders
 _SIGN_BIT = 1 << 63
 
@@ -83,16 +87,25 @@ def resolution(problem: ProblemSettings, kind: Kind) -> float:
     return 0.5 ** GRID_BITS[len(problem.signs)] if kind == "front" else 0.0
 
 
+def too_coarse(problem: ProblemSettings, front: Sequence[Sequence[float]]) -> tuple[str, ...]:
+    """The objectives in which a front spans so few relative steps that the grid may hide a trade-off."""
+    share = FEW_STEPS * 0.5 ** GRID_BITS.get(len(problem.signs), 0)
+    columns = list(zip(problem.objectives, zip(*front, strict=True), strict=False))[1:]
+    narrow = (name for name, values in columns if max(values) - min(values) < share * min(map(abs, values)))
+    return tuple(name for name in narrow if name not in problem.steps)
+
+
 class Elites:
     """Results are given by their score, their id and their packed traits. An id must be discarded before it returns."""
 
-    def __init__(self, signs: Sequence[float]) -> None:
+    def __init__(self, signs: Sequence[float], steps: Sequence[float] = ()) -> None:
         """An objective times its sign is better when higher. There is no front with fewer than two."""
         self.front: dict[bytes, Point] = {}  # by id
         self.niches: dict[bytes, Cell] = {}  # likewise
         self.digest = 0  # of all members
         self._fingerprints: dict[bytes, int] = {}
         self._signs = signs
+        self._steps = [(axis, step) for axis, step in enumerate(steps) if step]
         self._shift = 52 - GRID_BITS.get(len(signs), 0)
         self._maxima = Maxima(len(signs))
         self._cells: dict[Cell, int] = {}  # the standing of each one's best
@@ -149,7 +162,11 @@ class Elites:
         for value in others:
             standing = standing << 64 | value
         standing = (standing << 1 | traits.is_repeat) << 8 * ID_BYTES | int.from_bytes(id)
-        return (standing, *[value >> self._shift for value in others]), traits.niche
+        point = [standing, *[value >> self._shift for value in others]]
+        for axis, step in self._steps if others else ():
+            steps = max(-_MOST_STEPS, min(traits.objectives[axis] * self._signs[axis] / step, _MOST_STEPS))
+            point[axis] = _MOST_STEPS + round(steps)
+        return tuple(point), traits.niche
 
 
 def _ordered(value: float) -> int:

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 
 Point = tuple[int, ...]  # higher is better. The first coordinate may have any size, and the others `LANE_BITS`
 
-LANE_BITS = 24
+LANE_BITS = 56
 BLOCK_POINTS = 96
 
 

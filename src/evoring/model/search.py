@@ -40,6 +40,7 @@ class ProblemSettings(Section, frozen=True):
     direction: Direction = "maximize"  # with objectives, that of the first
     objectives: Objectives = {}  # in the order of the fitness's items
     niches: Grid = ()  # the cells along each side
+    steps: dict[str, Annotated[float, Meta(gt=0, le=1e300)]] = {}  # of the front's grid, by objective; else relative
     timeout_s: Seconds = 600.0
     options: dict[str, Any] = {}
     seed_from: str = ""  # an export whose candidates seed the islands; a relative path counts from `directory`
@@ -72,6 +73,8 @@ class ProblemSettings(Section, frozen=True):
     def __post_init__(self) -> None:
         if (cells := math.prod(self.niches)) > limits.NICHES:
             raise ValueError(f"niches makes {cells:,} cells; the limit is {limits.NICHES:,}")
+        if unknown := sorted(self.steps.keys() - list(self.objectives)[1:]):
+            raise ValueError(f"steps names {unknown[0]!r}, but only the objectives after the first have a grid")
         msgspec.structs.force_setattr(self, "direction", next(iter(self.objectives.values()), self.direction))
 
     @property
@@ -95,6 +98,11 @@ class ProblemSettings(Section, frozen=True):
     def sign(self) -> float:
         """A fitness times this is a score, which is always better when higher."""
         return 1.0 if self.direction == "maximize" else -1.0
+
+    @property
+    def step_sizes(self) -> tuple[float, ...]:
+        """One for each objective. With 0 its steps are relative."""
+        return tuple(self.steps.get(name, 0.0) for name in self.objectives)
 
     @property
     def signs(self) -> tuple[float, ...]:

@@ -69,6 +69,7 @@ class Elites(View, frozen=True):
     unreachable: int
     complete: bool  # no result that is older than 5 s is missing (P8)
     resolution: float = 0.0  # of the front's grid, as a share of each objective but the first
+    coarse: tuple[str, ...] = ()  # objectives in which the front spans few steps; `problem.steps` gives them finer ones
 
 
 class LineageBest(Ranked, frozen=True):

@@ -26,7 +26,7 @@ class Context:
         self.me = me
         self.is_applicant = True  # until it has a config that gives it its id, and has read its disk
         self.sign = run.problem.sign
-        self.elites = Elites(run.problem.signs)  # among the leaders; only `archive/index.py` changes them
+        self.elites = Elites(run.problem.signs, run.problem.step_sizes)  # only `archive/index.py` changes them
         self.has_elites = len(run.problem.signs) > 1 or bool(run.problem.niches)
         self.rng = ports.rng
         self.log = ports.log

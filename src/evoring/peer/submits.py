@@ -86,7 +86,7 @@ class Submit:
                 async with at_hand(node.ctx, result, Priority.ENTRIES):
                     await node.room.reserve(id, result.size)
         except EvoringError:
-            if result:
+            if result and not result.violation:
                 node.earlier.keep_refused(result)
             node.room.release(id)
             raise

@@ -188,6 +188,8 @@ class Scenario(Section, frozen=True):
             raise ValueError("clients submit the workload's structures, so a real problem needs clients.submit = 0")
         if self.real_problem and (self.shape.signs or self.shape.niches):
             raise ValueError("only the workload logs objectives and niches, so a real problem can have neither")
+        if self.search.problem.steps:
+            raise ValueError("the checker knows only the relative grid, so a scenario can have no problem.steps")
         for number, fault in enumerate(self.faults, 1):
             where = f"fault {number} ({fault.kind})"
             if fault.at_s + (fault.repeat - 1) * fault.every_s >= self.duration_s:

@@ -42,7 +42,8 @@ class EliteLists:
             return views.Elite(label.id.hex(), fitness, label.is_archived, *fields, metrics)
 
         listed = [view(label) async for some in in_slices(labels) for label in some]
-        return views.Elites(listed, shown.unreachable, shown.is_complete, resolution)
+        coarse = elites.too_coarse(self._ctx.run.problem, [each.objectives for each in listed]) if resolution else ()
+        return views.Elites(listed, shown.unreachable, shown.is_complete, resolution, coarse)
 
     async def _describe(self, kind: elites.Kind, labels: list[Label]) -> dict[Rank, tuple[bytes, Metrics, int]]:
         """Gives each one's structure, its metrics, and the size of both."""

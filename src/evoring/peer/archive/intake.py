@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field
 
 from evoring.model.record import Record
-from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label
+from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
 from evoring.peer.copies.records import intact_records
@@ -216,7 +216,7 @@ class Intake:
 
     async def _put_large(self, record: Record, retention: Retention, sender: int) -> bool:
         """A leader may be displaced before it has arrived."""
-        label = Label(record.fitness * self._ctx.sign + 0.0, record.id, 0, retention)
+        label = label_of(record, self._ctx.sign, retention)
         is_stored = await self._archive.put([record], {record.id: retention}, sender=sender)
         return is_stored or not self._is_wanted(label)
 

@@ -50,7 +50,7 @@ class Outbox:
         self._own: list[Rank] = []  # a heap of the best that this process has made and posted
         self._own_ids: set[bytes] = set()
         self._own_floor, self._own_room = -math.inf, 0  # as they were when that was last used
-        self._elites = Elites(ctx.run.problem.signs)  # of the results here
+        self._elites = Elites(ctx.run.problem.signs, ctx.run.problem.step_sizes)  # of the results here
         self._wanted: dict[bytes, tuple[Label, float]] = {}  # those, with when each was posted
         self._beaten: set[bytes] = set()  # wanted a little longer, or a search that improves quickly would send none
         self._gave_up_at = -math.inf  # on one of those. What has beaten it was posted before, and is as late

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import ArchiveStore, Label, Rank
+from evoring.peer.archive.store import ArchiveStore, Rank, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.credit import Priority
@@ -219,13 +219,13 @@ class Writer:
 
         answers: dict[int, KeepReply | None] = {}
         attempts: dict[int, asyncio.Task[int | None]] = {}
-        score, began, coming_s = record.fitness * self._ctx.sign + 0.0, now(), 0.0
+        began, coming_s = now(), 0.0
 
         async def keep_on(peer: int) -> int | None:
             nonlocal coming_s
             answer: KeepReply | None = KeepReply(False, is_coming=True)
             while answer and answer.is_coming:
-                if record.bundle and self._archive.is_displaced(Label(score, record.id, 0, keep.retention)):
+                if record.bundle and self._archive.is_displaced(label_of(record, self._ctx.sign, keep.retention)):
                     return None
                 call, timeout_s = self._call(peer, keep), self._timeout_s(record)
                 # A call to itself has no limit, and this peer's disk may have stalled.

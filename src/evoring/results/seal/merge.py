@@ -134,7 +134,7 @@ class Merge:
         unsent = self._spooled.union(*(each.head.outbox for _, each in versions))
         held = ((ref, each) for ref, each in self.held.items() if each.traits and (each.retention or ref in unsent))
         labels = [*self._leaders, *(each.label(ref, run.problem.sign) for ref, each in held)]
-        kept, _ = elites_among(labels, run.problem.signs)
+        kept, _ = elites_among(labels, run.problem.signs, run.problem.step_sizes)
         leaders = sorted(each for each in self._leaders if _leads(each, floor, kept) or each.is_archived)
         seal = Seal(
             run.problem.sign,
@@ -154,6 +154,7 @@ class Merge:
             len(config.origins),
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
             signs=run.problem.signs,
+            steps=run.problem.step_sizes,
         )
         dropped = (each for each in self._losers if each[0] > floor.rank[0])
         gap = max([self._coverage.settled(seal.ranking()).gap, *dropped])

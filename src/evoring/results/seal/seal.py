@@ -85,6 +85,7 @@ class Seal(msgspec.Struct, frozen=True):
     progress: Progress = Progress()
     history: dict[str, int] = {}  # the size of each file
     signs: tuple[float, ...] = ()  # of the objectives, if there are several
+    steps: tuple[float, ...] = ()  # likewise
 
     def score(self, ref: bytes) -> float:
         return self.results[ref].fitness * self.sign + 0.0
@@ -105,7 +106,7 @@ class Seal(msgspec.Struct, frozen=True):
     def elites(self) -> tuple[Elites, dict[Label, bytes]]:
         """Also gives each one's label with its ref, which is empty if no disk holds it."""
         held = {each.label(ref, self.sign): ref for ref, each in self.results.items() if each.traits and each.retention}
-        kept, labels = elites_among([*held, *self.board.leaders], self.signs)
+        kept, labels = elites_among([*held, *self.board.leaders], self.signs, self.steps)
         refs = {label.as_repeat().id: ref for label, ref in held.items()}  # a result and its repeat are alike
         return kept, {label: refs.get(label.as_repeat().id, b"") for label in labels}
 
@@ -137,9 +138,9 @@ class Seal(msgspec.Struct, frozen=True):
         return exact_ranks(above, above[-1][:2], board.floor, unsure, board.size) if above else board.size
 
 
-def elites_among(labels: Iterable[Label], signs: Sequence[float]) -> tuple[Elites, list[Label]]:
+def elites_among(labels: Iterable[Label], signs: Sequence[float], steps: Sequence[float]) -> tuple[Elites, list[Label]]:
     """As an index would keep them."""
-    kept, by_id = Elites(signs), dict[bytes, Label]()
+    kept, by_id = Elites(signs, steps), dict[bytes, Label]()
     for label in sorted((each for each in labels if each.traits), key=attrgetter("score", "traits", "retention"))[::-1]:
         label = label.as_repeat() if label.is_a_repeat_beside(by_id.get(label.id)) else label
         if by_id.setdefault(label.id, label) is label:
