@@ -39,7 +39,7 @@ TUNING = [
     ("wfg7", 16, 3),
     *[(f"wfg{n}", 10, 2) for n in (1, 2, 4, 6, 9)],
 ]
-BUDGETS = {"evoring": 2000, "pymoo": 2000, "optuna-nsga2": 2000, "optuna-tpe": 200}
+BUDGETS = {"evoring": 1000, "pymoo": 1000, "optuna-nsga2": 1000, "optuna-tpe": 200}
 
 
 @functools.cache

@@ -14,17 +14,16 @@ from numpy.typing import NDArray
 from evoring.model.candidate import Candidate
 from evoring.optimize import surrogate
 from evoring.optimize.operators import Operators, _Features, _keys
-from evoring.optimize.surrogate import Array
+from evoring.optimize.surrogate import LEAST_SPREAD, Array, Kernel
 
 TRIALS = 32  # of each kind, in a round
 ROUNDS = 3
 DIRECTIONS = 96  # along which the hypervolume is sampled
 MARGIN = 0.5  # of the front's extent, between its worst values and the reference point
 MUTANT_SHARE = 0.1
-UNSCREENED_SHARE = 0.15
-POOR_ERROR = 0.5
-FEW_TRIALS = 8
-GOOD_ERROR = 0.25
+UNSCREENED_SHARE = 0.3  # of the rest, as a model can mislead
+FEW_TRIALS = 8  # that go on to the next round
+GOOD_ERROR = 0.25  # a model that is better steers further rounds
 CLIPPED_SHARE = 0.5
 
 
@@ -46,7 +45,8 @@ class TradeOffs(Operators):
         feasible = np.flatnonzero(violations == 0)
         leading = feasible[_undominated(losses[feasible])]
         donors = self._filled(members, rng)
-        starts = donors[np.union1d(leading, np.arange(min(len(members), 8)))]
+        volume = _Volume(losses[leading], np.ptp(losses, axis=0), rng)
+        starts = donors[leading[volume.furthest]]
         if rng.random() < MUTANT_SHARE:
             return self._mutant(rng.choice(starts), rng)
         known = set(_keys(members))
@@ -61,9 +61,7 @@ class TradeOffs(Operators):
             return trials[:1].ravel()
         features = _Features(members, self._unordered)
         model = _Model(features(members), np.column_stack([losses, violations / (violations.max() or 1.0)]))
-        volume = _Volume(losses[leading], np.ptp(losses, axis=0), rng)
         allowed = np.quantile(model.fitted[feasible, -1], 0.9) if violations.any() else np.inf
-        trials = trials[:FEW_TRIALS] if model.error > POOR_ERROR else trials
         for left in reversed(range(ROUNDS if model.error < GOOD_ERROR else 1)):
             predicted = model.predict(features(self._masked(trials)))
             order = np.lexsort((-volume.gains(predicted[:, :-1]), np.maximum(predicted[:, -1], allowed)))
@@ -83,19 +81,20 @@ class TradeOffs(Operators):
         return self._mutant(start, rng) if _keys(self._masked(child))[0] in _keys(pair) else child.ravel()
 
     def _varied(self, starts: Array, donors: Array, rng: Generator) -> Array:
-        """Equally many of three kinds, shuffled: differential steps, crossovers, and mutations of a few axes."""
+        """Equally many of four kinds, shuffled: differential steps, crossovers, mutations, and moves to the centre."""
         shape, axes = (TRIALS, donors.shape[1]), donors.shape[1]
-        start = starts[rng.integers(len(starts), size=(3, TRIALS))]
+        start = starts[rng.integers(len(starts), size=(4, TRIALS))]
         one, other, mate = donors[(len(donors) * rng.random((3, TRIALS)) ** 2).astype(int)]
         moved = np.stack(
             [
                 start[0] + rng.uniform(0.2, 1, (TRIALS, 1)) * (one - other),
                 mate + 0.1 * rng.standard_normal(shape) * (mate - start[1]),
                 start[2] + 10 ** rng.uniform(-2, -0.3, (TRIALS, 1)) * rng.standard_normal(shape),
+                starts.mean(0) + 0.5 * rng.random((TRIALS, 1)) * donors.std(0) * rng.standard_normal(shape),
             ]
         )
-        moved[:, :, self._unordered] = np.stack([one, mate, rng.random(shape)])[:, :, self._unordered]
-        rates = rng.random((3, TRIALS, 1)) * np.array([1.3, 0.6, 2 / axes])[:, None, None]
+        moved[:, :, self._unordered] = np.stack([one, mate, rng.random(shape), other])[:, :, self._unordered]
+        rates = rng.random((4, TRIALS, 1)) * np.array([1.3, 0.6, 2 / axes, 1])[:, None, None]
         draws = rng.random(moved.shape)
         trials = np.where(draws <= np.maximum(rates, draws.min(2, keepdims=True)), moved, start).reshape(-1, axes)
         # A trade-off often ends at a bound, which a reflected step never reaches.
@@ -108,10 +107,11 @@ class _Model:
 
     def __init__(self, members: Array, values: Array) -> None:
         self._mean, self._spread = values.mean(0), values.std(0) + 1e-300
-        self._kernels = surrogate.kernels_for(members)
+        targets = (values - self._mean) / self._spread
+        self._kernels = [*surrogate.kernels_for(members), _rough(members), _selective(members, targets)]
         nugget = surrogate.NUGGET * np.eye(len(members))
         inverses = np.linalg.inv([kernel(members) + nugget for kernel in self._kernels])
-        self._weights = inverses @ ((values - self._mean) / self._spread)
+        self._weights = inverses @ targets
         misses = self._weights / np.diagonal(inverses, axis1=1, axis2=2)[:, :, None]
         errors = np.abs(misses).mean(1)
         self._chosen = errors.argmin(0) == np.arange(len(errors))[:, None]  # by kernel and column
@@ -124,6 +124,32 @@ class _Model:
         return np.asarray(self._mean + self._spread * standard)
 
 
+def _rough(members: Array) -> Kernel:
+    """It expects the mean far from the members, where the polynomial kernels promise too much."""
+    scale = 1 / (np.sqrt(members.var(0).sum()) + LEAST_SPREAD)
+    return lambda points: 1 + np.exp(-_distances(points, members, scale) / 3)
+
+
+def _selective(members: Array, targets: Array) -> Kernel:
+    """Each axis counts by its effect in a ridge regression on the axes and their squares."""
+    spread = members.std(0) + LEAST_SPREAD
+    scaled = (members - members.mean(0)) / spread
+    terms = np.hstack([scaled, 0.7 * (scaled**2 - 1)])
+    effects = np.linalg.solve(terms.T @ terms + 0.1 * len(members) * np.eye(terms.shape[1]), terms.T @ targets)
+    weights = np.sqrt((effects**2).sum(1).reshape(2, -1).sum(0)) + 1e-9
+
+    def kernel(points: Array) -> Array:
+        distances = _distances(points, members, weights / np.linalg.norm(weights) / spread)
+        return 1 + (1 + distances) * np.exp(-distances)
+
+    return kernel
+
+
+def _distances(points: Array, members: Array, scale: Array) -> Array:
+    new, known = (points - members[0]) * scale, (members - members[0]) * scale
+    return np.asarray(np.sqrt(np.maximum((new**2).sum(1)[:, None] + (known**2).sum(1) - 2 * new @ known.T, 0)))
+
+
 class _Volume:
     """The hypervolume of a front is the mean, over directions, of a power of how far it reaches from the reference."""
 
@@ -132,7 +158,8 @@ class _Volume:
         self._reference = front.max(0) + MARGIN * self._scale
         directions = np.abs(rng.standard_normal((front.shape[1], 1, DIRECTIONS)))
         self._directions = directions / np.linalg.norm(directions, axis=0)
-        self._reached = self._reach(front).max(0)
+        reach = self._reach(front)
+        self._reached, self.furthest = reach.max(0), reach.argmax(0)
 
     def gains(self, points: Array) -> Array:
         """For a point that adds nothing, how far it falls short."""

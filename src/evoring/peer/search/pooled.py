@@ -1,4 +1,4 @@
-"""The search policy for several objectives or niches: a peer pools its islands into one, which breeds from *elites*.
+"""The search policy for several objectives or niches: a peer pools all results on one island, of *elites*.
 
 An elite is a member that no other dominates, or the best that this process has seen of its cell. Their variety does the
 job of the sheltered islands. If there are more cells than places, those that were improved or drawn last stay.
@@ -22,12 +22,13 @@ from evoring.peer.search.merit import INFEASIBLE, Levels, Point, merit_of
 
 LEAST_PARENTS = 8
 RANKINGS = 16  # for each turnover of the members
-OUTDONE = -1e6  # the merit of a member that has lost its cell, if there is no front
+OUTDONE = -1e15  # a merit below every level
+RECENT_SHARE = 0.4  # of a front's places, if `breed` gets the whole island: a model must see where it was wrong
 
 
 class PooledIslands(Islands):
     def __init__(self, settings: IslandSettings, problem: ProblemSettings, rng: Random) -> None:
-        self._signs = problem.signs
+        self._signs, self._has_niches = problem.signs, bool(problem.niches)
         self._levels = Levels([])
         self._cells: dict[tuple[int, ...], float] = {}  # the best score of each
         self._arrivals = itertools.count(1)
@@ -36,7 +37,7 @@ class PooledIslands(Islands):
         super().__init__(settings, problem.sign, rng)
 
     def configure(self, settings: IslandSettings) -> None:
-        super().configure(replace(settings, count=1, population=settings.count * settings.population, tournament=1))
+        super().configure(replace(settings, count=1, tournament=1))
 
     def add(self, island: int, record: Record, lineage: str | None = None) -> bool:
         if not super().add(OPEN, record, lineage):
@@ -79,6 +80,12 @@ class PooledIslands(Islands):
                 ranking[at] = self._standing(*place) - (place[:3] in seen), slot  # equals would crowd out the rest
                 seen.add(place[:3])
         ranking.sort()
+        if self._settings.parents > self.population and not self._has_niches:
+            for at in range(len(ranking) - math.ceil(self.population * (1 - RECENT_SHARE))):
+                merit, slot = ranking[at]
+                if merit > INFEASIBLE:
+                    ranking[at] = OUTDONE + places[self.slots[slot]][-1], slot
+            ranking.sort()
 
     def _remove(self, slot: int) -> tuple[Record, str]:
         self._feasible.pop(self.slots[slot], None)
