@@ -10,9 +10,10 @@ from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.copies.bundles import RESERVE_BYTES, Fetcher, Got
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.search.weights import Weights
-from evoring.proving.faults import Partition, Pause, PowerLoss, Stop, Twin
+from evoring.proving.faults import FullDisk, Partition, Pause, PowerLoss, Stop, Terminate, Twin
 from evoring.proving.generate import generate
 from evoring.proving.sim import bundles
+from evoring.proving.sim.disk import Medium
 from evoring.proving.work_shapes import FIRST_BUNDLED_SEED
 from evoring.proving.workload import Shape, submission
 from tests.peer.test_configure import follow
@@ -249,3 +250,26 @@ def test_fetches_that_begin_together_leave_the_database_its_room(monkeypatch):
     monkeypatch.setattr(bundles.Bundles, "free_bytes", free_bytes)
     follow(heavy(duration_s=30), script)
     assert min(least) == RESERVE_BYTES + 5 * MB
+
+
+def test_damaged_files_that_outlive_their_database_are_not_trusted_for_long():
+    async def script(stage, machines):
+        await rest(machines, 10)
+        machine, files = machines[0], machines[0].medium.files
+        machine.take_down("kill")
+        stage.harmed.update(files)
+        for file in files.values():
+            file.is_damaged = True
+        machine.medium = Medium()
+        machine.medium.files = files
+        machine.launch([machines[1].address], "empty")
+        await asyncio.sleep(35)
+        return [name for name, file in files.items() if file.is_damaged]
+
+    assert not follow(heavy(cost_s=4.0, duration_s=55, faults=(Stop(at_s=10),)), script)[1]
+
+
+def test_a_peer_that_exits_while_its_disk_refuses_a_results_bundle_says_so():
+    faults = FullDisk(at_s=5, for_s=10, victims=(0,)), Terminate(at_s=10, for_s=8, victims=(0,))
+    scenario = heavy(faults=faults)
+    assert events(watch(replace(scenario, workload=replace(scenario.workload, trend=100.0))), "unsaved")

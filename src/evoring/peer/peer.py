@@ -93,6 +93,7 @@ class Peer:
             admitted = lifecycle.next
             has_reported = self.node.restart.reporter.latest is not None
             has_lost_results = self.node.replicator.has_unsaved_results or (has_lost_results and not has_reported)
+            has_lost_results |= self.node.breeder.weights.has_refused_results
             self.has_left = lifecycle.is_over.is_set() and admitted is None
             may_go_on = not self.has_left and not lifecycle.stays_a_member
             if may_go_on and self._has_time:

@@ -69,9 +69,9 @@ class Stock:
     async def run(self, all_is_read: asyncio.Event) -> None:
         ctx, port = self._ctx, self._port
         await all_is_read.wait()
-        if not await port.names():
+        if not (on_disk := await port.names()):
             await ctx.bundles.in_use.wait()
-        ctx.spawn(self._scrub())
+        ctx.spawn(self._scrub(set(on_disk)))
         unnamed: dict[bytes, int] = {}  # at how many looks in a row
         while True:
             had = [bundle for name, bundle in self._named().items() if port.has(name)]
@@ -85,15 +85,18 @@ class Stock:
                     await port.verify(bundle)
             await asyncio.sleep(ctx.tick_in(COLLECT_EVERY_S))
 
-    async def _scrub(self) -> None:
+    async def _scrub(self, unread: set[bytes]) -> None:
+        """A file that was here at the start may be named only later, as after the loss of the database."""
         while True:
-            bundles = list(self._named().values())
-            await asyncio.sleep(SCRUB_AFTER_S)
-            for bundle in bundles:
-                if self._port.has(bundle.name):
-                    await self._port.verify(bundle)
-                    await asyncio.sleep(bundle.size / SCRUB_BYTES_PER_S)
+            while unread := set(filter(self._port.has, unread)):
+                await asyncio.sleep(SCRUB_AFTER_S)
+                for bundle in [bundle for name, bundle in self._named().items() if name in unread]:
+                    unread.remove(bundle.name)
+                    if self._port.has(bundle.name):
+                        await self._port.verify(bundle)
+                        await asyncio.sleep(bundle.size / SCRUB_BYTES_PER_S)
             await asyncio.sleep(SCRUB_EVERY_S)
+            unread = set(self._named())
 
     async def _who_has(self, name: bytes) -> tuple[list[int], bool]:
         replies = await self._scatter.poll(WhoHas(name))

@@ -74,6 +74,11 @@ class Weights:
         limit, share = max(self._idle_shares.items(), key=lambda each: each[1])
         return limit if share > LIMITING_SHARE else Limit.NONE
 
+    @property
+    def has_refused_results(self) -> bool:
+        """Some wait for a disk that has just failed to sync their bundles."""
+        return bool(self._syncing) and now() - self._bundles.no_room_at < 2 * LOOK_EVERY_S
+
     def submit(self, orders: list[Job]) -> None:
         if self._bundles.in_use.is_set():
             orders = [part for order in orders for part in self._ready_parts(order)]

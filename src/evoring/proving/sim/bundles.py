@@ -143,8 +143,9 @@ def holders_of(stage: Stage, name: bytes) -> tuple[int, ...]:
     return tuple(socket.peer for socket, file in whole if file.synced_at < stage.now() - SOUGHT_S)
 
 
-def unmatched(stage: Stage, medium: Medium, peer: int, with_leaks: bool = False) -> list[Unmatched]:
-    """Compares a folder's files with its database, as far as that can be read."""
+def unmatched(stage: Stage, medium: Medium, peer: int, in_memory: Sequence[Record] | None = None) -> list[Unmatched]:
+    """Compares a folder's files with its database, as far as that can be read. It looks for leaks if it is told
+    what else may be kept."""
     connection, files = medium.connection, medium.files
     with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
         manifests, refs = read_everything(connection)
@@ -153,7 +154,9 @@ def unmatched(stage: Stage, medium: Medium, peer: int, with_leaks: bool = False)
         due = [*archive.bundles(connection).values(), *(each for head in heads for each in head.bundles)]
         names = {each.name for each in (*due, best and best.bundle) if each}
         missing = sum(not files.is_whole(name) for name in names - stage.harmed)
-        records = (blobs.get(connection, owner, ref) for owner in refs if with_leaks for ref in refs[owner])
+        with_leaks = in_memory is not None
+        records = [blobs.get(connection, owner, ref) for owner in refs if with_leaks for ref in refs[owner]]
+        records += in_memory or ()
         names.update(bundle.name for record in records if record and (bundle := record.bundle))
         if (leaked := len(files.keys() - names) * with_leaks) or missing:
             return [Unmatched(stage.now(), peer, missing, leaked)]

@@ -223,8 +223,9 @@ class _World:
 
     def _compare_files(self, with_leaks: bool = False) -> None:
         for machine in self._machines:
-            is_collected = with_leaks and any(each.peer and each.peer.node.evolving for each in machine.processes[:1])
-            self._stage.history.extend(unmatched(self._stage, machine.medium, machine.id, is_collected))
+            peer = machine.processes[0].peer if with_leaks and machine.processes else None
+            refused = peer.node.earlier.refused if peer and peer.node.evolving else None  # submits, for another try
+            self._stage.history.extend(unmatched(self._stage, machine.medium, machine.id, refused))
 
     async def _await_late_results(self) -> None:
         """A peer that had not heard of the finish may have begun an evaluation, whose result would change the audit."""
