@@ -120,7 +120,7 @@ def test_a_grant_that_will_settle_is_never_refused_to_its_holder():
 
 
 @pytest.mark.parametrize("again", [0, 5])
-def test_a_flood_is_looked_up_and_replicated_only_while_that_prevents_repeats(monkeypatch, again):
+def test_a_flood_is_looked_up_and_remembered_only_while_that_prevents_repeats(monkeypatch, again):
     small = {"IN_MEMORY": 500, "LOOK_UPS_PER_S": 10, "LOOK_UPS_SAVED_UP": 2000, "MOVED_BUCKETS_PER_S": 10_000}
     for name, value in small.items():
         monkeypatch.setattr(known, name, value)
@@ -144,7 +144,7 @@ def test_a_flood_is_looked_up_and_replicated_only_while_that_prevents_repeats(mo
         for table in (node.claims.known for node in nodes.values()):
             assert table.forgetting != bool(again) and table._recent_ids < 3000
             taken = sum(table.counts_from(0, known.BUCKETS))
-            assert taken > 30_000 if again else 10_000 < taken < 20_000
+            assert taken > 30_000 if again else 32_000 / known.SAMPLED < taken < 10_000
         assert len(looked_up) > 20_000 if again else len(looked_up) < 8000
 
     play(story, duration_s=25)

@@ -139,13 +139,12 @@ class Claims:
 
     def _settle_in_turns(self) -> Iterator[bool]:
         grants, is_former, settled = self._grants, self._ctx.config.is_former, bytearray()
-        held, is_worth_replicas = grants.all(), self.known.is_worth_replicas
+        held = grants.all()
         reports = {peer: (*self._settled_claims(peer), is_former(peer)) for peer in {grant[0] for grant in held}}
         for grant in sorted(held):  # so that replicas take the ids in one order
             incarnation, safe_below, has_left = reports[grant[0]]
             if grant[1] == incarnation and grant[2] < safe_below:
-                asked_here, passed_on = grants.pop(grant)
-                settled += asked_here + passed_on if is_worth_replicas else asked_here
+                settled += grants.pop(grant)
             elif grant[1] < incarnation or has_left:
                 grants.pop(grant)
             if len(settled) >= SETTLE_BYTES:

@@ -53,13 +53,13 @@ class Grants:
     def all(self) -> set[Grant]:
         return set(self._indexed).union(*self._packed.values())
 
-    def pop(self, grant: Grant) -> tuple[bytes, bytes]:
-        """Its ids, packed: those that were indexed, and the rest. Another grant of the same id stays."""
+    def pop(self, grant: Grant) -> bytes:
+        """Its ids, packed. Another grant of the same id stays."""
         ids, holders = self._indexed.pop(grant, ()), self.holders
         for id in ids:
             if (holder := holders.pop(id, grant)) != grant:
                 holders[id] = holder
-        return pack(ids), pack([batches.pop(grant) for batches in self._packed.values() if grant in batches])
+        return pack(ids) + pack([batches.pop(grant) for batches in self._packed.values() if grant in batches])
 
     def excess(self) -> list[Grant]:
         """The oldest of each table, in proportion, if they take too much memory."""

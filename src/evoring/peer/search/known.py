@@ -6,7 +6,8 @@ take the same ids in nearly the same order, so the one with the lower count lack
 
 The disk's work is rationed. In a *flood*, ids come faster than buckets are moved, so each move carries more of them.
 Look-ups on disk are rationed too, but each that finds its id earns more. So all are made while they prevent repeats.
-If the ids in memory prevent none either, the owner alone remembers the new ones.
+If the ids in memory prevent none either, only a *sample* of the buckets takes new ids and is searched. Its finds stand
+for those of the rest, so all ids are remembered again as soon as that would prevent repeats.
 """
 
 import asyncio
@@ -35,15 +36,23 @@ LOOK_UPS_PER_S = 2000
 LOOK_UPS_PER_FIND = 2000  # so look-ups are left out only while under 0.05% of them would find their id
 LOOK_UPS_SAVED_UP = 100_000
 LEFT_OUT_SHOWS_S = 60.0
+SAMPLED = 16  # one bucket in so many
+SAMPLES_FOR_S = 1.0  # after the account was last empty, unless an id is found
 
 Tails = dict[int, tuple[int, bytes]]  # by bucket: its count, and its last marks
 
 _ENTRY = struct.Struct(f">H{ID_BYTES - 2 - MARK_BYTES}x{MARK_BYTES}s")
+_IS_SAMPLED = bytes([byte % SAMPLED == 0 for byte in range(256)])
 
 
 def entries(packed: bytes) -> Iterator[tuple[int, bytes]]:
     """The bucket and the mark of each id."""
     return _ENTRY.iter_unpack(packed)
+
+
+def _sample_of(packed: bytes) -> list[bytes]:
+    starts = itertools.compress(range(0, len(packed), ID_BYTES), packed[1::ID_BYTES].translate(_IS_SAMPLED))
+    return [packed[start : start + ID_BYTES] for start in starts]
 
 
 def key_of(bucket: int) -> str:
@@ -60,17 +69,18 @@ class KnownIds:
         self._changed = False
         self._moving = asyncio.Lock()
         self._look_ups: float = LOOK_UPS_SAVED_UP
-        self._worth = LOOK_UPS_SAVED_UP  # the same account for all ids that are claimed, without the ration
-        self._looked_at = self._left_out_at = -math.inf
+        self._worth: float = LOOK_UPS_SAVED_UP  # the same account for all ids that are claimed
+        self._looked_at = self._left_out_at = self._searched_at = self._samples_until = -math.inf
+        self._has_sampled = False
 
     @property
     def forgetting(self) -> bool:
         return self.has_forgotten or now() < self._left_out_at + LEFT_OUT_SHOWS_S
 
     @property
-    def is_worth_replicas(self) -> bool:
-        """False only while claims outrun the ration, and under 0.05% of them are for a known id."""
-        return self._worth > 0 or now() > self._left_out_at + 1.0
+    def is_sampling(self) -> bool:
+        """Only while claims outrun the ration, and under 0.05% of them are for a known id."""
+        return now() < self._samples_until
 
     @property
     def is_flooded(self) -> bool:
@@ -100,11 +110,22 @@ class KnownIds:
         return counts
 
     def recent_among(self, ids: Sequence[bytes]) -> list[bytes]:
-        marks_of = self._recent.get
+        time = now()
+        self._worth = min(self._worth + (time - self._searched_at) * LOOK_UPS_PER_S, LOOK_UPS_SAVED_UP) - len(ids)
+        self._searched_at = time
+        ids, marks_of = _sample_of(pack(ids)) if self.is_sampling else ids, self._recent.get
+        if self._worth <= 0:
+            self._worth, self._samples_until = 0, time + SAMPLES_FOR_S
         is_held = [marks_of(bucket, b"").rfind(mark) % MARK_BYTES == 0 for bucket, mark in entries(pack(ids))]
-        found = list(itertools.compress(ids, is_held))
-        self._worth = min(max(0, self._worth - len(ids)) + LOOK_UPS_PER_FIND * len(found), LOOK_UPS_SAVED_UP)
+        self._earn(found := list(itertools.compress(ids, is_held)))
         return found
+
+    def _earn(self, found: list[bytes]) -> int:
+        if not found:
+            return 0
+        earned = LOOK_UPS_PER_FIND * (len(found) + self._has_sampled * (SAMPLED - 1) * len(_sample_of(pack(found))))
+        self._worth, self._samples_until = self._worth + earned, -math.inf
+        return earned
 
     def to_look_up(self, ids: Sequence[bytes]) -> list[bytes]:
         """Those that may be on disk, or none if the ration is used up."""
@@ -116,8 +137,9 @@ class KnownIds:
         if self._look_ups <= 0:
             self._left_out_at = time
             return []
+        weight, ids = (SAMPLED, _sample_of(pack(ids))) if self.is_sampling else (1, ids)
         wanted = list(itertools.compress(ids, [older(bucket, 0) > 0 for bucket, _ in entries(pack(ids))]))
-        self._look_ups -= len(wanted)
+        self._look_ups -= weight * len(wanted)
         return wanted
 
     async def older_among(self, ids: Sequence[bytes]) -> list[bytes]:
@@ -125,12 +147,13 @@ class KnownIds:
             return [_row(connection, bucket).rfind(mark) % MARK_BYTES == 0 for bucket, mark in entries(pack(ids))]
 
         found = list(itertools.compress(ids, await self._store.read(read) or ()))
-        self._look_ups += LOOK_UPS_PER_FIND * len(found)
-        self._worth += LOOK_UPS_PER_FIND * len(found)
+        self._look_ups += self._earn(found)
         return found
 
     def add(self, packed: bytes) -> None:
         """An id that is held twice only skews a count, so a flood is not searched for those that are here."""
+        if self.is_sampling and packed:
+            packed, self._has_sampled, self.has_forgotten = pack(_sample_of(packed)), True, True
         recent, marks_of, added = self._recent, self._recent.get, len(packed) // ID_BYTES
         if self._recent_ids > 2 * IN_A_FLOOD:
             self.has_forgotten, added = True, 0
