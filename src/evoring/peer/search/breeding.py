@@ -10,7 +10,7 @@ from evoring.peer.orders import Bred, Breed, Failed, Parents
 from evoring.peer.search.child import Child
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.pace import Pace
-from evoring.peer.search.repeats import Repeats
+from evoring.peer.search.repeats import MANY, Repeats
 from evoring.peer.search.state import State
 
 
@@ -42,7 +42,7 @@ class Breeding:
             if source is not None:
                 bred += [island] * with_parents
                 parents += state.islands.parents(source, with_parents)
-        largest = max(1, math.ceil(count / pace.slots) if has_idle_slots else count)
+        largest = max(pace.least_per_order(), math.ceil(count / pace.slots) if has_idle_slots else count)
         return self._cut(at_random, [()] * len(at_random), room, largest) + self._cut(bred, parents, room, largest)
 
     def _cut(self, islands: list[int], parents: list[Parents], room: float, largest: int) -> list[Breed]:
@@ -76,13 +76,16 @@ class Breeding:
             parents = order.parents[start:] if len(order.parents[0]) <= 2 else [p[:2] for p in order.parents[start:]]
             children += map(Child, bred.ids, bred.structures, parents, islands[start:], itertools.repeat(number))
             self._pace.note_breeding(bool(parents[0]), len(bred.ids), bred.seconds)
-            self._pace.structure_bytes = max(self._pace.structure_bytes, *map(len, bred.structures))
+            self._pace.structure_bytes = max(self._pace.structure_bytes, max(map(len, bred.structures)))
         new = {child.id: child for child in children}
         known = state.children.keys() & new.keys() | state.islands.among(new)
         for id in known | state.tried.touch(new):
             del new[id]
         state.children.update(new)
-        if len(new) < len(children):
-            for child in [child for child in children if new.get(child.id) is not child]:
+        repeats = [child for child in children if new.get(child.id) is not child] if len(new) < len(children) else []
+        if len(new) > max(len(repeats), MANY // 2):
+            self._repeats.note_repeats_among_new(repeats)
+        else:
+            for child in repeats:
                 self._repeats.note_repeat(child.island, not child.parents, is_in_progress=child.id in state.children)
         return list(new.values())

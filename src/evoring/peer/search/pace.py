@@ -21,6 +21,7 @@ LOW_S = 0.4
 SLOW_S = 0.25
 STALE_SHARE = 0.25  # of an island, that may be replaced while a quick child is under way
 ORDER_S = 0.02
+SHARED_S = 0.003
 ORDERS_AHEAD = 3  # for each evaluator, if the children suffice
 LEAST_S = 1e-4  # that a job counts as taking
 
@@ -81,6 +82,10 @@ class Pace:
     def children_per_order(self, has_parents: bool, room: float) -> int:
         """Quick children are bred together, while their code is in the cache, also if their evaluations are slow."""
         return max(1, int(self._order_s(room) / self._breeding_s[has_parents]))
+
+    def least_per_order(self) -> int:
+        """Of breeding. Sharing fewer among idle evaluators would cost the peer more time than it saves them."""
+        return max(1, int(SHARED_S / self._breeding_s[True])) if self.cost_s < ORDER_S else 1
 
     def _order_s(self, room: float) -> float:
         return min(ORDER_S, room * self.cost_s / (ORDERS_AHEAD * self.slots))

@@ -9,8 +9,11 @@ A peer with empty islands that keeps drawing what is being evaluated rests too, 
 """
 
 import asyncio
+from collections import Counter
+from collections.abc import Sequence
 
 from evoring.peer.context import Context
+from evoring.peer.search.child import Child
 from evoring.peer.search.islands import Islands
 from evoring.peer.search.migration import Migration
 from evoring.peer.waiting import AutoResetEvent
@@ -58,6 +61,11 @@ class Repeats:
         self._in_a_row = self._infeasible = self._in_progress = 0
         if at_random:
             self._random_in_a_row = 0
+
+    def note_repeats_among_new(self, repeats: Sequence[Child]) -> None:
+        """Those of a large batch that had mostly new children. However many they are, they were not in a row."""
+        for island, count in Counter([child.island for child in repeats if child.parents]).items():
+            self._islands.note_attempts(island, count)
 
     def note_repeat(
         self, island: int, at_random: bool, is_infeasible: bool = False, is_in_progress: bool = False
