@@ -7,8 +7,8 @@ import os
 import reprlib
 import sys
 import traceback
-from collections.abc import Mapping, Sequence
-from functools import reduce
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial, reduce
 from pathlib import Path
 from random import Random
 from typing import Any, SupportsFloat
@@ -19,7 +19,7 @@ from evoring.evaluate.seeding import Seeded
 from evoring.evaluate.traits import measured
 from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
-from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, fitness_of, structure_id
+from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, Structure, fitness_of, structure_id
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.record import Record, Traits, seal, shown
 from evoring.model.search import ProblemSettings
@@ -28,6 +28,9 @@ ERROR_CHARACTERS = 1000
 TRACEBACK_CHARACTERS = 8000
 NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and has their rounding
 ANY_SCORE = math.inf  # as a scale
+COPIED_BYTES = 16_000
+DECODED_GROWTH = 8  # of a structure's size
+_CONTAINERS = (list, dict)
 _PLAIN = Result(0.0)
 _ONE_OBJECTIVE = ProblemSettings()
 _OURS = os.path.dirname(os.path.dirname(__file__))
@@ -43,16 +46,16 @@ class Checked(Result, frozen=True):
 
 
 class Parent:
-    """A cached record. Its weights are decoded once, and the rest for each call, as user code may change it."""
+    """A cached record. Each call gets a structure and metrics of its own, as user code may change them."""
 
     __slots__ = (
         "_bundle",
+        "_copy",
         "_fitness",
         "_hex",
         "_metrics",
         "_origin",
         "_parents",
-        "_structure",
         "_traits",
         "_weights",
         "id",
@@ -62,10 +65,10 @@ class Parent:
 
     def __init__(self, record: Record) -> None:
         body = record.open()
-        self.id, self.size = record.id, len(record.body)
+        self.id, self.size = record.id, len(record.body) + DECODED_GROWTH * min(len(body.structure), COPIED_BYTES)
         self.lineage = body.origin.lineage if body.origin else ""
         self._hex, self._fitness = record.id.hex(), record.fitness
-        self._structure = body.structure
+        self._copy = copier(body.structure)
         self._bundle = body.bundle
         self._metrics = body.metrics
         self._origin = body.origin
@@ -74,7 +77,7 @@ class Parent:
         self._traits = shown(body.traits)
 
     def candidate(self) -> Candidate:
-        structure, (objectives, niche, violation) = _decode_structure(self._structure), self._traits
+        structure, (objectives, niche, violation) = self._copy(), self._traits
         candidate = Candidate(
             self._hex,
             structure,
@@ -88,6 +91,26 @@ class Parent:
             violation,
         )
         return with_bundle(candidate, self._bundle) if self._bundle else candidate
+
+
+def copier(encoded: bytes) -> Callable[[], Structure]:
+    """Copying a structure of one or two levels is several times as quick as decoding it again."""
+    if len(encoded) <= COPIED_BYTES and type(structure := _decode_structure(encoded)) in _CONTAINERS:
+        whole: Callable[[], Structure] = structure.copy
+        if (containers := encoded.count(b"[") + encoded.count(b"{")) == 1:  # too many, if a string has a bracket
+            return whole
+        items = structure.items() if type(structure) is dict else enumerate(structure)
+        parts = [(key, part.copy) for key, part in items if type(part) in _CONTAINERS]
+
+        def copy() -> Structure:
+            copied = whole()
+            for key, part in parts:
+                copied[key] = part()
+            return copied
+
+        if containers == 1 + len(parts):
+            return copy
+    return partial(_decode_structure, encoded)
 
 
 def load(settings: ProblemSettings, folder: str = "") -> Problem:
