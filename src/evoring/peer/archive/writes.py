@@ -62,6 +62,7 @@ class Keep(Request[KeepReply], frozen=True):
     record: Record
     retention: Retention
     commit_delay_s: float
+    others: Sequence[Record] = ()  # see `Coordinate`
 
     @property
     def submitted(self) -> bool:
@@ -82,6 +83,7 @@ class Coordinate(Request[Kept], frozen=True):
     record: Record
     submitted: bool
     commit_delay_s: float
+    others: Sequence[Record] = ()  # small, lower leaders of the same segment. A holder keeps all or none
 
 
 class Promote(Request[list[bytes]], frozen=True):
@@ -119,9 +121,11 @@ class Writer:
         holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         yield from itertools.islice(holders, self._register.copies + spare)
 
-    async def write(self, record: Record, submitted: bool, others_wait: bool) -> Kept | None:
+    async def write(
+        self, record: Record, submitted: bool, others_wait: bool, others: Sequence[Record] = ()
+    ) -> Kept | None:
         """The peers that have synced the record, if they are enough. A submitted one is archived too, unless short."""
-        request = Coordinate(record, submitted, 0.0 if submitted or others_wait else COMMIT_DELAY_S)
+        request = Coordinate(record, submitted, 0.0 if submitted or others_wait else COMMIT_DELAY_S, others)
 
         async def through(peer: int) -> Kept | None:
             kept = await self._call(peer, request)
@@ -215,7 +219,8 @@ class Writer:
             return Kept([])
         if (record := await self._whole(request.record, sender)) is None:
             return Kept([])
-        keep = Keep(record, Retention.PINNED if request.submitted else Retention.LEADER, request.commit_delay_s)
+        retention = Retention.PINNED if request.submitted else Retention.LEADER
+        keep = Keep(record, retention, request.commit_delay_s, request.others)
 
         answers: dict[int, KeepReply | None] = {}
         attempts: dict[int, asyncio.Task[int | None]] = {}
@@ -291,14 +296,18 @@ class Writer:
             got = await within(BUNDLE_ANSWER_S, self._archive.obtain(record, request.retention, sender))
             if got != Got.HERE:
                 return KeepReply(False, is_coming=got is None) if got in (None, Got.NO_ROOM) else None
-        is_new, due = self._archive.score(record.id) is None, now() + request.commit_delay_s
-        if not await self._archive.put([record], {record.id: request.retention}, request.commit_delay_s):
+        if not all(map(Record.is_intact, request.others)):
+            return None
+        records, due = [record, *request.others], now() + request.commit_delay_s
+        new = [each for each in records if self._archive.score(each.id) is None]
+        retentions = {each.id: request.retention for each in records}
+        if not await self._archive.put(records, retentions, request.commit_delay_s):
             return KeepReply(False)
-        if is_new and self._register.finished and self._index.get(record.id) is None:
-            self._ctx.log("late_result", id=record.id.hex())
-        if is_new and self._ctx.members.owner_of(record.id) == self._ctx.me:
-            for listener in self.listeners:
-                listener(record)
+        for each in new:
+            if self._register.finished and self._index.get(each.id) is None:
+                self._ctx.log("late_result", id=each.id.hex())
+            for listener in self.listeners if self._ctx.members.owner_of(each.id) == self._ctx.me else ():
+                listener(each)
         stays = self._ctx.members.stays(self._ctx.me)  # a hand-over does not wait for a write that hangs
         return KeepReply(stays, max(0.0, now() - due))
 

@@ -7,7 +7,8 @@ With a front or niches, a draw brings random elites instead. While nothing is fe
 
 The finish waits for the outbox, so a peer that finds leaders faster than it delivers them slows down (P5). So does
 one whose deliveries stall, unless too few disks work. A side without a majority never does (P7).
-While its results outrun the floor, most of its leaders are outdone within a second. It then sends them in rounds.
+While its results outrun the floor, most of its leaders are outdone within a second. It then sends them in rounds,
+in which the small ones of each segment share a write.
 """
 
 import asyncio
@@ -19,7 +20,7 @@ from evoring.model.record import Record
 from evoring.peer.archive.budget import charge
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore, label_of
-from evoring.peer.archive.writes import Writer
+from evoring.peer.archive.writes import Kept, Writer
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.better import BetterResults
@@ -35,6 +36,7 @@ RETRY_S = 0.5
 LATE_S = 0.05  # on a full core, such a result has no time left to wait for a shared sync
 SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
 OUTRUN_S = 0.9  # between two rounds, which leaves a leader time to be delivered before it is overdue
+SHARED_BYTES = 16_000  # of the leaders in one write
 LEAST_BACKLOG = 500  # a full window of entries that only just count as quick delivers these in 24 s
 LEAST_BACKLOG_BYTES = 5_000_000
 BACKLOG_S = 5.0
@@ -79,6 +81,7 @@ class Migration:
         self._better = BetterResults(ctx, state.islands, archive, writer, index)
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._unsent: deque[Record] = deque()
+        self._sharing: set[bytes] = set()  # the ids that are on their way in the write of another
         self._sorted_at = -math.inf
         self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
         self._backlog: float = LEAST_BACKLOG  # that is allowed
@@ -121,14 +124,15 @@ class Migration:
             if now() - self._sorted_at >= self._sort_every_s():
                 self._sort()
             while self._unsent and self._writer.has_enough_peers():
-                record = self._unsent[0]
+                record = self._unsent.popleft()
                 if outbox.records.get(record.id) is record:
                     has_room = self._window.has_room(record.size, self._ctx.store.write_s)
                     if record.id not in self._receipts and not has_room:
+                        self._unsent.appendleft(record)
                         break
-                    self._window.enter(record.id, record.size)
-                    self._ctx.spawn(self._deliver(record))
-                self._unsent.popleft()
+                    others = self._take_others_for(record) if self._sort_every_s() == OUTRUN_S else []
+                    self._window.enter(record.id, sum([each.size for each in others], record.size))
+                    self._ctx.spawn(self._deliver(record, others))
             await outbox.posted.wait(self._ctx.tick_in(RETRY_S) if outbox else 3600)
 
     def _sort_every_s(self) -> float:
@@ -138,11 +142,28 @@ class Migration:
             return OUTRUN_S
         return 0.0 if len(outbox) + len(outbox.delivered) <= SORTED_AT_ONCE else RETRY_S / 2
 
+    def _take_others_for(self, first: Record) -> list[Record]:
+        outbox, span_of, room_bytes = self._outbox, self._ctx.config.span_of, SHARED_BYTES - first.size
+        if first.id in outbox.submitted or first.bundle or first.is_repeat or room_bytes < first.size:
+            return []
+        others, rest, span, rank = list[Record](), deque[Record](), span_of(first.id), outbox.rank(first)
+        for each in self._unsent:
+            fits = len(each.body) <= room_bytes and span_of(each.id) == span and outbox.rank(each) < rank
+            if fits and outbox.records.get(each.id) is each and not (each.bundle or each.id in outbox.submitted):
+                room_bytes -= len(each.body)
+                others.append(each)
+                self._sharing.add(each.id)
+            else:
+                rest.append(each)
+        self._unsent = rest
+        return others
+
     def _sort(self) -> None:
         outbox = self._outbox
         if outbox.prune():
             self.on_delivered()
         unsent = [record for record in outbox.to_send() if record.id not in self._window] if outbox else []
+        unsent = [record for record in unsent if record.id not in self._sharing]
         unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
         self._unsent, self._sorted_at = deque(unsent), now()
 
@@ -164,20 +185,27 @@ class Migration:
         self._delivered_at.append(now())
         self.deliveries += 1
 
-    async def _deliver(self, record: Record) -> None:
+    async def _deliver(self, record: Record, others: list[Record]) -> None:
         outbox, id, began = self._outbox, record.id, now()
-        submitted, size_bytes = id in outbox.submitted, charge(record.size)
+        submitted = id in outbox.submitted
         is_late = self._ctx.health.is_crowded and outbox.waited_s(id) > LATE_S
-        kept = await self._writer.write(record, submitted, others_wait=is_late or len(outbox) > MOST_ENTRIES)
+        others_wait = is_late or len(outbox) > MOST_ENTRIES
+        kept = await self._writer.write(record, submitted, others_wait=others_wait, others=others)
         if kept is None or (submitted and kept.is_short):
             await asyncio.sleep(RETRY_S)
         # Slow disks must not pass for a full link. This peer's own stands for those that did not answer.
         disk_s = kept.disk_s if kept else 0.0
         self._window.leave(id, now() - began - max(2 * self._ctx.store.write_s, disk_s), disk_s)
         outbox.posted.set()
-        if kept is None:
-            return
-        self._note_delivery(size_bytes)
+        self._sharing.difference_update(each.id for each in others)
+        if kept is not None:
+            for each in (record, *others):
+                self._on_kept(each, submitted, kept)
+            self.on_delivered()
+
+    def _on_kept(self, record: Record, submitted: bool, kept: Kept) -> None:
+        outbox, id = self._outbox, record.id
+        self._note_delivery(charge(record.size))
         is_archived = submitted and not kept.is_short
         retention = Retention.ARCHIVED if is_archived else Retention.LEADER
         self._index.announce(label_of(record, self._ctx.sign, retention), kept.holders)
@@ -189,7 +217,6 @@ class Migration:
                 outbox.unacknowledged.add(id)
             else:
                 outbox.note_delivered(record)
-            self.on_delivered()
             if is_archived and (receipt := self._receipts.pop(id, None)):
                 resolve(receipt, kept.holders)
 
