@@ -28,7 +28,7 @@ ERROR_CHARACTERS = 1000
 TRACEBACK_CHARACTERS = 8000
 NEAR_ZERO = 1e-5  # a smaller fitness is the difference of larger numbers, and has their rounding
 ANY_SCORE = math.inf  # as a scale
-COPIED_BYTES = 16_000
+COPIED_BYTES = range(300, 16_000)  # a worker uses a parent only a few times, so a smaller one gains nothing
 DECODED_GROWTH = 8  # of a structure's size
 _CONTAINERS = (list, dict)
 _PLAIN = Result(0.0)
@@ -65,7 +65,8 @@ class Parent:
 
     def __init__(self, record: Record) -> None:
         body = record.open()
-        self.id, self.size = record.id, len(record.body) + DECODED_GROWTH * min(len(body.structure), COPIED_BYTES)
+        decoded_bytes = DECODED_GROWTH * len(body.structure) if len(body.structure) in COPIED_BYTES else 0
+        self.id, self.size = record.id, len(record.body) + decoded_bytes
         self.lineage = body.origin.lineage if body.origin else ""
         self._hex, self._fitness = record.id.hex(), record.fitness
         self._copy = copier(body.structure)
@@ -95,7 +96,7 @@ class Parent:
 
 def copier(encoded: bytes) -> Callable[[], Structure]:
     """Copying a structure of one or two levels is several times as quick as decoding it again."""
-    if len(encoded) <= COPIED_BYTES and type(structure := _decode_structure(encoded)) in _CONTAINERS:
+    if len(encoded) in COPIED_BYTES and type(structure := _decode_structure(encoded)) in _CONTAINERS:
         whole: Callable[[], Structure] = structure.copy
         if (containers := encoded.count(b"[") + encoded.count(b"{")) == 1:  # too many, if a string has a bracket
             return whole

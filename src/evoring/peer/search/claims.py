@@ -171,6 +171,7 @@ class Claims:
         ids = unpack(claim.ids)
         if now() < self._answers_from:
             return dict.fromkeys(ids, Verdict.ASK_ANOTHER)
+        self.known.note_claim(len(ids))
         grant, known = (sender, claim.incarnation, claim.number), set(self.known.recent_among(ids))
         if doubted := self.known.to_look_up(_without(ids, known)):
             return self._decide_from_disk(grant, ids, known, doubted)

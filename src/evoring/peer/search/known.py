@@ -70,7 +70,7 @@ class KnownIds:
         self._moving = asyncio.Lock()
         self._look_ups: float = LOOK_UPS_SAVED_UP
         self._worth: float = LOOK_UPS_SAVED_UP  # the same account for all ids that are claimed
-        self._looked_at = self._left_out_at = self._searched_at = self._samples_until = -math.inf
+        self._looked_at = self._left_out_at = self._claimed_at = self._samples_until = -math.inf
         self._has_sampled = False
 
     @property
@@ -80,7 +80,7 @@ class KnownIds:
     @property
     def is_sampling(self) -> bool:
         """Only while claims outrun the ration, and under 0.05% of them are for a known id."""
-        return now() < self._samples_until
+        return -math.inf < self._samples_until > now()
 
     @property
     def is_flooded(self) -> bool:
@@ -109,13 +109,15 @@ class KnownIds:
             counts[bucket - first_bucket] += len(self._recent[bucket]) // MARK_BYTES
         return counts
 
-    def recent_among(self, ids: Sequence[bytes]) -> list[bytes]:
+    def note_claim(self, ids: int) -> None:
         time = now()
-        self._worth = min(self._worth + (time - self._searched_at) * LOOK_UPS_PER_S, LOOK_UPS_SAVED_UP) - len(ids)
-        self._searched_at = time
-        ids, marks_of = _sample_of(pack(ids)) if self.is_sampling else ids, self._recent.get
+        self._worth = min(self._worth + (time - self._claimed_at) * LOOK_UPS_PER_S, LOOK_UPS_SAVED_UP) - ids
+        self._claimed_at = time
         if self._worth <= 0:
-            self._worth, self._samples_until = 0, time + SAMPLES_FOR_S
+            self._worth, self._samples_until = 0.0, time + SAMPLES_FOR_S
+
+    def recent_among(self, ids: Sequence[bytes]) -> list[bytes]:
+        ids, marks_of = _sample_of(pack(ids)) if self.is_sampling else ids, self._recent.get
         is_held = [marks_of(bucket, b"").rfind(mark) % MARK_BYTES == 0 for bucket, mark in entries(pack(ids))]
         self._earn(found := list(itertools.compress(ids, is_held)))
         return found
