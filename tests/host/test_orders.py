@@ -16,7 +16,8 @@ from evoring import Result
 from evoring.evaluate import pool as pool_module
 from evoring.evaluate import rows, slot
 from evoring.evaluate.margins import Margins
-from evoring.evaluate.protocol import Hash
+from evoring.evaluate.problem import copier
+from evoring.evaluate.protocol import CALLED, Hash
 from evoring.evaluate.spool import Spool
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
@@ -281,3 +282,28 @@ def test_many_scores_at_once_give_the_limit_that_they_give_singly():
         assert any([singly.note([each]) for each in scores]) == together.note(scores)  # noqa: C419
     assert together.limit == pytest.approx(singly.limit, rel=0.2) and together.results == singly.results
     assert together.note([0.0, together.best + 20]) and not together.note([0.0, 10**6])
+
+
+@on_uvloop
+async def test_a_worker_that_stopped_before_it_could_ring_silences_the_others_only_until_the_next_look(tmp_path):
+    with a_pool(tmp_path) as pool:
+        pool.submit([order(1, ["Result(1)"])])
+        await outcomes(pool, 1)
+        await until(lambda: pool._soon is None)
+        pool._queue._posted[CALLED] = 1
+        pool.submit([order(2, ["Result(2)"])])
+        assert await outcomes(pool, 1) == {2: 2}
+        await until(lambda: not pool._queue._posted[CALLED])
+
+
+@pytest.mark.parametrize("nest", [list, lambda x: [x, {}], lambda x: {"a": x, "b": "["}, lambda x: {"a": [x]}])
+def test_no_change_to_a_parents_structure_reaches_the_next_call(nest):
+    def ruin(part):
+        if isinstance(part, list | dict):
+            for each in part.values() if isinstance(part, dict) else part:
+                ruin(each)
+            part.clear()
+
+    copy = copier(msgspec.json.encode(structure := nest([0.5] * 200)))
+    ruin(copy())
+    assert copy() == structure

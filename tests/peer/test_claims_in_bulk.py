@@ -148,3 +148,20 @@ def test_a_flood_is_looked_up_and_remembered_only_while_that_prevents_repeats(mo
         assert len(looked_up) > 20_000 if again else len(looked_up) < 8000
 
     play(story, duration_s=25)
+
+
+def test_a_sampled_flood_is_remembered_whole_again_before_a_finite_space_has_repeated_much(monkeypatch):
+    monkeypatch.setattr(known, "LOOK_UPS_SAVED_UP", 10_000)
+    monkeypatch.setattr(known, "now", lambda: 0.0)
+    table, rng, space = known.KnownIds(None), Random(1), new_ids(30_000, 2)
+
+    def granted(ids):
+        table.note_claim(len(ids))
+        table.add(pack(new := set(ids) - set(table.recent_among(ids))))
+        return len(new)
+
+    granted(new_ids(20_000, 1))
+    assert table.is_sampling and table.forgetting
+    evaluations = sum(granted(rng.sample(space, 100)) for _ in range(500))
+    assert not table.is_sampling
+    assert len(space) <= evaluations + sum(granted(space[at::300]) for at in range(300)) < 1.1 * len(space)

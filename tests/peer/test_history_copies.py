@@ -26,8 +26,9 @@ def disks(monkeypatch):
     files = {}
 
     def add(history, job, output, number, *_):
-        own, name = files.setdefault(history, {}), f"{job.peer}-{(number - 1) // ROWS_A_FILE}.rows"
-        own[name] = own.get(name, b"") + b"x"
+        for row in range(number, number + len(getattr(output, "fitness", [None]))):
+            own, name = files.setdefault(history, {}), f"{job.peer}-{(row - 1) // ROWS_A_FILE}.rows"
+            own[name] = own.get(name, b"") + b"x"
 
     async def sizes(history):
         return {name: len(rows) for name, rows in files.setdefault(history, {}).items()}

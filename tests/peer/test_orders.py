@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
+from evoring.peer.archive.writes import Writer
 from evoring.peer.orders import Evaluate
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.proving.faults import Kill, KillEvaluators
@@ -110,9 +111,12 @@ def test_the_turnover_is_the_results_that_replace_an_island(enters_every, turnov
     assert islands.turnover() == pytest.approx(turnover, rel=0.01)
 
 
-def test_a_search_that_outruns_the_floor_delivers_few_of_its_results_and_keeps_its_ranks_exact():
+def test_a_search_that_outruns_the_floor_delivers_few_of_its_results_and_keeps_its_ranks_exact(monkeypatch):
+    write, shared = Writer.write, []
+    monkeypatch.setattr(Writer, "write", lambda *some, **named: shared.extend(named["others"]) or write(*some, **named))
     scenario = quick(evaluations=8000, archive=ArchiveSettings(size=5))
     clients = replace(scenario.clients, per_second=5, submit=0, top=1.0)
     run = watch(replace(scenario, workload=replace(scenario.workload, trend=20), clients=clients))
     assert run.report["P8"].outcome == "kept"
     assert len(events(run, "replicated")) < 550  # sending each at once takes about 800
+    assert len({each.id.hex() for each in shared} & {each.fields["id"] for each in events(run, "replicated")}) > 5
