@@ -44,6 +44,7 @@ class Options(TypedDict, total=False):
     target_fitness: float | None
     evaluations_without_improvement: Count | None
     objectives: list[str] | dict[str, Direction] | None
+    steps: dict[str, float]
     niches: list[int] | int | None
     dir: Any
     workers: Count | None
@@ -79,6 +80,8 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     objectives
         Names for the 2 to 4 numbers that the function returns, or a dict of each name's "minimize" or "maximize".
         The result then has a `front`; `best`, `top` and the stop rules go by the first.
+    steps
+        By name, the difference in a later objective that the front resolves. Default: a share of its value.
     niches
         The sides of a grid. Each `Result` names its `niche`, and the result's `niches` has the best of each.
     dir

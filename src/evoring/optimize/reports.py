@@ -18,7 +18,7 @@ class Trial(msgspec.Struct, frozen=True):
 
 def aims_of(problem: ProblemSettings) -> list[str]:
     """Its objectives and niches, as a call gives them."""
-    return [f"{name}={value!r}" for name in ("objectives", "niches") if (value := getattr(problem, name))]
+    return [f"{name}={value!r}" for name in ("objectives", "steps", "niches") if (value := getattr(problem, name))]
 
 
 class Earlier(msgspec.Struct, frozen=True):

@@ -27,4 +27,5 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
 
 def doubts_about(found: views.Elites) -> list[str]:
     doubts = [] if found.complete else ["incomplete: results that belong in this list may be missing from it"]
+    doubts += [f"the front spans few steps of {name!r}; `steps` gives a new search finer ones" for name in found.coarse]
     return doubts + [f"{found.unreachable} of the peers could not be read"] * bool(found.unreachable)
