@@ -60,3 +60,7 @@ Three real peers, each of which holds everything, filled 92,291 of 100,000 niche
 | Lists called complete | None while the search ran, since elites waited over 1.5 s for their copies. The last one was |
 | From the stop until all were archived | Under 60 s |
 | A peer's memory, at most | 372 MB |
+
+A search with one objective made 100,000 free evaluations on three real peers, before and after `ab2fc8c8`, in turn. It took 21.9, 29.0 and 28.0 s of CPU before, and 26.3, 29.9 and 25.3 s after. The cores were shared, so a difference under a tenth would not show.
+
+With objectives, niches or violations in every one, 240 random scenarios of up to 12 peers passed at `23868586` or just after it. A third had changes of members, and some had large weights.

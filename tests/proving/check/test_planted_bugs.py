@@ -454,7 +454,7 @@ def forgetting_the_leaders_of_retired_peers(patch):
         note_epoch(register, config)
         if config.retired or len(config.members) < 20:
             index = indexes[register]
-            index.ranking, index._all = [], type(index._all)()
+            index.labels, index._all = [], type(index._all)()
             register.run_state = replace(register.run_state, floor=replace(register.run_state.floor, leaders=0))
 
     init = Index.__init__
