@@ -43,7 +43,6 @@ class Poll(Message, frozen=True, tag=1):
     offered: list[tuple[int, int]]  # the number and size of payloads, most urgent first; none while TCP carries them
     burst: int  # how many of their pieces the receiver may ask for
     is_lossy: bool  # pieces of the last round were lost
-    can_wait: bool = False  # the acknowledgement may wait a moment for a rider
 
 
 class Acknowledgement(Message, frozen=True, tag=2):
@@ -54,7 +53,6 @@ class Acknowledgement(Message, frozen=True, tag=2):
     wanted: list[tuple[int, list[int]]]  # offered payloads, each with the pieces to send next
     received_bytes: int  # on this channel so far, which shows whether a long payload is moving
     lacked_room: bool  # the receiver has discarded pieces, which TCP will not send again
-    rider: bytes | None = None  # a small payload that goes the same way, usually the reply to what has arrived
 
 
 def pieces_in(size_bytes: int) -> int:

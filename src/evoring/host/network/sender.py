@@ -26,8 +26,7 @@ ALL_QUEUES_BYTES = 2 * limits.MESSAGE_BYTES
 RESERVED_BYTES = 2 * SHORT_PAYLOAD_BYTES  # for each channel's short payloads, however full the queues are
 GIVES_UP_S = 20.0  # on an address that answers no poll
 STANDSTILL_S = 4.0  # of a connection that the kernel finds sound, as one through a proxy may be
-UNHURRIED_BYTES = 4 * SHORT_PAYLOAD_BYTES
-BUSY_POLL_S = 0.02  # while more than that is under way, since the queue could fill up within a tick
+BUSY_POLL_S = 0.02  # while much is under way, since the queue could fill up within a tick
 FIRST_RETRY_S = 0.002  # of a poll that ends a round, beyond two round trips
 OFFERED_PAYLOADS = 16  # short ones, and as many long ones
 LEAST_BURST, MOST_BURST = 16, 128  # pieces; more would overflow the usual receive buffer
@@ -171,7 +170,7 @@ class _Channel:
         if self.rounds is None:
             queue.unwritten.append(number)
             was_idle = self._timer is None
-            if was_idle or self.queued_bytes - len(content) <= UNHURRIED_BYTES < self.queued_bytes:
+            if was_idle or self.queued_bytes - len(content) <= SHORT_PAYLOAD_BYTES < self.queued_bytes:
                 self._wait()
             self.write()
             if was_idle:
@@ -266,14 +265,14 @@ class _Channel:
         link = self._sender.dialer.links.get(self._address)
         if link is not None and link.is_writable and self._loop.time() > self._polled_by_tcp_at + TICK_S:
             self._polled_by_tcp_at = self._loop.time()
-            link.write(encode(self._next_poll(can_wait=self.queued_bytes <= UNHURRIED_BYTES)))
+            link.write(encode(self._next_poll()))
 
-    def _next_poll(self, can_wait: bool = False) -> Poll:
+    def _next_poll(self) -> Poll:
         rounds, queues = self.rounds, (self.short, self.long)
         acknowledged = min(next(iter(queue.payloads)) for queue in queues if queue.payloads)
         head = self.name, self._sender.own_address, self._round, self._loop.time(), acknowledged
         if rounds is None:
-            return Poll(*head, [], 0, False, can_wait)
+            return Poll(*head, [], 0, False)
         first, second = queues if self._round % 3 else queues[::-1]  # or short payloads could starve long ones
         return Poll(*head, first.offers() + second.offers(), rounds.burst, rounds.is_lossy)
 
@@ -282,7 +281,7 @@ class _Channel:
         if self.rounds is not None:
             wait_s = max(2 * self._round_trip_s + FIRST_RETRY_S, self._silent_s, at_least_s)
         else:
-            wait_s = max(BUSY_POLL_S, self._silent_s) if self.queued_bytes > UNHURRIED_BYTES else TICK_S
+            wait_s = max(BUSY_POLL_S, self._silent_s) if self.queued_bytes > SHORT_PAYLOAD_BYTES else TICK_S
         wait_s = wait_s if wait_s < TICK_S else until_tick(time.time(), TICK_S)
         self._stop_waiting()
         self._timer = self._loop.call_later(wait_s, self._on_timer, wait_s)

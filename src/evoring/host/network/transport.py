@@ -8,12 +8,10 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import Any, cast
 
-from msgspec.structs import replace
-
 from evoring.host.network.connections import SWEEP_S, Dialer, Listener
 from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
 from evoring.host.network.handshake import Handshake
-from evoring.host.network.pieces import Acknowledgement, Pieces, Poll, decode, encode
+from evoring.host.network.pieces import Pieces, Poll, decode, encode
 from evoring.host.network.receiver import Receiver
 from evoring.host.network.resolver import Resolver, Target
 from evoring.host.network.sender import Sender
@@ -25,8 +23,6 @@ from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, until_tick
 
 BUNDLE_MARK = b"\xc1\xc1bundle"  # begins no MessagePack value, even behind the mark of `evaluate.samples`
 DETOURS_PER_SWEEP = 10_000
-RIDER_S = 0.05  # for which an acknowledgement waits; the sender polls again only after half a tick
-RIDER_BYTES = DATAGRAM_PAYLOAD_BYTES - 100
 ROOM_TO_GROW = 1000  # peers; a larger ring works too, but derives keys again more often
 
 
@@ -47,7 +43,6 @@ class SocketNetwork(asyncio.DatagramProtocol):
         )
         self._family = endpoint.datagrams.family
         self._detours = 0
-        self._held: dict[str, tuple[Acknowledgement, float, asyncio.TimerHandle]] = {}  # by address, and since when
         self._resolver = Resolver(self._family)
         local_ip = endpoint.listener.getsockname()[0]
         self._dialer = Dialer(local_ip, self._postmaster, self._resolver, self._on_writable, self._on_disconnect)
@@ -64,9 +59,6 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._receive, self._hung_up = receive, hung_up
 
     def send(self, address: str, payload: bytes) -> bool:
-        if address in self._held and len(payload) <= RIDER_BYTES:
-            self._release(address, payload)
-            return True
         if len(payload) <= DATAGRAM_PAYLOAD_BYTES:
             self._send_small(address, payload, self.sender.copies_for(address), Kind.DATAGRAM)
             return True
@@ -90,8 +82,6 @@ class SocketNetwork(asyncio.DatagramProtocol):
     def close(self) -> None:
         self._is_closed = True
         self._sweeper.cancel()
-        for _, _, timer in self._held.values():
-            timer.cancel()
         self._resolver.close()
         self.sender.close()
         self._dialer.close()
@@ -118,22 +108,10 @@ class SocketNetwork(asyncio.DatagramProtocol):
         elif isinstance(message, Poll):
             if message.is_lossy:
                 self.sender.lossy[message.reply_to] = 0
-            address, answer = message.reply_to, self.receiver.answer(message)
-            if message.can_wait and address not in self._held:
-                self._held[address] = answer, self._loop.time(), self._loop.call_later(RIDER_S, self._release, address)
-            else:
-                self._send_small(address, encode(answer), self.sender.copies_for(address))
+            answer = encode(self.receiver.answer(message))
+            self._send_small(message.reply_to, answer, self.sender.copies_for(message.reply_to))
         else:
             self.sender.on_acknowledgement(message)
-            if message.rider is not None:
-                self._deliver(message.rider)
-
-    def _release(self, address: str, rider: bytes | None = None) -> None:
-        """The time for which the acknowledgement was held is no part of the round trip."""
-        held, since, timer = self._held.pop(address)
-        timer.cancel()
-        answer = replace(held, time=held.time + self._loop.time() - since, rider=rider)
-        self._send_small(address, encode(answer), self.sender.copies_for(address))
 
     def _on_writable(self, address: str) -> None:
         self.sender.on_writable(address)
