@@ -8,7 +8,7 @@ import socket
 
 import pytest
 
-from evoring.host.network import connections, receiver, sender
+from evoring.host.network import connections, packer, receiver, sender
 from evoring.host.network.pieces import FRAME_BYTES, PIECE_BYTES
 from evoring.host.network.sockets import Endpoint, open_endpoint
 from evoring.host.network.transport import open_network
@@ -220,3 +220,16 @@ async def test_a_lone_payload_is_acknowledged_without_a_timer_or_a_datagram_from
         one.send(other.address, payload := os.urandom(25_000))
         await until(lambda: not one.sender.queued_bytes)
         assert other.got[-1] == payload and sent == []
+
+
+@on_uvloop
+async def test_a_burst_of_small_payloads_shares_datagrams_and_leaves_before_the_socket_closes(monkeypatch):
+    monkeypatch.setattr(packer, "BURST_S", 3600)
+    payloads = [b"m" + os.urandom(size - 1) for size in [*[100] * 50, DATAGRAM_PAYLOAD_BYTES, 544, 545, *[3] * 300]]
+    async with node() as other:
+        async with node() as one:
+            sent = lose(one, 0, random.Random(0))
+            for payload in payloads:
+                one.send(other.address, payload)
+        await until(lambda: len(other.got) == len(payloads), timeout_s=5)
+        assert other.got == payloads and len(sent) == 10 and max(sent) <= 1142

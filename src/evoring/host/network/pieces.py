@@ -55,11 +55,17 @@ class Acknowledgement(Message, frozen=True, tag=2):
     lacked_room: bool  # the receiver has discarded pieces, which TCP will not send again
 
 
+class Parcel(msgspec.Struct, array_like=True, frozen=True, tag=3):
+    """Small payloads that share a datagram. They are neither acknowledged nor repeated."""
+
+    payloads: list[bytes]
+
+
 def pieces_in(size_bytes: int) -> int:
     return -(-size_bytes // PIECE_BYTES)
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode: Callable[[bytes], Pieces | Poll | Acknowledgement] = msgspec.msgpack.Decoder(
-    Pieces | Poll | Acknowledgement
+decode: Callable[[bytes], Pieces | Poll | Acknowledgement | Parcel] = msgspec.msgpack.Decoder(
+    Pieces | Poll | Acknowledgement | Parcel
 ).decode

@@ -11,7 +11,8 @@ from typing import Any, cast
 from evoring.host.network.connections import SWEEP_S, Dialer, Listener
 from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
 from evoring.host.network.handshake import Handshake
-from evoring.host.network.pieces import Pieces, Poll, decode, encode
+from evoring.host.network.packer import Packer
+from evoring.host.network.pieces import Parcel, Pieces, Poll, decode, encode
 from evoring.host.network.receiver import Receiver
 from evoring.host.network.resolver import Resolver, Target
 from evoring.host.network.sender import Sender
@@ -49,6 +50,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self.dial_stream = self._dialer.dial_stream
         self.on_bundle_message: Callable[[memoryview], None] = lambda message: None
         self.sender, self.receiver = Sender(self.address, self._dialer, self._send_small), Receiver()
+        self.packer = Packer(lambda to, payload, kind: self._send_small(to, payload, self.sender.copies_for(to), kind))
         self.listener = Listener(self._postmaster, self._hear)
         others = [seed for seed in endpoint.seeds if seed != self.address]
         self.handshake = Handshake(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
@@ -60,7 +62,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
 
     def send(self, address: str, payload: bytes) -> bool:
         if len(payload) <= DATAGRAM_PAYLOAD_BYTES:
-            self._send_small(address, payload, self.sender.copies_for(address), Kind.DATAGRAM)
+            self.packer.send(address, payload, is_lossy=address in self.sender.lossy)
             return True
         return len(payload) <= limits.MESSAGE_BYTES and not self._is_closed and self.sender.send(address, payload)
 
@@ -104,6 +106,9 @@ class SocketNetwork(asyncio.DatagramProtocol):
         message = decode(encoded)
         if isinstance(message, Pieces):
             if (payload := self.receiver.take(message)) is not None:
+                self._deliver(payload)
+        elif isinstance(message, Parcel):
+            for payload in message.payloads:
                 self._deliver(payload)
         elif isinstance(message, Poll):
             if message.is_lossy:
@@ -173,6 +178,7 @@ async def open_network(run: Run, endpoint: Endpoint, machine: str | None = None)
         opened.callback(network.close)
         datagrams, _ = await loop.create_datagram_endpoint(lambda: network, sock=endpoint.datagrams)
         opened.callback(datagrams.close)
+        opened.callback(network.packer.flush)
         server = await loop.create_server(network.listener.new_connection, sock=endpoint.listener, backlog=BACKLOG)
         opened.callback(server.close)
         yield network
