@@ -77,26 +77,30 @@ NO_HOOKS = Hooks()
 
 
 class _Connection(sqlite3.Connection):
-    """Keeps track of its cursors. One that is left half read, as by an exception, would pin the view that it has."""
+    """Keeps track of a read's cursors. One that is left half read, as by an exception, would pin its view."""
 
     def __init__(self, path: Path) -> None:
         uri = f"{path.absolute().as_uri()}?vfs={_VFS}"
         super().__init__(
             uri, uri=True, isolation_level=None, timeout=1.0, cached_statements=256, check_same_thread=False
         )
-        self._cursors: weakref.WeakSet[sqlite3.Cursor] = weakref.WeakSet()
+        self._cursors: weakref.WeakSet[sqlite3.Cursor] | None = None  # during a read
 
     def execute(self, sql: str, parameters: Any = (), /) -> sqlite3.Cursor:
-        self._cursors.add(cursor := self.cursor())
+        cursor = self.cursor()
+        if self._cursors is not None:
+            self._cursors.add(cursor)
         return cursor.execute(sql, parameters)
 
     def read(self, work: Work) -> object:
         """Runs `work` on one view of the database."""
         self.execute("BEGIN")
+        cursors = self._cursors = weakref.WeakSet()
         try:
             return work(self)
         finally:
-            for cursor in list(self._cursors):
+            self._cursors = None
+            for cursor in list(cursors):
                 cursor.close()
             self.rollback()
 

@@ -43,8 +43,8 @@ class Witness:
         try:
             is_new = not self._path.exists()
             if is_new or note != self._written:
-                with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                    file.write(packed + zlib.crc32(packed).to_bytes(4))
+                with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
+                    file.write(packed + zlib.crc32(packed).to_bytes(4))  # a part of it would fail the checksum
                 if is_new or not note.is_saved or time.monotonic() > self._next_sync:
                     began = time.monotonic()
                     sync(self._path)

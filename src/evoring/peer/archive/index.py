@@ -136,7 +136,9 @@ class Index:
 
     def merge(self, part: Leaders) -> list[Label]:
         """Gives what was new."""
-        self._register.merge(RunState(best=part.best, floor=part.floor))
+        known = self._register.run_state
+        if part.floor != known.floor or part.best not in (None, known.best):
+            self._register.merge(RunState(best=part.best, floor=part.floor))
         self.coverage = self.coverage.merge(part.coverage)
         added = self.add(part.labels)
         self.take_proof(part.proof)

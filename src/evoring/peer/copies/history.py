@@ -122,6 +122,8 @@ class HistoryCopies(Keeper[str, int]):
 
     def is_falling_behind(self) -> bool:
         """Whether this peer's latest rows are about to be 15 s late at a healthy holder."""
+        if not self._new_rows_since:
+            return False
         ages = [(peer, now() - t) for (_, peer), t in self._new_rows_since.items() if peer not in self._failed_at]
         piles = Counter(peer for peer, age_s in ages if age_s > PILE[1])
         late = (peer for peer, age_s in ages if age_s > LATE_S or piles[peer] >= PILE[0])

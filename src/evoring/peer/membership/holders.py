@@ -32,6 +32,7 @@ class Holders:
         """`live` has the members that are up, and not leaving."""
         self._placement = placement
         self._live = live
+        self._untroubled: dict[Rule, list[int]] = {}
         self._sizes: dict[int, Counter[int]] = {}  # by level: how many of the live are in each domain
 
     def usual(self, rule: Rule) -> Sequence[int]:
@@ -58,6 +59,13 @@ class Holders:
 
         A slow one gets a stand-in only if the set would otherwise be confined. Those that are kept come first.
         """
+        if unable or slow or kept:
+            return self._choose(rule, unable, slow, kept)
+        if rule not in self._untroubled:
+            self._untroubled[rule] = self._choose(rule, (), (), ())
+        return list(self._untroubled[rule])
+
+    def _choose(self, rule: Rule, unable: Container[int], slow: Container[int], kept: Sequence[int]) -> list[int]:
         peers = itertools.chain(kept, (peer for peer in self.in_order(rule) if peer not in kept))
         chosen = with_fallbacks(peers, rule.copies, unable)
         willing = [peer for peer in (*chosen, *self._owner(rule)) if peer not in unable and peer not in slow]

@@ -101,6 +101,7 @@ class Members:
         self._alive: list[int] | None = None
         self._live_addresses: set[str] | None = None
         self._live_holders: Holders | None = None
+        self._margin: int | None = None
         self._new_incarnations: deque[tuple[float, int]] = deque(maxlen=NEWS_ROWS)
         self._by_peer: list[dict[int, Any]] = []
         self.mine = MemberState(me, 0, 0, address, host)
@@ -180,7 +181,9 @@ class Members:
     @property
     def margin(self) -> int:
         """How many more voters can fail before the majority is gone. Below zero, it is."""
-        return min(len(self.up & voters) - len(voters) // 2 - 1 for voters in self.electorates)
+        if self._margin is None:
+            self._margin = min(len(self.up & voters) - len(voters) // 2 - 1 for voters in self.electorates)
+        return self._margin
 
     def incarnation_of(self, peer: int) -> int:
         row = self.rows.get(peer)
@@ -394,7 +397,7 @@ class Members:
         return True
 
     def _forget_what_is_derived(self) -> None:
-        self._alive = self._live_addresses = self._live_holders = None
+        self._alive = self._live_addresses = self._live_holders = self._margin = None
 
     def _tell_listeners(self, peer: int) -> None:
         for listener in self.listeners:

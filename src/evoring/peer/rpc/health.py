@@ -15,7 +15,6 @@ the work that would get round one. That goes by the mean lag, since on a full co
 """
 
 import math
-import statistics
 
 from evoring.peer.waiting import now
 
@@ -58,8 +57,8 @@ class Health:
     @property
     def slack_s(self) -> float:
         since = now() - SAMPLE_LASTS_S
-        recent_s = [took_s for when, took_s in self._round_trips.values() if when > since]
-        return min(SLACK_PER_DELAY * max(statistics.median_low(recent_s or [0.0]), self._lags_s[-1], 0.0), MAX_SLACK_S)
+        recent_s = sorted([took_s for when, took_s in self._round_trips.values() if when > since]) or [0.0]
+        return min(SLACK_PER_DELAY * max(recent_s[(len(recent_s) - 1) // 2], self._lags_s[-1], 0.0), MAX_SLACK_S)
 
     @property
     def prompt_s(self) -> float:
@@ -154,16 +153,17 @@ class Health:
 
     def note_answer(self, peer: int, took_s: float) -> None:
         """Timeouts count as losses only now that the peer has shown itself to be alive."""
+        time = now()
         self._round_trips.pop(peer, None)
-        self._round_trips[peer], self._answered_at[peer] = (now(), took_s), now()
+        self._round_trips[peer], self._answered_at[peer] = (time, took_s), time
         self._last_two_s[peer] = self._last_two_s.get(peer, (took_s, took_s))[1], took_s
         self._least_s[peer] = min(self._least_s.get(peer, POOR_LINK_S), max(0.0, took_s))
-        if now() > self._period_ends:
-            self._quickest_s, self._period_ends = (self._quickest_s[1], took_s), now() + QUICKEST_LASTS_S
+        if time > self._period_ends:
+            self._quickest_s, self._period_ends = (self._quickest_s[1], took_s), time + QUICKEST_LASTS_S
         self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], took_s)
         if len(self._round_trips) > SAMPLED_PEERS:
             del self._round_trips[next(iter(self._round_trips))]
         lost = min(self._timeouts.pop(peer, 0), 0 if self.is_crowded else TIMEOUTS_COUNTED)
         self._loss = (1 - (1 - self._loss) * (1 - LOSS_WEIGHT) ** lost) * (1 - LOSS_WEIGHT)
-        if now() >= self._loss_kept_at + 1:
-            self._earlier_losses, self._loss_kept_at = (*self._earlier_losses[1:], self._loss), now()
+        if time >= self._loss_kept_at + 1:
+            self._earlier_losses, self._loss_kept_at = (*self._earlier_losses[1:], self._loss), time

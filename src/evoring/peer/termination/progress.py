@@ -237,6 +237,10 @@ class ProgressTable:
     def snapshot(self, peers: Iterable[int] | None = None, notes: int | None = None) -> ProgressSnapshot:
         """The heading, with the rows of these peers or with all."""
         self._write_own_row()
+        return self.as_written(peers, notes)
+
+    def as_written(self, peers: Iterable[int] | None = None, notes: int | None = None) -> ProgressSnapshot:
+        """A snapshot in which this peer's row is that of the last one."""
         rows = [self.rows[peer] for peer in sorted(self.rows if peers is None else peers) if peer in self.rows]
         named = {row.vitals.build for row in rows}
         builds = {key: build for key, build in self.builds.items() if key in named}
