@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import threading
+import time
 from contextlib import suppress
 from functools import partial
 
@@ -14,7 +15,7 @@ from evoring.evaluate.workspace import Workspace
 from evoring.host.setup import Setup
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
-from evoring.peer.ports import EventLog
+from evoring.peer.ports import EventLog, until_tick
 
 LOOK_S = 3.0
 LOOKS_PER_WARNING = 20
@@ -27,9 +28,12 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
     def tell(event: str, **fields: object) -> None:
         loop.call_soon_threadsafe(partial(log, event, **fields))
 
+    def wait_s() -> float:
+        return until_tick(time.time(), LOOK_S, 1.0)
+
     def follow() -> None:
         workspace, has_told = setup.workspace, False
-        for look in itertools.takewhile(lambda _: not ended.wait(LOOK_S), itertools.count(1)):
+        for look in itertools.takewhile(lambda _: not ended.wait(wait_s()), itertools.count(1)):
             is_rare_look = look.bit_count() == 1  # a walk through every worker's folder is costly
             with suppress(OSError, RuntimeError):  # the peer is exiting, and its folders or its loop are gone
                 if is_rare_look and not has_told and (has_told := bool(written := workspace.written())):

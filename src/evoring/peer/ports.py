@@ -24,6 +24,7 @@ DATAGRAM_PAYLOAD_BYTES = 1100
 SHORT_PAYLOAD_BYTES = 128 * 1024
 QUEUE_BYTES = 32 * 1024 * 1024  # the network refuses large payloads for an address while this much waits for it
 TICK_S = 0.25
+BEAT_S = 2.0  # results are committed and copied once in a beat, and a copy may lack only 3 s of work
 
 
 def until_tick(wall_s: float, about_s: float, tick_s: float = TICK_S) -> float:
@@ -38,6 +39,8 @@ def until_tick(wall_s: float, about_s: float, tick_s: float = TICK_S) -> float:
 
 def batch_s(evaluation_s: float) -> float:
     """How long outputs gather before the peer looks. The quicker they come, the staler a long queue's parents."""
+    if evaluation_s >= 0.5:
+        return BEAT_S
     return 4 * TICK_S if evaluation_s >= 0.25 else 2 * TICK_S if evaluation_s >= 0.025 else TICK_S
 
 
@@ -110,6 +113,7 @@ class Evaluator(Protocol):
 
     slots: int  # how many jobs run at once
     timeout_s: float  # for one job; a new value also holds for those that have begun
+    round_s: float  # no batch of outputs takes longer
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
 
     def held_failures(self) -> int:

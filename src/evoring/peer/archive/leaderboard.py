@@ -23,7 +23,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import now, until, within
 
-REFRESH_AFTER_S = 2.3  # a heartbeat has been missed
+REFRESH_AFTER_S = 2.5  # a heartbeat has been missed
 REFRESH_WAIT_S = 2.5  # then the list is given with no rank exact
 SLOW_S = 0.2  # of slack. Heartbeats are then late because of the load, which more polls would add to
 EXACT_FOR_S = 3.3  # after its poll began; with `outbox.OVERDUE_S`, less than P8's 5 s

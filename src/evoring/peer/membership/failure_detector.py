@@ -23,13 +23,13 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.gossip import Gossip, News
 from evoring.peer.membership.members import MemberState, Wish
-from evoring.peer.ports import Replaced
+from evoring.peer.ports import BEAT_S, Replaced
 from evoring.peer.rpc.calls import ANYONE, Message, Request
-from evoring.peer.waiting import first_successes, now
+from evoring.peer.waiting import AutoResetEvent, first_successes, now
 
 HEARTBEAT_S = 1.0
 PING_S = 0.3
-ANSWERED_S = 3.5
+ANSWERED_ROUNDS = 3  # a successor confirms every third delta. In between, other peers call it
 PINGS_BEFORE_SILENT = 4
 INDIRECT_PROBES = 4
 SEEDS_AT_ONCE = 4
@@ -140,7 +140,8 @@ class FailureDetector:
         while True:
             after_me = self._members.clockwise(self._members.positions[ctx.me] + 1)
             watched = [peer for peer in itertools.islice(after_me, width) if peer != ctx.me]
-            if watched and not ctx.health.has_answered(watched[0], max(pinged_at, now() - ANSWERED_S)):
+            since = max(pinged_at, now() - ANSWERED_ROUNDS * ctx.round_s - HEARTBEAT_S / 2)
+            if watched and not ctx.health.has_answered(watched[0], since):
                 answered, pinged_at = await asyncio.gather(*(self._greet(peer) for peer in watched)), now()
                 if not any(answered) and len(watched) == width and not (width > 1 and ctx.health.is_crowded):
                     width *= 4  # so that a run of 300 silent peers takes five rounds, not 300
@@ -156,7 +157,8 @@ class FailureDetector:
 
     async def _look_for_the_absent(self) -> None:
         """Absent peers are probed for ever, so that splits heal. So is a random peer, if messages show missed news."""
-        rng, members = self._ctx.rng, self._members
+        rng, members, changed = self._ctx.rng, self._members, AutoResetEvent()
+        members.listeners.append(lambda peer: changed.set())
         for turn in itertools.count():
             if members.is_majority(peerset.of([self._ctx.me])) and not self.joined.is_set():
                 await self.ask_seeds()  # its disk may be from before the others joined
@@ -176,6 +178,9 @@ class FailureDetector:
             if self._ctx.rpc.disagreements > 1:
                 self._ctx.rpc.disagreements = 0
                 self.probe(rng.choice(members.alive()))
+            are_all_here = turn > FIRST_TURNS and not lonely and len(members.alive()) == members.size
+            if are_all_here and not await changed.wait(self._ctx.tick_in(BEAT_S + self._ctx.health.slack_s)):
+                continue
             wait_s = HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S
             await asyncio.sleep(self._ctx.tick_in(wait_s + self._ctx.health.slack_s))
 

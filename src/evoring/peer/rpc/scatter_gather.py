@@ -24,6 +24,7 @@ from evoring.model.errors import Unsure
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.ports import BEAT_S
 from evoring.peer.rpc.calls import Asked, Message, Request, raw, reply_decoder, request_decoder
 from evoring.peer.waiting import OVERLOADED, AutoResetEvent, first_successes, in_turn, now, resolve, within
 
@@ -152,6 +153,8 @@ class ScatterGather:
                 for_readers and not is_last,
             )
             missing = [peer for peer in members.alive() if peer not in replies.answered]
+            if wave == 1:
+                self._doubt(missing)
             if not missing or (wave >= straggler_waves and members.is_majority(replies.answered)):
                 break
             awaited = peerset.of(missing)
@@ -185,6 +188,12 @@ class ScatterGather:
         for peer in peers:
             self._ctx.rpc.ask(peer, query, 2 * WAVES_S[-1], count)
         return bool(await within(wait_s + self._ctx.health.readers_slack_for(*peers), verdict))
+
+    def _doubt(self, silent: list[int]) -> None:
+        """Between two beats, only the poll calls a peer. A relay's calls soon time out, but direct ones do not."""
+        if len(self._ctx.members.alive()) <= DIRECT_PEERS and self._ctx.round_s == BEAT_S:
+            for peer in silent:
+                self._ctx.rpc.doubt(peer)
 
     def _wait_s(self, usual_s: float, is_urgent: bool) -> float:
         health = self._ctx.health

@@ -1,9 +1,11 @@
 """Commits this peer's state to its own disk and keeps copies on its successors (P2).
 
-Results are committed at once, but only once a second. Between commits the evaluator's spool has them.
+Results are committed in rounds. Between commits the evaluator's spool has them.
 
-Each second one holder is sent what changed since the version that it last confirmed, and its reply serves as a ping.
-Holders take turns by the wall clock, so that each peer is called every second by one of its predecessors.
+In each round one holder is sent what has changed, and its confirmation serves as a ping. Holders take turns by the wall
+clock, so that each peer is called in every round by one of its predecessors. Rounds are a second apart, so no copy is
+over 3 s old. While the peer is *at ease*, in one zone and with holders that confirm at once, they are a beat apart, and
+the other holders are *pushed* their deltas, to which they do not reply.
 Only committed versions are sent, so an intact disk is never behind a copy, unless the disk is too slow or too full.
 
 A holder that goes down is usually back, with its copy, within a minute or two, and a new copy is the dearest thing that
@@ -40,6 +42,7 @@ from evoring.peer.copies.records import first_that_fit
 from evoring.peer.copies.transfer import Blob, Wanted
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import ISLAND_COPIES
+from evoring.peer.ports import BEAT_S
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.saved import witness
 from evoring.peer.saved.admission import Admission
@@ -54,10 +57,11 @@ FAR_PLACES = 3
 WAIT_BYTES_PER_S = 150_000
 LONGEST_WAIT_S = 150.0
 DELTA_S = 1.0
-CURRENT_S = 1.5  # an older commit is made again, even if nothing has changed
+CURRENT_S = 1.5  # an older commit is made again before it is sent, even if nothing has changed
+UNCOMMITTED_S = 1.9  # if the last commit is still this old, the disk has failed or is slow, and is not waited for
 REPLY_S = 0.5
-AFTER_RESULTS_S = 0.002
-COMMIT_EVERY_S = 1.0
+PROMPT_S = 0.25
+RESULTS_S = 0.02  # those of a beat come within this time of it, and its round follows them
 COMMIT_WAIT_S = 0.5
 LAGGING_S = 6.0
 UNSAVED_S = 10.0
@@ -110,11 +114,15 @@ class Replicator:
         self._batches = self._saved_batches = 0
         self._saved_at = float("-inf")  # when the newest saved version was last the present one
         self._saved = asyncio.Event()
-        self._committing: asyncio.Future[bool] | None = None
+        self._round_at = math.inf
+        self._rounds_commit: asyncio.Future[bool] | None = None
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
         self._sending: dict[int, tuple[_Taken, asyncio.Task[None]]] = {}
+        self._pushed: dict[int, Manifest] = ctx.members.by_peer()  # the last, if it is later than the confirmed one
+        self._served_at: dict[int, float] = ctx.members.by_peer()
+        self._prompt: dict[int, None] = ctx.members.by_peer()  # holders that confirmed their last version at once
         self._refusing: dict[int, None] = ctx.members.by_peer()
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
@@ -196,7 +204,10 @@ class Replicator:
     def changed(self) -> None:
         """Call when there are new results."""
         self._batches += 1
-        self._dirty.set()
+        if now() > self._round_at - RESULTS_S:
+            self.hurry.set()
+        elif self._tried and now() - self._tried.time > self._ctx.round_s:
+            self._dirty.set()  # the last round had nothing to commit
 
     def commit(self) -> asyncio.Future[bool]:
         """Ends when the state as it is now is synced here, or could not be."""
@@ -205,7 +216,7 @@ class Replicator:
         return self._commit_waiters[-1]
 
     def fresh_copies(self) -> int:
-        return sum(now() - each.sent_at < LAGGING_S for each in self._confirmed.values())
+        return sum(now() < self._lags_from(peer) for peer in self._confirmed)
 
     def has_handed_over(self, heirs: PeerSet, until: float) -> bool:
         """Whether enough of the heirs have every result, or all that had come by then."""
@@ -256,11 +267,24 @@ class Replicator:
     async def run(self) -> None:
         self.is_running = True
         self._ctx.spawn(self._commit_for_ever())
-        is_hurried = True
+        self._round_at = now()
         while True:
-            next_round = now() + self._ctx.tick_in(DELTA_S)
-            await self._send_round(None if is_hurried else round(self._ctx.wall_clock() / DELTA_S))
-            is_hurried = await self.hurry.wait(next_round + AFTER_RESULTS_S - now())
+            next_round, self._round_at, every_s = self._round_at, math.inf, None
+            if now() > next_round - RESULTS_S:
+                self._ctx.set_round(every_s := BEAT_S if self._is_at_ease() else DELTA_S)
+                next_round = now() + every_s + 2 * RESULTS_S - (self._ctx.wall_clock() + 2 * RESULTS_S) % every_s
+            await self._send_round(every_s)
+            self._round_at = next_round
+            await self.hurry.wait(next_round + RESULTS_S - now())
+
+    def _is_at_ease(self) -> bool:
+        ctx, holders = self._ctx, self._confirmed.keys()
+        if self._sending or not holders or not holders <= self._prompt.keys() or self._last_room[1] <= 0:
+            return False
+        if ctx.health.loss_s or ctx.health.is_crowded:
+            return False
+        is_light = self.committed is not None and not self.committed.manifest.head.bundles
+        return is_light and len(ctx.config.zones) <= 1 and ctx.members.stays(ctx.me)
 
     async def flush(self) -> None:
         """Bring the disk and every holder up to the present. Neither waits for the other to recover."""
@@ -272,14 +296,10 @@ class Replicator:
         await commit
 
     async def _commit_for_ever(self) -> None:
-        me, due = self._ctx.me, 0.0
+        me = self._ctx.me
         while True:
             await self._dirty.wait(3600)
-            while not self._commit_waiters and now() < due - COMMIT_EVERY_S / 20:
-                await self._dirty.wait(due + AFTER_RESULTS_S - now())
-            due = now() + self._ctx.tick_in(COMMIT_EVERY_S, COMMIT_EVERY_S)
-            self._committing = asyncio.get_running_loop().create_future()
-            waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
+            waiters, self._commit_waiters = self._commit_waiters, []
             taken = self._take(self.holders())
             snapshot = taken.snapshot
             plan = self._snapshots.plan(me, snapshot.manifest)
@@ -292,7 +312,6 @@ class Replicator:
                 self._note_saved(taken)
                 if self._ctx.members.size == 1:
                     self.settled_claims = snapshot.settled_claims
-            self._committing = None
             for waiter in waiters:
                 resolve(waiter, saved)
             self._hurry_the_bundles()
@@ -342,6 +361,7 @@ class Replicator:
     def _on_change(self, peer: int) -> None:
         members = self._ctx.members
         self._ailing.pop(peer, None)
+        self._prompt.clear()  # the turns may have changed
         if members.is_alive(peer) or not members.stays(peer):
             self._away.pop(peer, None)
         elif peer in self._confirmed:
@@ -367,28 +387,44 @@ class Replicator:
     def _is_lagging(self, peer: int) -> bool:
         if self._ctx.bundles.lender.serves(peer):
             return False
-        return peer in self._confirmed and now() - self._confirmed[peer].sent_at > LAGGING_S + self._ctx.health.slack_s
+        over_s = now() - self._lags_from(peer) if peer in self._confirmed else 0.0
+        return over_s > 0 and over_s > self._ctx.health.slack_s
 
-    async def _send_round(self, turn: int | None = None) -> None:
-        """Without a turn, to every holder."""
-        # Wait for this tick's results. A state without any is committed all the same, to show that it is current.
-        if self._committing is not None:
-            await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
-        elif self._committed is None or now() - self._committed.time > CURRENT_S:
-            await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
+    def _lags_from(self, holder: int) -> float:
+        """One that is pushed its deltas is asked only after LAGGING_S, and must have time to answer."""
+        return self._confirmed[holder].sent_at + LAGGING_S + REPLY_S * (holder in self._pushed)
+
+    async def _send_round(self, every_s: float | None = None) -> None:
+        """Without a period, to every holder. Even an unchanged state is committed, to show that it is current."""
+        last = self._committed
+        if last is None or now() - last.time > CURRENT_S or (every_s and last.batches < self._batches):
+            if self._rounds_commit is None or self._rounds_commit.done():
+                self._rounds_commit = self.commit()
+            self._dirty.set()  # a disk that is still busy with the last round's goes straight on
+            await asyncio.wait([self._rounds_commit], timeout=every_s / 2 if every_s else COMMIT_WAIT_S)
         holders = self.holders()
         taken = self._committed
-        if taken is None or now() - taken.time > CURRENT_S + COMMIT_WAIT_S:
+        if taken is None or now() - taken.time > UNCOMMITTED_S:
             taken = self._take(holders)
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
-        turns = min(max(len(holders), LEAST_COPIES), COPIES)
-        due = [peer for place, peer in enumerate(holders) if turn is None or (turn - place) % turns == 0]
+        turn, turns = round(self._ctx.wall_clock() / (every_s or 1)), min(max(len(holders), LEAST_COPIES), COPIES)
+        due = [peer for place, peer in enumerate(holders) if not every_s or (turn - place) % turns == 0]
         if not any(map(self._ctx.is_remote, due)):  # no change is first copied within this zone alone
             due += itertools.islice(filter(self._ctx.is_remote, holders), 1)
-        for peer in holders:
-            is_late = peer not in self._confirmed or now() - self._confirmed[peer].sent_at > (turns + 0.5) * DELTA_S
-            if peer not in self._sending and (is_late or peer in due):
+        for peer in itertools.filterfalse(self._sending.__contains__, holders):
+            age_s = now() - self._confirmed[peer].sent_at if peer in self._confirmed else math.inf
+            is_late = age_s > (turns - 1) * (every_s or 0) + 1.5 * DELTA_S
+            if is_late or peer in due or (every_s == BEAT_S and not self._push(peer, taken.snapshot)):
                 self._sending[peer] = (taken, self._ctx.spawn(self._send(peer, taken)))
+
+    def _push(self, holder: int, snapshot: SavedState) -> bool:
+        """Unless the delta is too large to go without credit."""
+        delta = _delta(self._pushed.get(holder, self._confirmed[holder].manifest), snapshot)
+        if sum(len(record.body) for record in delta.records) > self._uplink.unasked_bytes(holder):
+            return False
+        self._pushed[holder] = snapshot.manifest
+        self._ctx.rpc.tell([holder], delta)
+        return True
 
     async def _send(self, holder: int, taken: _Taken) -> None:
         members, snapshot, began, heard = self._ctx.members, taken.snapshot, now(), set[Stored | None]()
@@ -401,8 +437,12 @@ class Replicator:
                 self._ailing.pop(holder, None)
 
         stored: Stored | None = Stored.LACKS_THE_BASE
+        self._prompt.pop(holder, None)
         if holder in self._confirmed:
-            stored = await self._offer_delta(holder, _delta(self._confirmed[holder].manifest, snapshot), note)
+            base = self._pushed.get(holder, self._confirmed[holder].manifest)
+            stored = await self._offer_delta(holder, _delta(base, snapshot), note)
+            if stored == Stored.YES and now() - began < PROMPT_S:
+                self._prompt[holder] = None
         else:
             await self._take_from(holder, None)
         if stored == Stored.LACKS_THE_BASE:
@@ -416,6 +456,7 @@ class Replicator:
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)
             self._refusing.pop(holder, None)
             self._overdue.pop(holder, None)
+            self._pushed.pop(holder, None)
             self._redirected.pop(holder, None)
         elif stored == Stored.NOT_YET:
             self._redirected[holder] = None

@@ -41,7 +41,7 @@ RELAYS_TRIED = 3
 ANSWER_S = 1.5
 TURN_S = 15.0  # a relay serves for this long, so that its connections to its group are used more than once
 FRESH_S = 3.0  # a peer whose sums are older gets new ones before it answers
-LAST_HEARTBEAT_S = 2.0
+LAST_HEARTBEAT_S = 2.25
 TINY_PEERS = 8
 RIDING_BYTES = 600
 SPACING_S = 0.05
@@ -385,7 +385,7 @@ class Census:
         progress = self._progress
         progress.merge(result.table, summary=result.summary)
         if result.onward:
-            table = progress.snapshot(notes=self._groups_notes)
+            table = progress.as_written(notes=self._groups_notes)
             table = replace(table, sums=result.table.sums, acknowledged=result.table.acknowledged)
             self._ctx.rpc.tell(peerset.unpack(result.onward) & self._ctx.members.up, Publish(result.summary, table))
 

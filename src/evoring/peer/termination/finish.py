@@ -20,6 +20,7 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.ports import BEAT_S
 from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import NO_ORDER, RunState
@@ -35,7 +36,7 @@ from evoring.peer.waiting import AutoResetEvent, now, within
 
 LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
-ALL_STUCK_S = 3.75
+ALL_STUCK_S = 4.25
 PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
 FAILURES_AT_THE_END = 5
 EXHAUSTED = "the search space has run out: no new structure could be bred"
@@ -177,7 +178,8 @@ class Termination:
                     self._breeder.feed()
             if reason and await self._is_ready_to_be_done():
                 return
-            await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
+            is_timed = reason or self.rules.duration_s or self._breeder.is_stuck  # `look` brings all other news
+            await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S if is_timed else BEAT_S))
 
     async def _is_ready_to_be_done(self) -> bool:
         if self.is_busy():

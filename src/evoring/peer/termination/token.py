@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from evoring.peer.context import Context
 from evoring.peer.membership.peerset import NOBODY
+from evoring.peer.ports import BEAT_S, TICK_S
 from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.heartbeat import Heartbeat, Identity, Mark
@@ -30,7 +31,8 @@ from evoring.peer.termination.clock import RunClock
 from evoring.peer.waiting import AutoResetEvent, first_successes, now, within
 
 PASS_S = 0.5
-HEARTBEAT_S = 1.4  # with the wait for a tick, under 2 s
+HEARTBEAT_S = 1.4  # at least. While the run goes on, heartbeats settle halfway between the beats
+OVERDUE_S = 0.5
 EARLY_S = 0.1  # a timer may end early, and the slack may have grown meanwhile
 CROWDED_SLACK_S = 1.0
 SILENCE_S = 4.5
@@ -80,6 +82,7 @@ class TokenRing:
         self._passed_to: int | None = None
         self._heard_at = self._heartbeat_at = now()
         self._arrived = AutoResetEvent()
+        self._heard = AutoResetEvent()
         self._awaited = NOBODY
         register.listeners.append(self._on_run_state)
         ctx.members.listeners.append(self._on_change)
@@ -128,11 +131,19 @@ class TokenRing:
                 peer, Token(onward, self.best_score), min(PASS_S * (1 + len(tried)), MAX_PASS_S)
             ):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
+                self._ctx.spawn(self._await_the_heartbeat_of(peer))
                 break
             tried.add(peer)
             mark = await self._heartbeat_if_due(mark)
         if self.held is arrived:
             self.held = None
+
+    async def _await_the_heartbeat_of(self, holder: int) -> None:
+        """The poll is also a probe of every peer but the holder, which is therefore watched from here."""
+        self._heard = heard = AutoResetEvent()
+        is_heard = await heard.wait(max(self._heartbeat_in_s, 0.0) + OVERDUE_S + self._ctx.health.slack_s)
+        if not is_heard and self._ctx.round_s == BEAT_S:
+            self._ctx.rpc.doubt(holder)
 
     def _is_ahead(self, mark: Mark) -> bool:
         return _progress(self.seen) > _progress(mark)
@@ -142,7 +153,12 @@ class TokenRing:
         """A list of leaders is exact only for a while after one, so a full core alone does not space them apart."""
         health = self._ctx.health
         spacing_s = HEARTBEAT_S + max(0.0, health.slack_s - CROWDED_SLACK_S * health.is_crowded) / 2
-        return self._heartbeat_at + spacing_s - now()
+        since_s = now() - self._heartbeat_at
+        if not self._register.awaited:
+            return spacing_s - since_s
+        latest_s = max(BEAT_S + EARLY_S - since_s, 0.0)
+        offbeat_s = latest_s - (self._ctx.wall_clock() + latest_s + BEAT_S / 2) % BEAT_S
+        return max(spacing_s + TICK_S - since_s, offbeat_s)
 
     async def _heartbeat_if_due(self, mark: Mark) -> Mark:
         if self._heartbeat_in_s > EARLY_S or mark.identity != self.seen.identity:
@@ -150,7 +166,6 @@ class TokenRing:
         mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.heartbeats, self.seen.heartbeats) + 1)
         self._see(mark, self._ctx.me)
         self._ctx.log("token_pulse", generation=mark.identity[0], hops=mark.hops)
-        await asyncio.sleep(self._ctx.tick_in(0.0) if self._register.awaited else 0.0)
         self.on_heartbeat(Heartbeat(mark, self._ctx.me, self.best_score, self._register.run_state.digest()))
         return mark
 
@@ -189,6 +204,7 @@ class TokenRing:
             mark = replace(mark, heartbeats=max(mark.heartbeats, self.seen.heartbeats))
         if (mark.identity, mark.heartbeats) > (self.seen.identity, self.seen.heartbeats):
             self._heartbeat_at = now()
+            self._heard.set()
         elif _progress(mark) <= _progress(self.seen):
             return
         self.seen, self.last_holder, self.last_seen = mark, holder, self._ctx.wall_clock()
@@ -212,7 +228,8 @@ class TokenRing:
 
     async def _watch(self) -> None:
         while True:
-            await asyncio.sleep(max(HEARTBEAT_S, SILENCE_S - self.silence_s))
+            left_s = SILENCE_S - self.silence_s
+            await asyncio.sleep(min(left_s, self._ctx.tick_in(BEAT_S)) if left_s > 1e-3 else HEARTBEAT_S)
             heard_at = self._heard_at
             if self.silence_s >= SILENCE_S - 1e-3 and self._ctx.config.is_started:
                 # Also lets a peer that was paused read the heartbeats that are waiting for it.
