@@ -59,6 +59,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The delta interval](delta-interval.md) | 2 s |
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |
 | | [A quiet peer](quiet-peer.md) | Deltas are the pings, a poll is the heartbeat, and silence grants a claim |
+| | [A longer beat](a-longer-beat.md) | One pass over the cold code in two seconds, with the poll between the beats |
 | | [Fixed costs](fixed-costs.md) | No timer for an acknowledgement and no answer to a note; the rest is cold code and imports |
 | | [Reads of the best](read-committee.md) | A committee of 24, of which 20 confirm a read |
 | | [Reads across sites](waits-by-round-trip.md) | Waits follow each peer's distance; the config passes over a committee that is down |

@@ -9,9 +9,10 @@ from evoring.model.search import IslandSettings
 from evoring.peer.rpc.calls import Envelope
 from evoring.proving.check import measure
 from evoring.proving.faults import BadNetwork, PowerLoss
+from evoring.proving.history import Evaluation
 from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
-from tests.peer.watched import calm, events, watch
+from tests.peer.watched import calm, events, evolving, watch
 
 ISLANDS = IslandSettings(count=2, population=10)
 
@@ -52,3 +53,21 @@ def test_a_silent_machine_is_found_out_by_the_deltas_alone(at_s):
     faults = (PowerLoss(at_s=at_s, victims=(3,), for_s=10),)
     run = watch(calm(8, ISLANDS, workload=Shape(cost_s=60, fill_cost_s=60), warm_up=5, duration_s=70, faults=faults))
     assert events(run, "peer_down")[0].time - run.zero_s - at_s < 3.6
+
+
+@pytest.mark.parametrize("cost_s", [0.05, 0.8])
+def test_at_ease_every_holder_has_each_result_within_a_beat(cost_s):
+    copied = []
+
+    def look(stage, machines):
+        if 12 < stage.now() < 24:
+            nodes = evolving(machines)
+            copies = [nodes[holder].snapshots.of(0)[0].version for holder in nodes[0].replicator.holders()]
+            copied.append((stage.now(), len(copies), min(each.evaluations for each in copies), copies[0].step))
+
+    shape = Shape(cost_s=cost_s, weights_bytes=40, trend=0)
+    run = watch(calm(5, ISLANDS, workload=shape, warm_up=5, duration_s=25), look)
+    ends = [each.end for each in run.history.all(Evaluation) if each.peer == 0]
+    for time, holders, fewest, _ in copied:
+        assert holders == 3 and fewest >= sum(end < time - 2.1 for end in ends)
+    assert 4 <= copied[-1][3] - copied[0][3] <= 6  # commits
