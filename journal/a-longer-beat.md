@@ -47,9 +47,12 @@ A run of 30 s, which began sooner after the start, gave the beat only 8%: 7,904 
 | The rider ("Let a reply ride on the transport's acknowledgement") | One datagram fewer for each delta, and no gain. The second datagram of a wake-up is already warm |
 | The beat for all rings, with every holder served each second under pressure | Five simulated tests of narrow links and zones had copies 15 to 31 s old |
 | Slow results collected on the beat, whatever the rounds | A swamped peer held children ahead for longer, and a narrow link carried fewer results |
-| A successor pinged only after 6.5 s, in all rings | A holder counts as mute after 6 s, and is then not waited for. With that build a congested zone fell up to 47 s behind |
+| Chores on the beat, and heartbeats between, in all rings | Behind a link that suddenly narrows, a zone fell over 15 s behind at four of six bandwidths, against one before |
 | Collapsing the heap into huge pages, with `MADV_COLLAPSE` after the start | 10% and 5% in two runs. Not kept: it needs Linux 6.1 and a walk of `/proc/self/maps`, and trimming the heap works against it |
 | `malloc` for all objects, with glibc's huge pages; without them | 1% and 9% worse |
+
+That case, which is [open](bugs/congested-link-starves-the-other-zone.md), is chaotic. The six bandwidths were within 2% of each other. Now two of them reach 46 s and the others 11 to 13 s; before, they were 13 to 19 s.
+The earlier replicator also reached 47 s when only other timers were moved, so we take this for chance, but have not shown it.
 
 We had expected the beat to save a third. But a second delta in one wake-up costs most of what the first does, and the heartbeat became only an eighth rarer.
 

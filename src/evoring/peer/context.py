@@ -11,7 +11,7 @@ from evoring.peer.copies.bundles import Fetcher
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members
 from evoring.peer.membership.place import Place
-from evoring.peer.ports import BEAT_S, TICK_S, Ports, until_tick
+from evoring.peer.ports import TICK_S, Ports, until_tick
 from evoring.peer.rpc.calls import Rpc
 from evoring.peer.rpc.health import Health
 from evoring.peer.storage.store import Store
@@ -64,8 +64,8 @@ class Context:
         self.round_s = self._evaluator.round_s = round_s
 
     def tick_in(self, about_s: float, tick_s: float = TICK_S) -> float:
-        """Work that can wait a second shares the tick of the whole second, and work that can wait a beat the beat."""
-        tick_s = BEAT_S if about_s >= BEAT_S else 1.0 if about_s >= 1.0 else tick_s
+        """Work that can wait a second shares the tick of the whole second, and longer waits end with a round."""
+        tick_s = self.round_s if about_s >= self.round_s else 1.0 if about_s >= 1.0 else tick_s
         return until_tick(self.wall_clock(), about_s, tick_s)
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:

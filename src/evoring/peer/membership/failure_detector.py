@@ -179,7 +179,8 @@ class FailureDetector:
                 self._ctx.rpc.disagreements = 0
                 self.probe(rng.choice(members.alive()))
             are_all_here = turn > FIRST_TURNS and not lonely and len(members.alive()) == members.size
-            if are_all_here and not await changed.wait(self._ctx.tick_in(BEAT_S + self._ctx.health.slack_s)):
+            can_rest = are_all_here and self._ctx.round_s == BEAT_S
+            if can_rest and not await changed.wait(self._ctx.tick_in(BEAT_S + self._ctx.health.slack_s)):
                 continue
             wait_s = HEARTBEAT_S / 4 if lonely and turn < 40 else HEARTBEAT_S
             await asyncio.sleep(self._ctx.tick_in(wait_s + self._ctx.health.slack_s))

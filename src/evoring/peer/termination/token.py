@@ -31,7 +31,7 @@ from evoring.peer.termination.clock import RunClock
 from evoring.peer.waiting import AutoResetEvent, first_successes, now, within
 
 PASS_S = 0.5
-HEARTBEAT_S = 1.4  # at least. While the run goes on, heartbeats settle halfway between the beats
+HEARTBEAT_S = 1.4  # at least. Among peers that are at ease, heartbeats settle halfway between the beats
 OVERDUE_S = 0.5
 EARLY_S = 0.1  # a timer may end early, and the slack may have grown meanwhile
 CROWDED_SLACK_S = 1.0
@@ -154,11 +154,15 @@ class TokenRing:
         health = self._ctx.health
         spacing_s = HEARTBEAT_S + max(0.0, health.slack_s - CROWDED_SLACK_S * health.is_crowded) / 2
         since_s = now() - self._heartbeat_at
-        if not self._register.awaited:
+        if not self._is_offbeat:
             return spacing_s - since_s
         latest_s = max(BEAT_S + EARLY_S - since_s, 0.0)
         offbeat_s = latest_s - (self._ctx.wall_clock() + latest_s + BEAT_S / 2) % BEAT_S
         return max(spacing_s + TICK_S - since_s, offbeat_s)
+
+    @property
+    def _is_offbeat(self) -> bool:
+        return self._ctx.round_s == BEAT_S and bool(self._register.awaited)
 
     async def _heartbeat_if_due(self, mark: Mark) -> Mark:
         if self._heartbeat_in_s > EARLY_S or mark.identity != self.seen.identity:
@@ -166,6 +170,7 @@ class TokenRing:
         mark = Mark(mark.identity, mark.travel, mark.hops, max(mark.heartbeats, self.seen.heartbeats) + 1)
         self._see(mark, self._ctx.me)
         self._ctx.log("token_pulse", generation=mark.identity[0], hops=mark.hops)
+        await asyncio.sleep(self._ctx.tick_in(0.0) if self._register.awaited and not self._is_offbeat else 0.0)
         self.on_heartbeat(Heartbeat(mark, self._ctx.me, self.best_score, self._register.run_state.digest()))
         return mark
 
