@@ -37,6 +37,7 @@ LATE_S = 0.05  # on a full core, such a result has no time left to wait for a sh
 SORTED_AT_ONCE = 1000  # a larger outbox is not sorted again for every delivery
 OUTRUN_S = 0.9  # between two rounds, which leaves a leader time to be delivered before it is overdue
 SHARED_BYTES = 16_000  # of the leaders in one write
+SHARED_AMONG = 100  # of the next in line, since a large ring has few of one segment to find
 LEAST_BACKLOG = 500  # a full window of entries that only just count as quick delivers these in 24 s
 LEAST_BACKLOG_BYTES = 5_000_000
 BACKLOG_S = 5.0
@@ -146,8 +147,8 @@ class Migration:
         outbox, span_of, room_bytes = self._outbox, self._ctx.config.span_of, SHARED_BYTES - first.size
         if first.id in outbox.submitted or first.bundle or first.is_repeat or room_bytes < first.size:
             return []
-        others, rest, span, rank = list[Record](), deque[Record](), span_of(first.id), outbox.rank(first)
-        for each in self._unsent:
+        others, rest, span, rank = list[Record](), list[Record](), span_of(first.id), outbox.rank(first)
+        for each in [self._unsent.popleft() for _ in range(min(len(self._unsent), SHARED_AMONG))]:
             fits = len(each.body) <= room_bytes and span_of(each.id) == span and outbox.rank(each) < rank
             if fits and outbox.records.get(each.id) is each and not (each.bundle or each.id in outbox.submitted):
                 room_bytes -= len(each.body)
@@ -155,7 +156,7 @@ class Migration:
                 self._sharing.add(each.id)
             else:
                 rest.append(each)
-        self._unsent = rest
+        self._unsent.extendleft(reversed(rest))
         return others
 
     def _sort(self) -> None:
