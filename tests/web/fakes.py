@@ -129,6 +129,11 @@ class FakeApi:
         await self._note("top", k)
         return views.Top(self._ranked()[:k], 0, self.exact_to)
 
+    async def front(self, partial=False):
+        return views.Elites([], 0, not partial)
+
+    niches = front
+
     async def lineages(self, k):
         await self._note("lineages", k)
         return views.Lineages([views.LineageBest(e.id, e.fitness, e.id, True) for e in self._ranked()[:k]], 0)
