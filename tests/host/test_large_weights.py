@@ -129,3 +129,11 @@ async def test_a_sample_outlasts_its_parent_and_reaches_a_newcomer_and_repeats_l
             await until(lambda: not list(tmp_path.rglob(f"*{DRAFT}")))
     async with checked_pool(tmp_path / "c", Samples([(record,)] * 2, [sample])) as without_the_parent:
         assert without_the_parent.check.refusal is None
+
+
+@on_uvloop
+async def test_a_result_that_is_void_because_it_caught_its_end_leaves_no_draft(tmp_path):
+    with a_pool(tmp_path) as pool:
+        caught = "setattr((e := __import__('evoring')).trial(), '_ending', e.Pruned())"
+        assert (await outcome(pool, f"{caught} or {LARGE}")).infeasible
+        assert os.listdir(tmp_path / "bundles") == []

@@ -18,7 +18,7 @@ from evoring.evaluate import audit, protocol
 from evoring.model.candidate import Candidate, Result
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Bundle
-from evoring.system.bundles.format import BUNDLES, LOST, UNPACKED, BundleDamaged, open_any, require_room
+from evoring.system.bundles.format import BUNDLES, DRAFT, LOST, UNPACKED, BundleDamaged, open_any, path_of, require_room
 from evoring.system.bundles.packing import Source, pack_weights, read_weights, unpack
 from evoring.system.bundles.unread import unread
 
@@ -30,6 +30,7 @@ class Job:
         self.has_used_any = False
         self.fault: BundleDamaged | OSError | None = None  # it then has no outcome, even if user code catches this
         self.show_life: Callable[[], None] = lambda: None  # copying is no part of the timeout
+        self.draft: Bundle | None = None
         self.folders = contextlib.ExitStack()
 
     def outcome(self, number: int, seconds: float, previous: int) -> protocol.Raised:
@@ -48,8 +49,14 @@ class Job:
             self.fault = error
             raise
 
+    def drop_draft(self) -> None:
+        """The job has no result after all, as when it had caught `Pruned`."""
+        if self.draft:
+            with contextlib.suppress(OSError):
+                os.unlink(audit.Unwatched(path_of(folder(), self.draft.name, DRAFT)))
+
     def end(self) -> None:
-        self.has_used_any, self.fault = False, None
+        self.has_used_any, self.fault, self.draft = False, None, None
         with audit.paused():
             self.folders.close()
 
@@ -84,8 +91,10 @@ def pack(result: Result) -> Bundle:
     """For a result of `problem.score`."""
     with job.using(), audit.paused():
         if isinstance(result.files, Source):
-            return result.files.pack(folder(), job.show_life)
-        return pack_weights(folder(), result.weights, job.show_life)
+            job.draft = result.files.pack(folder(), job.show_life)
+        else:
+            job.draft = pack_weights(folder(), result.weights, job.show_life)
+    return job.draft
 
 
 def folder() -> Path:

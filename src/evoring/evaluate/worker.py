@@ -373,6 +373,7 @@ class Worker:
 
     def _raised(self, job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
         seconds = time.monotonic() - began
+        weights.job.drop_draft()
         if weights.job.fault:
             self._is_spent = True
             return weights.job.outcome(job, seconds, previous)

@@ -30,21 +30,26 @@ _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)"
 class Shelf:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
 
     def survey(self) -> list[tuple[bytes, str, int]]:
         """Each file's name, suffix and size. It deletes what workers left as they died."""
-        found = []
+        found, seen = {}, self._seen
         with contextlib.suppress(FileNotFoundError), os.scandir(self.folder) as entries:
             for entry in entries:
+                if (known := seen.get(entry.name)) and not known[1]:
+                    found[entry.name] = known
+                    continue
                 with contextlib.suppress(FileNotFoundError):
                     if match := _FILE.fullmatch(entry.name):
-                        found.append((bytes.fromhex(match[1]), match[2], entry.stat().st_size))
+                        found[entry.name] = bytes.fromhex(match[1]), match[2], entry.stat().st_size
                     elif entry.name.endswith(WRITING) and _is_abandoned(Path(entry)):
                         os.unlink(entry)
                     elif entry.name.endswith(UNPACKED) and _is_abandoned(Path(entry, "lock")):
                         shutil.rmtree(Path(entry, "files"), ignore_errors=True)
                         shutil.rmtree(entry, ignore_errors=True)
-        return found
+        self._seen = found
+        return list(found.values())
 
     def recover(self) -> list[tuple[bytes, str, int]]:
         """The first survey. The last process may have died between a rename and its sync."""
