@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from evoring.cli.reading import with_record_of_split
 from evoring.evaluate import snapshot
 from evoring.evaluate.updates import latest, operator_key
-from evoring.host.footprint import describe, fitted, spell_bytes
+from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, refuse_existing, settings_in, write_run
-from evoring.model.search import Run, Search, configured
+from evoring.model.search import Run, Search
 from evoring.system.terminal import say, warn
 
 
@@ -61,10 +61,7 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
         except InvalidInput as error:
             warn(f"{error}. So `evoring update` cannot change this run's code")
     run = with_reference(run, say)
-    if changes := fitted(run, settings_in(file)) if file else {}:
-        settings = ", ".join(f"{name} = {value}" for name, value in changes.items())
-        say(f"For candidates of {spell_bytes(run.candidate_bytes)}, the defaults are {settings}.")
-    return configured(run, changes)
+    return with_fitted(run, settings_in(file), say) if file else run
 
 
 def write_new_run(run: Run, path: Path) -> None:

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from evoring.cli.target import Json
 from evoring.evaluate.snapshot import with_snapshot
-from evoring.host.footprint import describe
+from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.launch.share import local_peers
 from evoring.model.errors import EvaluationFailed
-from evoring.model.files import load_search
+from evoring.model.files import load_search, settings_in
 from evoring.model.search import Run, Search
 from evoring.results.trial import Attempt, Trial, run_trial
 from evoring.system.terminal import print_json, say
@@ -44,7 +44,7 @@ def trial(
     search = load_search(search_file) if search_file else Search()
     run = with_snapshot(create_run(search, local_peers(search) if peers is None else peers, {}))
     found = run_trial(run, count, seed, (lambda _: None) if json else _show)
-    print_json(found) if json else say(_summary(found, run))
+    print_json(found) if json else say(_summary(found, run, settings_in(search_file)))
     if failed := [attempt for attempt in found.attempts if attempt.error]:
         raise EvaluationFailed(f"{len(failed)} of {count} failed; the first: {failed[0].error}")
 
@@ -55,14 +55,17 @@ def _show(attempt: Attempt) -> None:
     say(f"{attempt.origin:<6} {attempt.seconds:>9.3f} s {attempt.size_bytes:>10,} bytes  {outcome}")
 
 
-def _summary(found: Trial, run: Run) -> str:
+def _summary(found: Trial, run: Run, chosen: set[str]) -> str:
     good = [attempt for attempt in found.attempts if attempt.fitness is not None]
     failed = [attempt for attempt in found.attempts if attempt.error]
     lines = ["", f"Loading    {found.load_s:.2f} s, at every start of a peer"]
     if good:
         seconds = [attempt.seconds for attempt in good]
         size = statistics.fmean(attempt.size_bytes for attempt in good)
-        needs = describe(replace(run, candidate_bytes=round(size), evaluator_bytes=found.memory_bytes), evaluators=1)
+        reference, told = replace(run.reference, seconds=statistics.fmean(seconds)), list[str]()
+        run = replace(run, candidate_bytes=round(size), evaluator_bytes=found.memory_bytes, reference=reference)
+        run = with_fitted(run, chosen, told.append)
+        needs = "\n".join([*told, describe(run, evaluators=1)])
         differences = dict.fromkeys(text for attempt in good for text in attempt.differences or ())
         repeated = sum(attempt.differences is not None for attempt in good)
         repeats = f"no: {'; '.join(differences)}" if differences else f"yes, {repeated} of them in another process"

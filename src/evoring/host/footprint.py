@@ -7,7 +7,7 @@ studies/footprint.py compares these estimates with real rings.
 import bisect
 import math
 import shutil
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from evoring.host.resources import allowed_memory
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
-from evoring.model.search import Run
+from evoring.model.search import Run, configured
 from evoring.peer.archive.budget import Budget, expected_elites
 from evoring.peer.saved.replica import CACHED_OWNERS
 from evoring.peer.saved.replicator import COPIES
@@ -72,6 +72,14 @@ def fitted(run: Run, chosen: Collection[str]) -> dict[str, float]:
 
     fit("archive.size", archive.size, 1 + bisect.bisect(range(2, archive.size + 1), False, key=crowds_out_submits))
     return changes
+
+
+def with_fitted(run: Run, chosen: Collection[str], tell: Callable[[str], None]) -> Run:
+    if not (changes := fitted(run, chosen)):
+        return run
+    settings = ", ".join(f"{name} = {value}" for name, value in changes.items())
+    tell(f"For candidates of {spell_bytes(run.candidate_bytes)}, the defaults are {settings}.")
+    return configured(run, changes)
 
 
 def _record_bytes(run: Run) -> int:
