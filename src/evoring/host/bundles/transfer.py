@@ -21,7 +21,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.host.network.connections import UNACKNOWLEDGED_S, Dialed
+from evoring.host.network.connections import STREAM_SEGMENT_BYTES, UNACKNOWLEDGED_S, Dialed
 from evoring.host.network.envelope import SALT_BYTES, TAG_BYTES, StreamCipher, derive
 from evoring.host.network.sender import GIVES_UP_S, RETRIES_TCP_S
 from evoring.host.network.transport import BUNDLE_MARK, SocketNetwork
@@ -39,9 +39,9 @@ LOOK_S = 0.1
 QUEUE_S = 0.008  # that transfers may add to a round trip
 ROUND_TRIP_KEPT_S = 60.0
 FIRST_BYTES_PER_S = 3e6
-LEAST_SEGMENTS, MOST_WINDOW_BYTES = 8, 2**30
+LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = 3 * STREAM_SEGMENT_BYTES, 2**30
 
-_TCP_INFO = struct.Struct("=84xI60xI")  # tcpi_advmss and tcpi_min_rtt
+_TCP_INFO = struct.Struct("=148xI")  # tcpi_min_rtt
 _PADDING = bytes(DATAGRAM_PAYLOAD_BYTES)  # the network repeats only what is larger than a datagram
 
 
@@ -217,11 +217,11 @@ class Download:
         A connection that begins behind others never sees a bare round trip, so it goes by what those have seen.
         """
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        (segment_bytes, least_us), now = _TCP_INFO.unpack(info), time.monotonic()
+        (least_us,), now = _TCP_INFO.unpack(info), time.monotonic()
         bare_us, until = self._carrier.round_trips.get(self._address, (0, 0.0))
         if least_us < bare_us or now > until:
             self._carrier.round_trips[self._address] = (bare_us := least_us), now + ROUND_TRIP_KEPT_S
-        window = max(LEAST_SEGMENTS * segment_bytes, int(bytes_per_s * (2 * bare_us / 1e6 + QUEUE_S)))
+        window = max(LEAST_WINDOW_BYTES, int(bytes_per_s * (2 * bare_us / 1e6 + QUEUE_S)))
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, min(window, MOST_WINDOW_BYTES))
 
     def _by_message(self) -> bytes:

@@ -37,6 +37,7 @@ DIALED = 1024
 ACCEPTED = 2 * limits.PEERS
 UNAUTHENTICATED = 512
 UNSENT_BYTES = 512 * 1024  # that the kernel takes. A short payload waits behind them, and a busy loop needs them
+STREAM_SEGMENT_BYTES = 4096  # its window is a few segments at least, and should be small on a slow link
 
 HELLO_BYTES = OVERHEAD_BYTES + StreamCipher.KEY_BYTES
 _IP_BIND_ADDRESS_NO_PORT = 24  # Python 3.11 has no name for it
@@ -86,7 +87,7 @@ class Dialer:
                 async with asyncio.timeout(within_s):
                     while (target := self._resolver.known(address)) is None:
                         await asyncio.sleep(within_s / 50)
-                    connection = opened.enter_context(await _connect(self.local_ip, target))
+                    connection = opened.enter_context(await _connect(self.local_ip, target, STREAM_SEGMENT_BYTES))
                 key = os.urandom(StreamCipher.KEY_BYTES)
                 connection.send(self.postmaster.seal(address, key, Kind.STREAM))
                 opened.pop_all()
@@ -193,10 +194,11 @@ class Link(asyncio.Protocol):
         self._dialer.ended(self._address, isinstance(cause, ConnectionError))
 
 
-async def _connect(local_ip: str, target: Target) -> socket.socket:
+async def _connect(local_ip: str, target: Target, segment_bytes: int = 0) -> socket.socket:
     with contextlib.ExitStack() as opened:
         connection = opened.enter_context(socket.socket(socket.AF_INET6 if ":" in target[0] else socket.AF_INET))
         _prepare_to_dial(connection, local_ip)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, segment_bytes)
         await asyncio.get_running_loop().sock_connect(connection, target)
         opened.pop_all()
     return connection
