@@ -26,10 +26,17 @@ and pass the shaped queue of 50 ms twice. Three runs each, alternating.
 | With the window limited | 11.8 | **8, 9, 8** | 97, 78, 113 |
 
 The receiver wrote 1.000 times the size, and took 44 to 54 MB of memory in all. One earlier run on loopback gave 602 MB/s.
-The receiver's thread is the limit there, at 1.5 to 1.8 CPU-seconds a GB. Hashing is 0.56 of that and decrypting 0.07; the rest was not profiled.
+The disk takes 1.5 GB/s or more, so the receiver's CPU is the limit. A GB costs it 0.30 s to receive, 0.29 to decrypt, 0.13 to join frames, 0.61 to hash and 0.32 to write: a roofline of 600 MB/s for one thread.
+
+**A second thread** now does the first two, which raises the roofline to 940 MB/s. The table is from before it. With no core free, nine alternating pairs gave a mean of 406 MB/s without it and 438 with it,
+and it lost four of them. So its gain is not shown, and nor is a steady 500 MB/s.
 
 **The window.** The receiver clamps its window to its rate times two bare round trips and 8 ms. The first version took the bare round trip from its own connection, which is too long for one that begins behind others:
 the median was 12 ms in one run. The connections to one address now share the least. The p99 at 100 Mbit/s is still over 50 ms. No link with added delay was measured.
+
+**The segment.** The least window was at first eight segments, which is 512 KB where packets take 64 KB. Segments are now at most 4 KB, and the least window is three.
+On four real peers with candidates of 4 MiB and full uplinks of 100 Mbit/s, that took `best` from a median of 148 ms to 26, and from a p99 of 325 to 73, in one run each.
+Two further guesses gained nothing: allowing 4 ms in place of 8 (25 and 72), and locking the receive buffer against the kernel's tuning.
 
 **Loss,** with 20 MB on 1 Gbit/s:
 

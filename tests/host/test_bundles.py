@@ -88,6 +88,7 @@ async def test_a_source_learns_of_its_damage_from_whoever_fetches(tmp_path, harm
         assert not await other.fetch(bundle, one.address, ignore)
         await until(lambda: one.lost == [bundle.name])
         assert not one.has(bundle.name) and not await other.fetch(bundle, one.address, ignore)
+        await until(lambda: not [each for each in threading.enumerate() if each.name.startswith("bundle")])
 
 
 @on_uvloop

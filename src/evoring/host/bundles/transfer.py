@@ -31,6 +31,7 @@ from evoring.system.bundles.format import open_any
 from evoring.system.framing import LENGTH
 
 FRAME_BYTES = 512 * 1024
+FRAMES_AHEAD = 4
 PART_BYTES = SHORT_PAYLOAD_BYTES  # with its fields it is a long payload, and so overtakes nothing
 SENDERS = 32  # at once; a further receiver is turned away
 STALLED_S = 1.0
@@ -137,27 +138,35 @@ class Carrier:
 
 
 class Download:
-    """Another peer's file, for one thread to read. It ends where that file does, and else raises Interrupted."""
+    """Another peer's file, for one thread to read. It ends where that file does, and else raises Interrupted.
+
+    A second thread receives and decrypts a few frames ahead, which takes as long as hashing and writing them.
+    """
 
     def __init__(self, carrier: Carrier, address: str, name: bytes, progress: Callable[[int], None]) -> None:
         self.is_wanted = True
         self._carrier, self._address, self._name, self._progress = carrier, address, name, progress
         self._offset = 0  # of the next byte to ask for
-        self._parts, self._rest = self._by_either_carrier(), memoryview(b"")
+        self._parts, self._rest = queue.SimpleQueue[bytes | None](), memoryview(b"")
+        self._room, self._telling, self._is_closed = threading.Semaphore(FRAMES_AHEAD), threading.Lock(), False
         self._untold_bytes, self._told_at = 0, 0.0
 
     def stream_from(self, offset: int) -> "Download":
         self._offset = offset
+        threading.Thread(target=self._read_ahead, name="bundle receiver", daemon=True).start()
         return self
 
     def read(self, size: int, /) -> bytes:
         parts = []
         while size:
             if not self._rest:
-                self._rest = memoryview(next(self._parts))
-                self._offset += len(self._rest)
-                if not self._rest:
+                if (part := self._parts.get()) is None:
+                    raise Interrupted
+                if not part:
+                    self._parts.put(part)
                     break
+                self._rest = memoryview(part)
+                self._room.release()
             parts.append(self._rest[:size])
             self._rest = self._rest[size:]
             size -= len(parts[-1])
@@ -165,20 +174,33 @@ class Download:
 
     def note(self, count: int = 0) -> None:
         """So many bytes have arrived. The loop hears of them only now and then."""
-        if not self.is_wanted:
+        if self._is_closed or not self.is_wanted:
             raise Interrupted
-        self._untold_bytes += count
-        if time.monotonic() > self._told_at + LOOK_S:
-            self._tell_progress()
+        self._tell_progress(count, LOOK_S)
 
     def close(self) -> None:
-        self._parts.close()
+        self._is_closed = True
+        self._room.release()
         if self._untold_bytes:
-            self._tell_progress()
+            self._tell_progress(0, 0.0)
 
-    def _tell_progress(self) -> None:
-        self._carrier.call(lambda count: self.is_wanted and self._progress(count), self._untold_bytes)
-        self._untold_bytes, self._told_at = 0, time.monotonic()
+    def _tell_progress(self, count: int, every_s: float) -> None:
+        with self._telling:
+            self._untold_bytes += count
+            if time.monotonic() >= self._told_at + every_s:
+                self._carrier.call(lambda untold: self.is_wanted and self._progress(untold), self._untold_bytes)
+                self._untold_bytes, self._told_at = 0, time.monotonic()
+
+    def _read_ahead(self) -> None:
+        try:
+            with contextlib.closing(self._by_either_carrier()) as parts:
+                for part in parts:
+                    self._offset += len(part)
+                    self._parts.put(part)
+                    if not (part and self._room.acquire()) or self._is_closed:
+                        return
+        except Interrupted:
+            self._parts.put(None)
 
     def _by_either_carrier(self) -> Generator[bytes, None, None]:
         while True:
