@@ -16,8 +16,9 @@ import uvloop
 from msgspec.structs import replace
 
 from evoring.model import views
-from evoring.model.candidate import parse_id, structure_id
+from evoring.model.candidate import Result, parse_id, structure_id
 from evoring.model.errors import NotFound
+from evoring.model.record import seal
 from evoring.model.search import Run, StopRules
 from evoring.web.server import serve
 from evoring.web.tls import certificate_for
@@ -159,6 +160,18 @@ class FakeApi:
         await self._note("weights", id, local)
         self._entry(id)
         return self.blob
+
+    async def record(self, id, local=False):
+        await self._note("record", id, local)
+        entry = self._entry(id)
+        structure, result = msgspec.json.encode(entry.structure), Result(entry.fitness, self.blob)
+        return seal(bytes.fromhex(id), structure, (), result)
+
+    async def record_naming(self, name, ref, peer):
+        raise NotFound("it has no bundles")
+
+    async def part_of(self, record, offset, size):
+        raise NotFound("it has no bundles")
 
     async def submit(self, structure):
         await self._note("submit", structure)
