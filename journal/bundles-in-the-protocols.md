@@ -29,6 +29,10 @@ Its bundles have sizes and no bytes. The checker compares every folder with its 
 | A holder that lacks a bundle of the version that it offers has lost it | It had only moved on, or adopted the state and deleted it. The receiver stored a copy without 13 bundles | The receiver asks whether the sender still holds that version |
 | The old best may go once the new one is in memory | The write failed, and after a kill the disk named a deleted file | It goes after the write |
 | An owner that has merged a version has it | A replaced process exited with the only bytes of what it had made while cut off | The owner confirms only once it has the bytes, and couriers count as sources |
+| After a start it is enough to read the bundles that are named | A damaged database was rebuilt, repair named the old files again, and damaged ones passed for copies | Every file of an earlier process is read once it is named. It still counts until then |
+| A result that waits for its sync is not yet the peer's | A peer with a full disk exited with 0, and lost two | It exits as one that could not save |
+
+Of about 120 random scenarios with bundles on up to 7 peers, 3 failed: for the last two rows, and since the check for leaks did not know of refused submits. They pass now. That is a small campaign.
 
 ## Keeping a narrow link full
 
@@ -42,3 +46,41 @@ Simulated: 4 peers of 8 evaluators, 2 s and 4.2 MB a result, 11.9 MB/s, two seed
 | That, and `BACKLOG_S = 5` | 87.5, 88.0% | 28.3, 32.3% | 12.4, 11.1 s |
 
 The longer backlog gained little goodput, and would spend P2's margin in every search.
+
+## On real processes
+
+4 peers of 8 evaluators on 8 shared cores, with slept evaluations of 2 s and 4 islands of 8. Other jobs overloaded those cores. Each figure is from one run of 30 s, and the earlier ones were not measured again.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| 16 MiB: goodput | 60% | 66%; 72 and 86% with islands of 3 | 97%, missed |
+| 16 MiB: a peer's memory | 2,300 MB | 90 MB | 250 MB |
+| 16 MiB: submits | Refused | 8 of 8 at `disk_mb = 3000`, and none at 200 | Accepted |
+| 4 MiB at 100 Mbit/s: goodput | 3 to 7% | 24%; 21% twice with turns only | |
+| The same: link in use | | 82%; 76% twice with turns only | 80% |
+| `best`, p99 | | 93 to 198 ms | 50 ms, missed |
+| Three copies again; age of a restored state | | 3.5 to 3.7 s; 1.4 to 2.6 s | 30 s; 15 s |
+
+At 16 MiB the protocol was not the limit: a peer had 24 evaluations begun or queued on average, for 8 evaluators. The workers took 212 ms to write a bundle and 231 ms to read one, of which 17 and 24 ms were CPU time.
+The same search gives 99.1% in the simulator, where that time is free. It has not been measured on idle cores.
+
+## `falcon-heavy`, simulated
+
+| | Figure | Target |
+|---|---|---|
+| P1 to P9 | No breach | |
+| Goodput of 6 peers without faults or submits, over 2,400 s | 100.0% | |
+| Their mean disk in each 300 s | 5.3, 7.0, 8.0, 8.1, 8.2, 8.1, 8.3 and 8.2 GB, with 4 GB allowed to the archive | Level |
+| Goodput with all its faults | 87.9% | 95%, missed |
+| Three copies after the zone is lost | 7 s | 30 s |
+| The others' goodput falls, after the zone and in the wave | 25 and 22 points | 3, missed |
+| Leavers that hand over within 52 s | 1 of 6 | All, missed |
+
+By estimate, trainings that die with their machines cost 5 points, and the check of a machine with an empty disk, which repeats a training, 3 more.
+In a smaller wave, leavers were still sending islands at most of their links' speed after 30 s: each wants three whole copies of its own and of three others' on those that stay.
+
+## Left open
+
+- A leaver could go once one heir has its copy, and lineages' bests, which can double a state's bytes, could be fewer.
+- Trials' checkpoints are not copied, so a long evaluation still dies with its machine.
+- The simulator does not fork a run that has bundles.

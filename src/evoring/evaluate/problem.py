@@ -175,7 +175,9 @@ def evaluate(
     origin: Origin,
     settings: ProblemSettings = _ONE_OBJECTIVE,
 ) -> Record:
-    return sealed(id, structure, parents, score(problem, id, structure, parents, settings), origin)
+    """For the simulator, which has no real files: weights of any size stay in the record."""
+    result = score(problem, id, structure, parents, settings)
+    return sealed(id, structure, parents, result, origin, may_bundle=False)
 
 
 def score(
@@ -208,11 +210,13 @@ def score(
     return Checked(fitness + 0.0, weights, metrics, files, traits=traits)
 
 
-def sealed(id: bytes, structure: bytes, parents: Sequence[Parent], result: Checked, origin: Origin) -> Record:
+def sealed(
+    id: bytes, structure: bytes, parents: Sequence[Parent], result: Checked, origin: Origin, may_bundle: bool = True
+) -> Record:
     """For a result of `score`."""
     origin = Origin(origin.peer, origin.time, origin.code, parents[0].lineage if parents else id.hex(), origin.snapshot)
     bundle, ids = None, tuple([parent.id for parent in parents])
-    if result.files or len(result.weights) > limits.INLINE_BYTES:
+    if may_bundle and (result.files or len(result.weights) > limits.INLINE_BYTES):
         bundle, result = pack(result), msgspec.structs.replace(result, weights=b"")
     if parents and parents[0].id == id:
         ids = tuple(map(bytes.fromhex, parents[0].candidate().parents))
