@@ -40,14 +40,27 @@ Rings of 3 slept peers at 0.8 s and 25 KB, all at once on 4 cores of a busy VM, 
 
 A run of 30 s, which began sooner after the start, gave the beat only 8%: 7,904 and 7,277 µs.
 
+## All together
+
+Slept rings of 3, the three builds side by side, two runs of 40 s. CPU an evaluation, in µs, with the workers':
+
+| | 0.3.0 | Before | Now |
+|---|---|---|---|
+| 0.8 s | 7,249; 7,193 | 8,061; 7,755 | 6,314; 6,215 |
+| 50 ms | 1,353; 1,227 | 1,342; 1,305 | 1,274; 1,199 |
+
+So 0.8 s gained a fifth, and 50 ms 5 to 8%. Pushes and the chores on the beat were not timed by themselves, and the totals show no further gain from them.
+In one simulated `kestrel` of 24 peers, a restart from a copy lost 1.6 s of work at most.
+
 ## What failed
 
 | Tried | Outcome |
 |---|---|
-| The rider ("Let a reply ride on the transport's acknowledgement") | One datagram fewer for each delta, and no gain. The second datagram of a wake-up is already warm |
+| The rider (`46b53519`) | One datagram fewer for each delta, and no gain. The second datagram of a wake-up is already warm |
 | The beat for all rings, with every holder served each second under pressure | Five simulated tests of narrow links and zones had copies 15 to 31 s old |
 | Slow results collected on the beat, whatever the rounds | A swamped peer held children ahead for longer, and a narrow link carried fewer results |
 | Chores on the beat, and heartbeats between, in all rings | Behind a link that suddenly narrows, a zone fell over 15 s behind at four of six bandwidths, against one before |
+| Collecting results of 50 ms once a second, and not twice | 1,113 µs against 1,241, in one run. Not kept: parents would be twice as old, and we have not measured what that does to a search |
 | Collapsing the heap into huge pages, with `MADV_COLLAPSE` after the start | 10% and 5% in two runs. Not kept: it needs Linux 6.1 and a walk of `/proc/self/maps`, and trimming the heap works against it |
 | `malloc` for all objects, with glibc's huge pages; without them | 1% and 9% worse |
 
