@@ -50,7 +50,10 @@ Slept rings of 3, the three builds side by side, two runs of 40 s. CPU an evalua
 | 50 ms | 1,353; 1,227 | 1,342; 1,305 | 1,274; 1,199 |
 
 So 0.8 s gained a fifth, and 50 ms 5 to 8%. Pushes and the chores on the beat were not timed by themselves, and the totals show no further gain from them.
-In one simulated `kestrel` of 24 peers, a restart from a copy lost 1.6 s of work at most.
+Burnt, on pinned cores, one run each: 4,845 µs against 0.3.0's 6,197 at 0.8 s, and 1,165 against 1,217 at 50 ms.
+
+**The price is more repeats.** In three seeds of a simulated `kestrel` of 24 peers with light weights, 0.12, 0.07 and 0.07% were evaluated twice, against 0.07, 0.02 and 0.04% before. The first misses the target of 0.1%.
+A restart from a copy lost 1.6 s of work at most, against 0.8 s. At 0.8 s, a child is bred 9 children ahead and not 6.
 
 ## What failed
 
