@@ -1,7 +1,8 @@
 """Shares the children between CMA-ES and the island's own operators, by which of them is improving.
 
 CMA-ES moves the continuous axes that the best member uses, and keeps that member's other values. It needs many steps
-one after another, so it takes part only once every worker has had many results. See journal/cma-es.md.
+one after another, so it takes part only once every worker has had many results, and there is one for each entry of
+its covariance. See journal/cma-es.md.
 """
 
 import math
@@ -18,7 +19,7 @@ from evoring.optimize.strategy import Strategy
 from evoring.optimize.surrogate import Array
 
 AXES = range(2, 101)  # with more, a covariance takes too long to learn
-START_PER_WORKER, START_PER_AXIS = 96, 10  # results
+START_PER_WORKER = 96  # results
 LEAST_SHARE, FAIR_SHARE, MOST_SHARE = 0.15, 0.6, 0.9  # of the children, for CMA-ES
 SHARE_PER_SAVING = 1.3
 MEMORY_PER_AXIS = 20  # children, over which an operator's gains fade
@@ -81,7 +82,7 @@ class Portfolio(msgspec.Struct):
         rng: Generator,
     ) -> Structure | None:
         """A child of CMA-ES, or None if it is the island's turn. The best member comes first."""
-        if self.results < max(START_PER_WORKER * self.workers, START_PER_AXIS * continuous.sum()):
+        if self.results < max(START_PER_WORKER * self.workers, continuous.sum() ** 2):
             return None
         self._credit(losses)
         if self.strategy:

@@ -85,10 +85,11 @@ class FunctionProblem:
 
         def propose(portfolio: Portfolio) -> Structure | None:
             portfolio.workers = max(portfolio.workers, slot + 1)
-            return portfolio.propose(points, losses, self._continuous, self._encoding.decode, generator)
+            signed = losses if losses[0] == self._loss(members[0]) else -losses  # a plateau's order tells no direction
+            return portfolio.propose(points, signed, self._continuous, self._encoding.decode, generator)
 
-        is_ranked = losses[0] == self._loss(members[0]) < losses[-1]
-        if self._blackboard and is_ranked and (structure := self._blackboard.use(propose)) is not None:
+        is_feasible = self._loss(members[0]) < math.inf
+        if self._blackboard and is_feasible and (structure := self._blackboard.use(propose)) is not None:
             return structure
         return self._encoding.decode(operator(points, losses, generator).tolist())
 
