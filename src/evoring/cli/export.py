@@ -15,6 +15,7 @@ from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.model.search import Run, configured
+from evoring.results import gathered
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import warn_of_a_later_one
 from evoring.results.collect import Collected, from_disks, from_ring, from_seal, one_of_ring, one_of_seal
@@ -100,7 +101,7 @@ def export(
 def collect(
     run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int, partial: bool = False
 ) -> Collected:
-    if not data and (backup := target.backup):
+    if not data and (backup := _backup_of(target)):
         return from_seal(target.load_run(run_file), _backup(backup, partial), with_weights)
     if disks := stopped_disks(target, data, partial):
         run = target.load_run(run_file)
@@ -121,9 +122,13 @@ def stopped_source(
     run: Run, target: Target, given: tuple[Path, ...], partial: bool = False
 ) -> AbstractContextManager[Sealed | None]:
     """The backup or the folders to read in place of asking the ring, if any. Raises Unsure."""
-    if not given and (backup := target.backup):
+    if not given and (backup := _backup_of(target)):
         return nullcontext(_backup(backup, partial))
     return Folders(run, disks) if (disks := stopped_disks(target, given, partial)) else nullcontext()
+
+
+def _backup_of(target: Target) -> Path | None:
+    return target.backup or (gathered.backup_in(folder) if (folder := target.stopped_folder()) else None)
 
 
 def _backup(path: Path, partial: bool) -> Backup:

@@ -1,11 +1,10 @@
 """`evoring launch`."""
 
-import ipaddress
 import os
-import socket
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -21,15 +20,15 @@ from evoring.host.resources import allowed_cores
 from evoring.host.zone import zone_label
 from evoring.launch import resume
 from evoring.launch.addresses import address as spell_address
-from evoring.launch.addresses import reserve
+from evoring.launch.addresses import check_ports, own_address
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.share import evaluators_here, even_share, parse_ids, room_for, spell_ids
 from evoring.launch.silence import Silence
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
 from evoring.model import limits
-from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft, Unsure
 from evoring.model.files import load_run, load_run_as_written, write_run
-from evoring.model.search import Run
+from evoring.model.search import Contacts, Run
 from evoring.results.ending import Ending
 from evoring.results.fork.folders import remember
 from evoring.system.terminal import say, warn
@@ -42,32 +41,12 @@ MACHINE_CHARACTERS = 64
 Port = Annotated[int, Parameter(validator=validators.Number(gte=0, lte=60000))]
 
 
-def launch(
-    run_file: Path,
-    /,
-    *,
-    dir: Path,
-    host: str,
-    zone: str | None = None,
-    machine: int | None = None,
-    machines: int | None = None,
-    ids: str | None = None,
-    join: tuple[str, ...] = (),
-    port: Port = 7000,
-    http_port: Port = 8000,
-    evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None,
-    old: Old = None,
-    exiting: Exiting = USUAL_EXIT,
-    patience_s: Seconds | None = None,
-) -> None:
-    """Keep this machine's peers running.
-
-    Without --machines or --ids that is one peer, with an evaluator for each core, which gets its id from the ring.
-
+@Parameter(name="*")
+@dataclass(frozen=True, kw_only=True)
+class Launching:
+    """
     Parameters
     ----------
-    run_file
-        The run file from `evoring init`.
     dir
         The folder for this machine's peers. Machines that share one need no --join.
     host
@@ -95,32 +74,64 @@ def launch(
         How long to keep trying while nothing can be started; inf for ever. Default: 10 for peers that refuse to run,
         and none for a wrong run file, folder or address. Once a peer has run, it is always tried again.
     """
-    options = _for_the_peers(exiting, host, zone_label(zone))
+
+    dir: Path
+    host: str
+    zone: str | None = None
+    machine: int | None = None
+    machines: int | None = None
+    ids: str | None = None
+    join: tuple[str, ...] = ()
+    port: Port = 7000
+    http_port: Port = 8000
+    evaluators: Annotated[int | None, Parameter(validator=validators.Number(gte=1))] = None
+    old: Old = None
+    patience_s: Seconds | None = None
+
+
+def launch(run_file: Path, /, *, given: Launching, exiting: Exiting = USUAL_EXIT) -> None:
+    """Keep this machine's peers running.
+
+    Without --machines or --ids that is one peer, with an evaluator for each core, which gets its id from the ring.
+
+    Parameters
+    ----------
+    run_file
+        The run file from `evoring init`.
+    """
+    keep_running(run_file, given, exiting)
+
+
+def keep_running(
+    run_file: Path,
+    given: Launching,
+    exiting: Exiting,
+    equip: Callable[[RingFolder], tuple[str, ...]] = lambda folder: (),
+) -> None:
+    """`equip` gets the folder before any peer starts there, and gives further addresses to join by."""
+    options = _for_the_peers(exiting, given.host, zone_label(given.zone))
+    ports, patience_s = (given.port, given.http_port), PATIENCE_S if given.patience_s is None else given.patience_s
 
     def prepare(held: ExitStack) -> tuple[Run, Plan]:
-        run, patience = _peers_run(run_file), PATIENCE_S if patience_s is None else patience_s
-        share = _share(run.peers, machine, machines, ids, most := evaluators_here(run))
-        _check_ports(port, http_port, len(share) or 1)
-        folder, address = RingFolder(dir), _address(host)
-        _install(run_file, folder, old)
-        share = share or [_pick(folder, spell_address(address, port), held)]
-        rest = evaluators or max(1, most // len(share)), exiting.exit_when_finished, exiting.grace_s, patience, options
-        plan = Plan(folder, run.run_id, share, address, port, http_port, join, *rest)
+        run = _peers_run(run_file)
+        share = _share(run.peers, given.machine, given.machines, given.ids, most := evaluators_here(run))
+        check_ports(*ports, len(share) or 1)
+        folder, address = RingFolder(given.dir), own_address(given.host, "--host")
+        _install(run_file, folder, given.old)
+        share = share or [_pick(folder, spell_address(address, given.port), held)]
         held.enter_context(folder.claim(share))
+        join, evaluators = (*given.join, *equip(folder)), given.evaluators or max(1, most // len(share))
+        rest = evaluators, exiting.exit_when_finished, exiting.grace_s, patience_s, options
+        plan = Plan(folder, run.run_id, share, address, ports[0], ports[1], join, *rest)
         _announce(run, plan, allowed_cores())
         return run, plan
 
     with ExitStack() as held:
-        _supervise(*_retrying(prepare, held, patience_s or 0.0), exiting)
+        _supervise(*_retrying(prepare, held, given.patience_s or 0.0), exiting)
 
 
 def _for_the_peers(exiting: Exiting, host: str, zone: str) -> tuple[str, ...]:
     return *exiting.passed_on(), "--machine", host[:MACHINE_CHARACTERS], *(("--zone", zone) if zone else ())
-
-
-def _check_ports(port: int, http_port: int, peers: int) -> None:
-    if port and http_port and abs(port - http_port) < peers:
-        raise InvalidInput(f"--port and --http-port must be at least {peers} apart, for {peers} peers")
 
 
 def _peers_run(run_file: Path) -> Run:
@@ -141,7 +152,7 @@ def _retrying(prepare: Callable[[ExitStack], T], held: ExitStack, patience_s: fl
                 return prepared
         except (EvoringError, OSError) as error:
             if time.monotonic() >= deadline:
-                raise EvoringError(str(error)) from None
+                raise (Unsure if isinstance(error, Unsure) else EvoringError)(str(error)) from None
             if told != (told := str(error)):
                 warn(f"{error}; trying again")
         time.sleep(RETRY_S)
@@ -183,30 +194,12 @@ def _pick(folder: RingFolder, listen: str, held: ExitStack) -> str:
     return name
 
 
-def _address(host: str) -> str:
-    """Debian resolves a machine's own name to 127.0.1.1, at which no other machine can reach it."""
-    try:
-        address = str(socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)[0][4][0])
-    except (OSError, UnicodeError) as error:
-        raise InvalidInput(f"--host {host} cannot be resolved: {error}") from None
-    if ipaddress.ip_address(address).is_unspecified:
-        raise InvalidInput(f"--host is the address at which others reach this machine, which {host} is not")
-    if ipaddress.ip_address(address).is_loopback and host not in (address, "localhost"):
-        raise InvalidInput(
-            f"--host {host} means {address} here, which no other machine can reach; give this machine's network "
-            "address, or 127.0.0.1 for a ring that stays on it"
-        )
-    with ExitStack() as held:
-        reserve(address, 0, held)  # refuses an address that this machine does not have
-    return address
-
-
 def _install(run_file: Path, folder: RingFolder, old: Path | None) -> None:
     """Peers, and clients given `--dir`, read the folder's own copy of the run file.
 
     It holds nothing that depends on what this machine sees just now, since it outlasts that and others may share it.
     """
-    run = replace(load_run_as_written(run_file), copied_from=(os.path.abspath(run_file.parent),))
+    run = replace(load_run_as_written(run_file), copied_from=(os.path.abspath(run_file.parent),), contacts=Contacts())
     remember(run, old, folder)
     folder.create()
     try:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from evoring.cli import fork, words
 from evoring.cli.board import Board
 from evoring.cli.init import new_run, warn_of_edits, write_new_run
+from evoring.cli.launch import Port
 from evoring.cli.reading import repeat_assumptions
 from evoring.client import Client, dashboard_link
 from evoring.evaluate import workspace
@@ -21,7 +22,8 @@ from evoring.host.footprint import describe, fitted
 from evoring.launch import resume
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
-from evoring.launch.local import LocalRing
+from evoring.launch.hosting import CLOSED, Listening
+from evoring.launch.local import LocalRing, Moved
 from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.causes import almost_all_failed
@@ -30,6 +32,7 @@ from evoring.model.files import load_run_as_written, settings_in, write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
+from evoring.results import gathered
 from evoring.results.backup.mark import IS_NO_RING, is_backup
 from evoring.results.finished import FinishedRing
 from evoring.results.fork.folders import remember, remembered
@@ -58,6 +61,10 @@ def run(
     # on. Turn it on to look at a short run. See journal/launcher.md.
     keep_serving: bool = False,
     old: fork.Old = None,
+    listen: str | None = None,
+    invitation: Path | None = None,
+    port: Port = 0,
+    http_port: Port = 0,
 ) -> None:
     """
     Parameters
@@ -74,8 +81,16 @@ def run(
         After the finish, keep the peers up for clients and the dashboard, until Ctrl-C.
     old
         Fork the ring in this folder: begin with its results. The file may then be one that `evoring fork` wrote.
+    listen
+        HOST:PORT at which other machines reach the first peer here. They may then `evoring join` the ring.
+    invitation
+        Where to keep the file that they need. Default: invitation.toml in the ring's folder.
+    port
+        Without --listen: the first peer's port on loopback. The next ones count up. Default: free ports.
+    http_port
+        Likewise for clients, the dashboard and machines that fetch the project.
     """
-    folder = RingFolder(dir)
+    folder, listening = RingFolder(dir), Listening.of(listen, invitation, port, http_port)
     if is_backup(dir):
         raise InvalidInput(f"{dir} {IS_NO_RING}")
     search = fork.search_in(search_file, old, folder)
@@ -83,39 +98,45 @@ def run(
         raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")
     resuming = folder.run_file.exists()
     if resuming:
-        the_run = folder.load_run()
-        if the_run.fork.restores and not the_run.peers and not folder.all_data():  # it has no size until it first runs
-            the_run = replace(the_run, peers=create_run(the_run, peers, {}).peers or local_peers(the_run))
-            room_for(the_run, folder, list(range(the_run.peers)), evaluators)
-            write_run(replace(load_run_as_written(folder.run_file), peers=the_run.peers), folder.run_file, update=True)
-        resume.refuse_changes(folder, the_run, search and _as_fitted(search, search_file, the_run), peers)
+        the_run = _resume(folder, search, search_file, peers, evaluators)
     else:
         forked = old and fork.for_local_ring(search_file, old, folder, peers)
         the_run = _create(folder, forked or search, search_file, peers, evaluators)
     remember(the_run, old, folder)
     plan = _plan(folder, the_run, evaluators)
-    with folder.claim(plan.peers):
-        if search and resume.apply_edits(folder, the_run, search) and folder.any_running():
-            warn(resume.STILL_RUNNING)
-        if not isinstance(search, Run):  # whose own [reference] counts
-            _record_hashes(folder)
-        if resuming:
-            repeat_assumptions(folder.load_run().problem)
-            warn_of_edits(the_run)
-        has_same_rules = not search or not (told := resume.told(folder)) or told.stop == search.stop
-        ended = resuming and has_same_rules and not folder.any_running() and FinishedRing.open(the_run, folder)
-        say(f"{'Resuming the' if resuming else 'Starting a'} ring of {len(plan.peers)} in {dir}. Ctrl-C pauses it.")
-        if not resuming:
-            say(describe(the_run, evaluators))
-        for warning in room_for(the_run, folder, plan.peers, evaluators):
-            warn(warning)
-        _see_through(plan, the_run, search.stop if search else None, keep_serving)
-        if ended:
-            say(f"The run in {dir} had finished before. `evoring continue --dir {dir}` takes it further.")
+    with folder.claim(plan.peers or [0]):
+        _run(listening.applied_to(plan), the_run, search, resuming, keep_serving, listening)
+
+
+def _run(
+    plan: Plan, the_run: Run, search: Search | None, resuming: bool, keep_serving: bool, listening: Listening
+) -> None:
+    folder = plan.folder
+    if search and resume.apply_edits(folder, the_run, search) and folder.any_running():
+        warn(resume.STILL_RUNNING)
+    if not isinstance(search, Run):  # whose own [reference] counts
+        _record_hashes(folder)
+    if resuming:
+        repeat_assumptions(folder.load_run().problem)
+        warn_of_edits(the_run)
+    has_same_rules = not search or not (told := resume.told(folder)) or told.stop == search.stop
+    ended = resuming and has_same_rules and not folder.any_running() and FinishedRing.open(the_run, folder)
+    say(f"{'Resuming the' if resuming else 'Starting a'} ring of {len(plan.peers)} in {folder.path}. Ctrl-C pauses it.")
+    if not resuming:
+        say(describe(the_run, plan.evaluators))
+    for warning in room_for(the_run, folder, plan.peers, plan.evaluators):
+        warn(warning)
+    try:
+        _see_through(plan, the_run, search.stop if search else None, keep_serving, listening=listening)
+    except Moved as news:
+        warn(str(news))
+    if ended:
+        say(f"The run in {folder.path} had finished before. `evoring continue --dir {folder.path}` takes it further.")
 
 
 def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: int) -> StopRules:
     """Start the peers of a finished ring, continue the run and see it through. Gives the rules that ended it."""
+    CLOSED.refuse_if_cut_off(folder)
     the_run = folder.load_run()
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
@@ -148,6 +169,16 @@ def _plan(folder: RingFolder, run: Run, evaluators: int) -> Plan:
     return Plan(folder, run.run_id, folder.remaining(run), evaluators=evaluators, is_local=True)
 
 
+def _resume(folder: RingFolder, search: Search | None, file: Path | None, peers: int | None, evaluators: int) -> Run:
+    the_run = folder.load_run()
+    if the_run.fork.restores and not the_run.peers and not folder.all_data():  # it has no size until it first runs
+        the_run = replace(the_run, peers=create_run(the_run, peers, {}).peers or local_peers(the_run))
+        room_for(the_run, folder, list(range(the_run.peers)), evaluators)
+        write_run(replace(load_run_as_written(folder.run_file), peers=the_run.peers), folder.run_file, update=True)
+    resume.refuse_changes(folder, the_run, search and _as_fitted(search, file, the_run), peers)
+    return the_run
+
+
 def _create(folder: RingFolder, search: Search | None, file: Path | None, peers: int | None, evaluators: int) -> Run:
     if folder.memory.exists() or folder.all_whereabouts():
         raise InvalidInput(
@@ -168,15 +199,19 @@ def _see_through(
     stop: StopRules | None,
     keep_serving: bool,
     changes: Mapping[str, float | None] | None = None,
+    listening: Listening = CLOSED,
 ) -> Status:
+    gathered.outdate(plan.folder)
     supervisor = Supervisor(plan, warn, say)
-    ring, was_refused = LocalRing(plan.folder, the_run, supervisor, warn), _is_any_refused(plan.folder)
+    ring, was_refused = LocalRing(plan.folder, the_run, supervisor, warn, listening), _is_any_refused(plan.folder)
     try:
         with supervisor.running():
             with Board() as board:
                 progress = _Progress(board)
                 ring.follow(stop, progress.show, progress.wait, changes)
             with ring.connect(patience_s=30.0) as client:
+                if gathered.is_needed(plan.folder):
+                    gathered.gather(client, plan.folder, warn)
                 _conclude(client, status := client.status(), plan.folder)
                 if keep_serving:
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")

@@ -67,7 +67,8 @@ class Target:
             raise InvalidInput("say where a peer is: --at HOST:PORT (its --http address), or --dir DIR")
         if self.backup:
             raise InvalidInput(f"{self.dir} {IS_NO_RING}")
-        if addresses := [where.http for where in RingFolder(self.dir).all_whereabouts().values() if not where.left]:
+        here = [where.http for where in RingFolder(self.dir).all_whereabouts().values() if not where.left]
+        if addresses := list(dict.fromkeys([*here, *RingFolder(self.dir).contacts().http])):
             return addresses
         raise Unsure(f"no peer has been started in {self.dir}, or all there have left the ring")
 
@@ -75,7 +76,8 @@ class Target:
     def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
         patience_s = usual_wait_s if self.wait is None else self.wait
         self._await_launch()
-        with Client(self.load_run(run_file), self.addresses(), patience_s=patience_s) as client:
+        invited = () if self.at or self.dir else self.load_run(run_file).contacts.http
+        with Client(self.load_run(run_file), invited or self.addresses(), patience_s=patience_s) as client:
             client.folder = Path(run_file).parent if run_file else self.dir
             try:
                 yield client

@@ -7,7 +7,7 @@ from evoring.cli.export import collect
 from evoring.cli.target import ANY, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import differing, some_of
-from evoring.evaluate.snapshot import with_snapshot
+from evoring.evaluate.snapshot import STORE, with_snapshot
 from evoring.model.candidate import Candidate
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.results.reevaluate import LEADERS_WITH_PARENTS, refuse_broken_breeding, refuse_other_scores
@@ -47,4 +47,4 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     refuse_broken_breeding(edited, leaders)
     updates.publish(run, edited)
     say(f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results.")
-    say(f"Machines that do not share {run.folder} need a copy of its folder evoring-snapshots.")
+    say(f"Machines that joined by invitation fetch it. Others need to see, or get a copy of, {run.folder}/{STORE}.")

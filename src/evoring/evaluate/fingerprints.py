@@ -42,10 +42,18 @@ def is_torn(inputs: Fingerprints) -> bool:
 
 
 def versions() -> dict[str, str]:
-    """Of the packages that this process has imported."""
+    """Of the packages that this process has imported. An installed one that does not tell its own has an empty one."""
     names = sys.modules.keys() - sys.stdlib_module_names - {"evoring", "msgspec"}
     modules = {name: getattr(sys.modules[name], "__dict__", {}) for name in sorted(names) if name.isidentifier()}
-    return {name: str(each["__version__"]) for name, each in modules.items() if "__version__" in each}
+    return {
+        name: str(each.get("__version__", ""))
+        for name, each in modules.items()
+        if "__version__" in each or _is_public_package(name, str(each.get("__file__")))
+    }
+
+
+def _is_public_package(name: str, path: str) -> bool:
+    return f"-packages/{name}" in path and not name.startswith("_") and not name.endswith("customize")
 
 
 def fingerprint(name: str, state: object) -> bytes:

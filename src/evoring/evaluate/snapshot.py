@@ -7,12 +7,13 @@ machine that lacks a copy takes the file from wherever it has that digest, so no
 import atexit
 import fcntl
 import hashlib
+import itertools
 import os
 import re
 import shutil
 import tempfile
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -22,9 +23,9 @@ from msgspec.structs import replace
 
 from evoring.evaluate.contents import Digests, digest, file_digest, some_of, variable_digest, walk
 from evoring.model.errors import InvalidInput
+from evoring.model.files import STORE as STORE
 from evoring.model.search import ProblemSettings, Run, Snapshot
 
-STORE = "evoring-snapshots"
 MOST_FILES, MOST_BYTES = 5000, 256_000_000
 NAMED_INPUTS = 1000  # a declared folder of more files has one digest for them all
 EXECUTABLE = "+x"  # follows the digest of a program
@@ -39,17 +40,20 @@ _MARKS = "pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db", "check.passes",
 _SECRET = re.compile(rb"(?m)^api_token *=|^\W*(private_key\W+)?-----BEGIN [A-Z ]*PRIVATE KEY")
 _SEARCH_FILE = re.compile(rb"(?ms)^\W*\[problem\].*^factory *=")
 
+Downloads = Callable[[str], Iterable[Path]]  # gives one untrusted copy after another of the file with that name
 
-def with_snapshot(run: Run) -> Run:
+
+def with_snapshot(run: Run, added: Mapping[str, Path] | None = None) -> Run:
     """Raises InvalidInput if the project is too large, or a declared input is missing.
 
     It hashes copies, which last as long as this process, since a log in the project may grow before `store` is called.
+    The `added` files join the project's under those names.
     """
     settings, left_out = run.problem, list[str]()
     if not (settings.has_project or settings.inputs or settings.environment):
         return replace(run, snapshot="", project=Snapshot())
     try:
-        paths = _project_files(settings, left_out) if settings.has_project else {}
+        paths = _project_files(settings, left_out, added or {}) if settings.has_project else {}
         variables = {name: variable_digest(name, os.environ.get(name)) for name in settings.environment}
         atexit.register(shutil.rmtree, folder := tempfile.mkdtemp(prefix=_DRAFT), ignore_errors=True)
         (draft := Path(folder, STORE, "draft")).mkdir(parents=True)
@@ -97,7 +101,7 @@ def input_digests(settings: ProblemSettings) -> Digests:
     return found
 
 
-def _project_files(settings: ProblemSettings, left_out: list[str]) -> dict[str, Path]:
+def _project_files(settings: ProblemSettings, left_out: list[str], added: Mapping[str, Path]) -> dict[str, Path]:
     home, patterns = settings.path_of("."), (*_IGNORED, *map(os.path.normpath, settings.ignore))
     declared = set(map(settings.path_of, (*settings.inputs, *settings.outputs, settings.trials_dir)))
 
@@ -115,7 +119,7 @@ def _project_files(settings: ProblemSettings, left_out: list[str]) -> dict[str, 
         walked[top] += not is_left_out
         return is_left_out
 
-    paths = {os.path.relpath(path, home): Path(path) for path in walk(home, skips) if path != home}
+    paths = {os.path.relpath(path, home): Path(path) for path in walk(home, skips) if path != home} | dict(added)
     _refuse_if_too_large({name: path.stat().st_size for name, path in paths.items()}, home)
     return paths
 
@@ -159,7 +163,7 @@ def _refuse_if_too_large(sizes: dict[str, int], home: str) -> None:
         )
 
 
-def store(run: Run, folder: Path) -> Path:
+def store(run: Run, folder: Path, downloads: Downloads = lambda name: ()) -> Path:
     """Completes the snapshot's copy in this folder, and gives the folder of its files.
 
     Nothing is synced, because every use verifies the files, and repairs them from their other sources.
@@ -170,7 +174,7 @@ def store(run: Run, folder: Path) -> Path:
         with (target.parent / "manifest.json").open("wb") as manifest:
             fcntl.flock(manifest, fcntl.LOCK_EX)  # the peers of one launcher start together
             manifest.write(msgspec.json.encode(run.project))
-            if wrong := list(_fill(run, target)):
+            if wrong := list(_fill(run, target, downloads)):
                 raise InvalidInput(
                     f"the project in {run.problem.directory} is not the run's: it lacks or differs in "
                     f"{some_of(wrong)}. Copy the folder {STORE} from beside the original run file to this machine's"
@@ -184,13 +188,14 @@ def remove_draft(run: Run) -> None:
         shutil.rmtree(run.folder, ignore_errors=True)
 
 
-def _fill(run: Run, target: Path) -> Iterator[str]:
+def _fill(run: Run, target: Path, downloads: Downloads) -> Iterator[str]:
     """Gives the names of the files for which it finds no source."""
     stores = (Path(each, STORE, run.snapshot, "files") for each in (run.folder, *run.copied_from) if each)
     sources, draft = (*stores, Path(run.problem.directory)), target.with_name("draft")
     for name, entry in run.project.files.items():
         if entry and not _holds(path := target / name, entry):
-            if source := next((each / name for each in sources if _holds(each / name, entry)), None):
+            copies = itertools.chain((each / name for each in sources), downloads(name))
+            if source := next((each for each in copies if _holds(each, entry)), None):
                 path.parent.mkdir(parents=True, exist_ok=True)
                 draft.unlink(missing_ok=True)
                 shutil.copy2(source, draft)

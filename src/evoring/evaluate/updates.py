@@ -7,6 +7,7 @@ ring's secret nor its token gives the power to run code.
 
 import ast
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -83,17 +84,33 @@ def _without_breeding(source: Path) -> str:
 
 def latest(run: Run) -> Run:
     """With the snapshot that its peers should run now."""
-    update = _latest(run)
+    return _with(run, _latest(run))
+
+
+def accept(run: Run, offered: bytes, store: Callable[[Run], object]) -> None:
+    """Takes up what another machine offers, if it is signed and later. `store` must bring its files here first."""
+    if (update := _verified(run, offered)) and update.serial > _latest(run).serial:
+        store(_with(run, update))
+        _write(run, update)
+
+
+def _verified(run: Run, encoded: bytes) -> Update | None:
+    with suppress(ValueError, msgspec.DecodeError, InvalidSignature):
+        update = msgspec.json.decode(encoded, type=Update)
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(run.operator)).verify(update.signature, update.signed_part)
+        return update if update.run_id == run.run_id else None
+    return None
+
+
+def _with(run: Run, update: Update) -> Run:
     return replace(run, snapshot=snapshot.name_of(update.project), project=update.project) if update.serial else run
 
 
 def _latest(run: Run) -> Update:
     found = [Update(run.run_id, 0, run.project)]
     for folder in filter(None, (run.folder, *run.copied_from)) if run.operator else ():
-        with suppress(OSError, ValueError, msgspec.DecodeError, InvalidSignature):
-            update = msgspec.json.decode(_path(run, folder).read_bytes(), type=Update)
-            Ed25519PublicKey.from_public_bytes(bytes.fromhex(run.operator)).verify(update.signature, update.signed_part)
-            if update.run_id == run.run_id and update.serial > found[-1].serial:
+        with suppress(OSError):
+            if (update := _verified(run, _path(run, folder).read_bytes())) and update.serial > found[-1].serial:
                 found.append(update)
                 if run.folder not in ("", folder):  # a launcher's copy must not fall back while the original is away
                     _write(run, update)

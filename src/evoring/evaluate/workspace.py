@@ -44,9 +44,7 @@ class Plan(msgspec.Struct, frozen=True):
 class Workspace:
     def __init__(self, run: Run, data: Path | None = None) -> None:
         """`data` is the peer's folder. Raises InvalidInput if this machine's files or variables are not the run's."""
-        variables = {name: variable_digest(name, os.environ.get(name)) for name in run.project.environment}
-        if names := differing(variables, run.project.environment):
-            raise InvalidInput(f"{some_of(names)} had another value when the run began. Set that, or fork the run")
+        require_variables(run)
         self.snapshot = run.snapshot
         self.environment: dict[str, str] = {}  # for its workers
         if not run.snapshot:
@@ -75,6 +73,12 @@ class Workspace:
             with suppress(OSError):  # the next start tries again
                 _retire(self._root)
             os.close(self._lock)
+
+
+def require_variables(run: Run) -> None:
+    variables = {name: variable_digest(name, os.environ.get(name)) for name in run.project.environment}
+    if names := differing(variables, run.project.environment):
+        raise InvalidInput(f"{some_of(names)} had another value when the run began. Set that, or fork the run")
 
 
 def plan_in(root: str | Path | None) -> Plan:

@@ -1,7 +1,10 @@
 """Free ports that stay free while their peer starts or restarts."""
 
+import ipaddress
 import socket
 from contextlib import ExitStack, suppress
+
+from evoring.model.errors import InvalidInput
 
 TRIES = 50
 
@@ -12,6 +15,29 @@ def address(host: str, port: int) -> str:
 
 def port_of(text: str) -> int:
     return int(text.rpartition(":")[2])
+
+
+def own_address(host: str, option: str) -> str:
+    """Debian resolves a machine's own name to 127.0.1.1, at which no other machine can reach it."""
+    try:
+        address = str(socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)[0][4][0])
+    except (OSError, UnicodeError) as error:
+        raise InvalidInput(f"{option} {host} cannot be resolved: {error}") from None
+    if ipaddress.ip_address(address).is_unspecified:
+        raise InvalidInput(f"{option} is the address at which others reach this machine, which {host} is not")
+    if ipaddress.ip_address(address).is_loopback and host not in (address, "localhost"):
+        raise InvalidInput(
+            f"{option} {host} means {address} here, which no other machine can reach; give this machine's network "
+            "address, or 127.0.0.1 for a ring that stays on it"
+        )
+    with ExitStack() as held:
+        reserve(address, 0, held)  # refuses an address that this machine does not have
+    return address
+
+
+def check_ports(port: int, http_port: int, peers: int) -> None:
+    if port and http_port and abs(port - http_port) < peers:
+        raise InvalidInput(f"--port and --http-port must be at least {peers} apart, for {peers} peers")
 
 
 def reserve(host: str, wanted: int, held: ExitStack) -> int:

@@ -5,6 +5,9 @@
     launched             `evoring launch` works here, so the ring may have peers elsewhere
     finished             touched by each launcher that exits after the finish, so that the others look at the disks
     from                 for a fork: the old run's folder
+    contacts.json        where members on other machines were last seen, if it has invited or joined any
+    shipped.toml         for `minimize`: the run as those machines get it, whose snapshot holds the function
+    gathered/            a backup of the whole ring, taken at its finish; it is up to date while gathered.ok exists
     launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
     peer-I/              the peer's own data; peer-I.N/ once it has been taken over (see takeover.py), if marked so
     peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock
@@ -38,7 +41,7 @@ from evoring.host.folder import LAUNCHER_LOCK
 from evoring.model import limits
 from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.files import load_run, write_private
-from evoring.model.search import Run
+from evoring.model.search import Contacts, Run
 
 FORMAT = 1
 
@@ -83,6 +86,20 @@ class RingFolder:
     @property
     def finished(self) -> Path:
         return self.path / "finished"
+
+    @property
+    def shipped(self) -> Path:
+        return self.path / "shipped.toml"
+
+    def contacts(self) -> Contacts:
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode((self.path / "contacts.json").read_bytes(), type=Contacts)
+        return Contacts()
+
+    def note_contacts(self, contacts: Contacts) -> None:
+        if contacts != self.contacts():
+            with suppress(OSError):
+                write_private(self.path / "contacts.json", msgspec.json.encode(contacts), overwrite=True)
 
     def data(self, peer: PeerName) -> Path:
         """The peer's present folder."""

@@ -10,6 +10,7 @@ from evoring.client import Client
 from evoring.host.folder import id_in
 from evoring.launch import resume
 from evoring.launch.folder import RingFolder
+from evoring.launch.hosting import CLOSED, Hosting, Listening
 from evoring.launch.share import spell_ids
 from evoring.launch.silence import Silence
 from evoring.launch.supervisor import Supervisor, refusal_of
@@ -23,8 +24,20 @@ ANSWER_TIMEOUT_S = 5.0
 SPREAD_PATIENCE_S = 10.0
 
 
+class Moved(EvoringError):
+    pass
+
+
 class LocalRing:
-    def __init__(self, folder: RingFolder, run: Run, supervisor: Supervisor, report: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        folder: RingFolder,
+        run: Run,
+        supervisor: Supervisor,
+        report: Callable[[str], None],
+        listening: Listening = CLOSED,
+    ) -> None:
+        self._hosting = Hosting(folder, listening, report) if listening.is_open else None
         self._folder, self._run, self._supervisor, self._report = folder, run, supervisor, report
         self._down: list[int] = []
         self._silence = Silence(folder, report)
@@ -59,6 +72,8 @@ class LocalRing:
                     if status.state == "waiting":
                         self._start(client)
                         continue
+                    if self._hosting:
+                        self._hosting.look(client, status)
                     if go_on is not None:
                         client.continue_run(go_on)
                     if go_on is not None or self._apply(client, stop, status):
@@ -75,6 +90,8 @@ class LocalRing:
         is_idle = self._supervisor.idle.is_set()
         if refusals := self._supervisor.refusals:
             raise refusal_of(refusals)
+        if is_idle and self._folder.contacts().peers and not self._folder.remaining(self._run):
+            raise Moved("the peers here have left the ring, and the search goes on without this machine")
         if is_idle:
             raise EvoringError("no peer is running")
 
@@ -85,6 +102,8 @@ class LocalRing:
 
     def _start(self, client: Client) -> None:
         """Only once every peer waits is it certain that none of them remembers a start."""
+        if self._folder.contacts().peers:
+            raise Unsure("the members on other machines have yet to answer")
         if not self._everyone(lambda peer: peer.status().state == "waiting", []):
             down = spell_ids(self._down)
             raise Unsure(f"not up yet: {down}" if down else "they are finding each other")

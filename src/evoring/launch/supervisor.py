@@ -225,6 +225,7 @@ class Supervisor:
         options += ("--local",) if plan.is_local else ()
         options += ("--exit-when-finished",) if plan.exit_when_finished else ()
         others = [address for peer, address in last_seen.items() if peer != slot.peer]
+        others += [each for each in plan.folder.contacts().peers if each not in (*last_seen.values(), *plan.join)]
         for first in range(0, len(others), ADDRESSES_AN_ARGUMENT):
             options += ("--last-seen", ",".join(others[first : first + ADDRESSES_AN_ARGUMENT]))
         slot.start(lock, plan.join, options)

@@ -7,6 +7,7 @@ import re
 import tempfile
 import tomllib
 import unicodedata
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -23,6 +24,7 @@ T = TypeVar("T")
 S = TypeVar("S", bound=Search)
 
 FILE_BYTES = 4 * 1024 * 1024
+STORE = "evoring-snapshots"  # beside a run file
 FUNCTION_FACTORY = "evoring:FunctionProblem"
 # Its defaults: it breeds from a model of a whole island, which must be fresh.
 FUNCTION_ISLANDS = {"population": 96, "founders": 24, "parents": 98, "lookahead": 2}
@@ -45,6 +47,12 @@ def load_toml(path: Path, schema: type[T]) -> T:
 
 def is_run_file(path: Path) -> bool:
     return "run_id" in _read(path)
+
+
+def is_invitation(path: Path) -> bool:
+    with suppress(InvalidInput):
+        return path.is_file() and {"run_id", "contacts"} <= _read(path).keys()
+    return False
 
 
 def settings_in(path: Path | None) -> set[str]:
@@ -109,10 +117,11 @@ def write_run(run: Run, path: Path, *, update: bool = False) -> None:
     """Write a run file that only its owner can read.
 
     Lost keys cannot be made again, so it replaces no file, except that an `update` replaces that of the same run.
+    An invitation also replaces any other, since that is only a copy.
     """
     import tomli_w
 
-    update = update and load_run(path).run_id == run.run_id
+    update = is_invitation(path) if run.contacts.http else update and load_run(path).run_id == run.run_id
     if not update:
         refuse_existing(path)
     beside = path.absolute().parent
@@ -121,6 +130,8 @@ def write_run(run: Run, path: Path, *, update: bool = False) -> None:
     holds = "the peers' secret" if run.secret else "the clients' token"
     document = msgspec.to_builtins(replace(run, format=RUN_FORMAT))
     del document["folder"]
+    if not run.contacts.http:
+        del document["contacts"]
     text = f"# Written by evoring. Keep it private, as it holds {holds}.\n"
     text += tomli_w.dumps(document, multiline_strings=True)
     try:

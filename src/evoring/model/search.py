@@ -208,6 +208,7 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     sources: dict[str, str] = {}  # the same of its code, so that a refusal can name a file
     outputs: tuple[str, ...] = ()  # like `problem.outputs`, but by exact names
     packages: dict[str, str] = {}  # the versions of those that the problem imported
+    requirements: dict[str, str] = {}  # what pip calls each of them, as in "scikit-learn==1.5.0"
 
     def record(self) -> Record | None:
         if not self.structure:
@@ -223,6 +224,22 @@ class Snapshot(Section, frozen=True, omit_defaults=True, kw_only=False):
     inputs: dict[str, str] = {}
     environment: dict[str, str] = {}
     left_out: tuple[str, ...] = ()  # these are no part of it, and workers reach them through links
+
+    def __post_init__(self) -> None:
+        if outside := [name for name in (*self.files, *self.left_out) if not stays_inside(name)]:
+            raise ValueError(f"{outside[0]!r} is no path inside the project")
+
+
+def stays_inside(name: str) -> bool:
+    """Whether this path leads below the folder that it is joined to."""
+    return "\0" not in name and {"", ".", ".."}.isdisjoint(name.split("/"))
+
+
+class Contacts(Section, frozen=True, omit_defaults=True, kw_only=False):
+    """Where some members were last seen, each as HOST:PORT."""
+
+    peers: tuple[str, ...] = ()
+    http: tuple[str, ...] = ()
 
 
 class Run(Search, frozen=True, kw_only=True):
@@ -246,6 +263,7 @@ class Run(Search, frozen=True, kw_only=True):
     operator: str = ""  # the public key that must have signed any later snapshot
     folder: str = ""  # that of the run file, beside which the snapshot lies; it is not written
     copied_from: tuple[str, ...] = ()  # in launchers' copy: the folders of their run files, the latest first
+    contacts: Contacts = Contacts()  # only an invitation has any
 
     @property
     def is_pitch(self) -> bool:

@@ -140,6 +140,7 @@ class ThisPeer(View, frozen=True):
     sent_bytes: dict[str, int]  # since this boot, by kind: deltas, repair, archive, control
     sent_messages: int
     time: float = 0.0  # by this peer's clock
+    address: str = ""  # at which other peers reach it
 
 
 class TokenSighting(View, frozen=True):

@@ -13,6 +13,7 @@ import msgspec
 
 from evoring.evaluate.devices import environment_of, within_gpus
 from evoring.host.resources import allowed_cores
+from evoring.launch.hosting import MOST_PORT, Listening
 from evoring.model.candidate import Result, Structure
 from evoring.model.causes import almost_all_failed
 from evoring.model.checks import convert
@@ -33,6 +34,7 @@ if TYPE_CHECKING:
     from evoring.optimize.outcome import SearchResult
 
 Function = Callable[[Structure], float | Sequence[float] | Result]
+Port = Annotated[int, msgspec.Meta(ge=0, le=MOST_PORT)]
 
 FACTORY = "evoring.optimize.calling:CallersProblem"
 ISLANDS = IslandSettings(**FUNCTION_ISLANDS | {"lookahead": 1})
@@ -66,6 +68,11 @@ class Options(TypedDict, total=False):
     start_from: Any
     points: Any
     defaults: Any
+    listen: str | None
+    invitation: str | None
+    ignore: list[str]
+    port: Port
+    http_port: Port
 
 
 def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "SearchResult":
@@ -119,6 +126,13 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     start_from, defaults
         The folder of an earlier search, perhaps of another space. `defaults` has the values that it implied for the
         parameters that it lacked.
+    listen, invitation
+        The HOST:PORT at which other machines reach this one, and where to keep the file with which they `evoring join`
+        the search. They are sent the function and the working folder.
+    ignore
+        Names or patterns of what they are not sent.
+    port, http_port
+        For peers, without `listen`; and for clients, the dashboard and machines that join. Default: free ports.
     """
     return _optimize(function, space, "minimize", options)
 
@@ -136,7 +150,7 @@ def _optimize(
         raise InvalidInput(f"{direction} takes a function and then a space, not a {type(function).__name__} first")
     points, defaults = options.pop("points", None), options.pop("defaults", None)  # they may hold any object
     options, encoding = _checked(options, direction), Encoding(space)
-    search = _search(direction, options)
+    search, listening = _search(direction, options), _listening(options)
     words = re.findall(r"\w+", repr(encoding.outline()))
     fingerprint = Fingerprint(function, encoding.objects_by_label(), words, search.problem.noisy, _keys(defaults))
     identities = Identities(fingerprint, encoding.description, options.get("version"), options.get("seed"))
@@ -146,6 +160,7 @@ def _optimize(
     starts = _starts(points, options.get("start_from"), defaults, encoding, identities, search)
     bar = ProgressBar(search.stop.evaluations, options.get("progress", True))
     with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
+        task = Task(function, space, identity, search.problem.noisy, Path(scratch))
         request = Request(
             dir=dir,
             is_named=bool(options.get("dir")),
@@ -157,10 +172,11 @@ def _optimize(
             peers=options.get("peers"),
             workers=options.get("workers") or _default_workers(search),
             reevaluations=options.get("reevaluations", None if search.problem.noisy else 0),
+            listening=listening,
+            shipment=shipping.shipment(task, fingerprint.settings) if listening.is_open else {},
             **starts,
         )
         environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs
-        task = Task(function, space, identity, search.problem.noisy, Path(scratch))
         running = Running(task, request, fingerprint.settings, bar)
         try:
             running.run()
@@ -187,6 +203,11 @@ def _optimize(
     else:
         bar.show(Progress(result.evaluations, result.failures, result.best.fitness, None), is_last=True)
     return result
+
+
+def _listening(options: Options) -> Listening:
+    ports = options.get("port", 0), options.get("http_port", 0)
+    return Listening.of(options.get("listen"), options.get("invitation"), *ports)
 
 
 def _starts(

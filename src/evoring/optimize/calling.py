@@ -33,7 +33,7 @@ class CallersProblem(FunctionProblem):
                 self._untried.append((index, generators.state_of(generator)))
 
     def random(self, rng: Random) -> Structure:
-        seed = self.identity.get("seed")
+        seed = None if self._task.has_joined else self.identity.get("seed")
         return super().random(rng if seed is None else randomness.next_draw(self._task.scratch, int(seed)))
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:

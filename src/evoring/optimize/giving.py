@@ -11,9 +11,9 @@ from evoring.model.candidate import structure_id
 from evoring.model.search import Run
 from evoring.optimize import outcome, sameness
 from evoring.optimize.reports import Earlier, Request, aims_of
+from evoring.results import gathered
 from evoring.results.fork import given
 from evoring.results.fork.given import Batch, Batches, Given
-from evoring.results.held import candidates_of
 from evoring.system.bundles.unread import copies_of
 
 SHARE_OF_THE_BUDGET = 4  # at most one in so many evaluations goes to earlier leaders
@@ -55,7 +55,7 @@ def _kept(earlier: Earlier, count: int) -> list[Given]:
     kept = [Given(*each, traits=traits) for each, traits in zip(earlier.results[:count], earlier.traits, strict=False)]
     if copies_of(best := outcome.stored(folder).best) or best.weights:
         wanted = ((id, fitness) for id, (_, fitness, _) in zip(earlier.ids, earlier.results[:count], strict=False))
-        for at, found in enumerate(candidates_of(folder.all_data(), wanted)):
+        for at, found in enumerate(gathered.candidates_in(folder, wanted)):
             is_too_large = found and (copies := copies_of(found)) and copies.bundle.size > LARGEST_BYTES
             weights = found.weights if found and not is_too_large else b""
             kept[at] = replace(kept[at], weights=weights) if weights or at else Given(kept[at].structure)

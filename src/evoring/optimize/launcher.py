@@ -37,9 +37,10 @@ from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.model.vitals import ALL_FAIL
-from evoring.optimize import giving, inputs, outcome, randomness, sameness, shipping
+from evoring.optimize import giving, inputs, opening, outcome, randomness, sameness, shipping
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried, aims_of
 from evoring.peer.orders import Evaluated, Failed
+from evoring.results import gathered
 from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
 
@@ -167,20 +168,25 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
     share = max(1, request.workers // run.peers)
     # Someone is waiting, so it has no patience with peers that refuse.
     plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0, is_local=True)
-    supervisor = Supervisor(plan, _note_of_peers, _ignore)
+    supervisor = Supervisor(request.listening.applied_to(plan), _note_of_peers, _ignore)
+    gathered.outdate(folder)
     with _showing_failures(folder, peers) as raise_a_clash, supervisor.running():
-        ring = LocalRing(folder, run, supervisor, _note)
+        ring = LocalRing(folder, run, supervisor, _note, request.listening)
         while True:
             try:
                 ring.follow(stop, _Follower().show, raise_a_clash)
-                return
+                break
             except NoRoom:
                 _double_the_room(ring, run)
+        if gathered.is_needed(folder):
+            with ring.connect(gathered.PATIENCE_S) as client:
+                gathered.gather(client, folder, _note)
 
 
 def _has_finished(folder: RingFolder, run: Run, request: Request) -> bool:
     told = resume.told(folder)
-    return bool(told and told.stop == request.search.stop and FinishedRing.open(run, folder))
+    has_same_rules = told and told.stop == request.search.stop
+    return bool(has_same_rules and (gathered.is_whole(folder) or FinishedRing.open(run, folder)))
 
 
 def _double_the_room(ring: LocalRing, run: Run) -> None:
@@ -236,7 +242,7 @@ def _created(folder: RingFolder, request: Request, reason: str) -> Run:
     elif not (request.is_named or request.earlier) and (other := sameness.last_relative(folder, request)):
         _note(f"{other}. Beginning anew in {folder.path}{_VERSION_ADVICE}")
     run = with_snapshot(create_run(request.search, request.peers or 1, request.identity))
-    write_run(run, folder.run_file)
+    write_run(run := opening.with_shipment(folder, run, request, _note), folder.run_file)
     return run
 
 
@@ -272,7 +278,7 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
     (folder.path / outcome.DOUBT).unlink(missing_ok=True)
     if request.peers not in (None, run.peers):
         _note(f"the ring in {folder.path} keeps its number of peers, {run.peers}; they share the workers")
-    if run != saved:
+    if (run := opening.with_shipment(folder, run, request, _note)) != saved:
         write_run(run, folder.run_file, update=True)
     return run
 

@@ -23,11 +23,11 @@ from evoring.model.search import Run, configured
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
-from evoring.results.collect import from_disks
+from evoring.results import gathered
+from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of
-from evoring.results.held import candidates_of, with_held_records
-from evoring.results.history import COLUMNS, history_of_disks, trait_cells
-from evoring.results.seal.folders import Folders
+from evoring.results.held import with_held_records
+from evoring.results.history import COLUMNS, trait_cells
 from evoring.results.violations import nothing_feasible
 from evoring.system.bundles.unread import loaded, without_bundle
 
@@ -75,7 +75,7 @@ class SearchResult:
     def history(self) -> "pandas.DataFrame":
         """A row for every evaluation but the checks, in the order in which they began. It warns of missing rows."""
         folder = RingFolder(self.dir)
-        history = history_of_disks(folder.load_run(), folder.all_data())
+        history = gathered.history_in(folder.load_run(), folder)
         rows = (
             {name: getattr(row, name) for name in PLAIN_COLUMNS}
             | {"violation": None if row.fitness is None else row.violation}
@@ -169,7 +169,7 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     if raw.reevaluated:
         winner = raw.reevaluated[0]
         best = next(each for each in top if each.id == winner.id)
-        whole = best if best is top[0] else next(candidates_of(folder.all_data(), [(best.id, best.fitness)])) or best
+        whole = best if best is top[0] else next(gathered.candidates_in(folder, [(best.id, best.fitness)])) or best
         best = msgspec.structs.replace(best, fitness=winner.mean, weights=whole.weights, files=whole.files)
     elif folder.load_run().problem.noisy:
         warnings.warn(
@@ -189,27 +189,28 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = folder.all_data()
-    collected = from_disks(run, disks, top=1)
+    with gathered.source_of(run, folder) as source:
+        collected = from_seal(run, source, top=1)
     run = configured(run, collected.settings)
     ranked, notes, *_ = with_held_records(completed(collected, run, folder), run, disks) if whole else collected
-    for note in notes:
+    for note in notes if whole or not folder.contacts().peers else ():
         warnings.warn(note, stacklevel=2)
     if not ranked:
-        reason = nothing_feasible(history_of_disks(run, disks))
+        reason = nothing_feasible(gathered.history_in(run, folder))
         raise NotFound(f"in {dir}, {reason}" if reason else f"no evaluation has succeeded in {dir}")
     evaluations, failures = counts(folder)
     reevaluated = saved.leaders if (saved := saved_ranking(folder, evaluations)) else []
     names, top = tuple(run.problem.objectives), ranked[: run.archive.size]
-    front = _elites(run, disks, "front") if len(names) > 1 else []
-    cells = _elites(run, disks, "niches") if run.problem.niches else []
+    front = _elites(run, folder, "front") if len(names) > 1 else []
+    cells = _elites(run, folder, "niches") if run.problem.niches else []
     niches = {each.niche: each for each in sorted(cells, key=lambda each: each.niche)}
     return SearchResult(
         top[0], evaluations, failures, dir, top, reevaluated, front=front, niches=niches, objectives=names
     )
 
 
-def _elites(run: Run, disks: list[Path], kind: Kind) -> list[Candidate]:
-    with Folders(run, disks) as source:
+def _elites(run: Run, folder: RingFolder, kind: Kind) -> list[Candidate]:
+    with gathered.source_of(run, folder) as source:
         found = elites_of(run, source, kind)
     for doubt in doubts_about(found):
         warnings.warn(doubt, stacklevel=3)
@@ -226,7 +227,7 @@ def counts(folder: RingFolder) -> tuple[int, int]:
     """Of evaluations and failures."""
     if not any((data / DATABASE).is_file() for data in folder.all_data()):
         return 0, 0
-    with Folders(folder.load_run(), folder.all_data()) as source:
+    with gathered.source_of(folder.load_run(), folder) as source:
         return source.seal.progress.totals.evaluations, source.seal.progress.totals.failures
 
 

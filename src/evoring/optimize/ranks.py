@@ -8,9 +8,9 @@ from evoring.model.candidate import Candidate, structure_id
 from evoring.model.history import History
 from evoring.model.record import shown
 from evoring.model.search import Run
+from evoring.results import gathered
 from evoring.results.collect import Collected
 from evoring.results.fork import given
-from evoring.results.history import history_of_disks
 
 
 def completed(collected: Collected, run: Run, folder: RingFolder) -> Collected:
@@ -24,7 +24,7 @@ def completed(collected: Collected, run: Run, folder: RingFolder) -> Collected:
 
     listed = {each.id: each for each in collected.candidates}
     last_exact = rank(collected.candidates[:exact_to][-1])
-    history, others = history_of_disks(run, folder.all_data()), dict[str, Candidate]()
+    history, others = gathered.history_in(run, folder), dict[str, Candidate]()
     for each in _results(history, folder):
         if each.id not in listed and rank(each) < last_exact:
             others.setdefault(each.id, each)

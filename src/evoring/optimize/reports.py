@@ -4,6 +4,7 @@ from typing import Any
 
 import msgspec
 
+from evoring.launch.hosting import CLOSED, Listening
 from evoring.model.candidate import Metrics
 from evoring.model.record import Traits
 from evoring.model.search import ProblemSettings, Search
@@ -49,6 +50,8 @@ class Request(msgspec.Struct, frozen=True):
     points: list[Any] = []
     earlier: Earlier | None = None
     trial: Trial | None = None  # instead of the search
+    listening: Listening = CLOSED
+    shipment: dict[str, str] = {}  # the paths of the files that a snapshot needs beside the working folder's, by name
 
 
 class Opened(msgspec.Struct, frozen=True, tag=True):

@@ -26,7 +26,7 @@ from evoring.optimize import inputs, outcome
 from evoring.optimize.identities import run_in
 from evoring.optimize.reports import Request
 from evoring.peer.orders import Evaluated, Failed
-from evoring.results.history import history_of_disks
+from evoring.results import gathered
 from evoring.results.reevaluate import Evaluator, evaluators
 
 SAMPLES = 4
@@ -102,7 +102,7 @@ def in_words(changed: list[str]) -> str | None:
 
 def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:
     with suppress(InvalidInput):  # no peer has run
-        return list(itertools.islice(history_of_disks(run, folder.all_data()), ROWS_READ))
+        return list(itertools.islice(gathered.history_in(run, folder), ROWS_READ))
     return []
 
 

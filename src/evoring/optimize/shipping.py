@@ -1,8 +1,9 @@
 """Takes a function that a fork cannot run to new interpreters, even a closure or one defined in a notebook.
 
 It is serialised by cloudpickle, with the values that it names in the user's modules, which those interpreters import
-afresh. The bytes are never in a folder or a message: they are in an anonymous file that the launcher holds open, and
-that only this user's processes can reach.
+afresh. For this machine, the bytes are in an anonymous file that the launcher holds open, and that only this user's
+processes can reach. For machines that join they are a file of the snapshot, so they have the digest that the invitation
+pins before any worker sees them.
 """
 
 import functools
@@ -11,20 +12,26 @@ import linecache
 import marshal
 import os
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
 from types import CodeType
 from typing import Any, BinaryIO
 
 import cloudpickle
 import msgspec
 
-from evoring.evaluate import generators
+from evoring.evaluate import generators, workspace
+from evoring.evaluate.audit import is_installed
 from evoring.model.errors import InvalidInput
 from evoring.optimize.task import Task
 
 DESCRIPTOR = "EVORING_FUNCTION_DESCRIPTOR"  # of that file, in the environment of the launcher
 VARIABLE = "EVORING_FUNCTION"  # the path of that file, in the environment of a local ring
+FUNCTION, MODULES = ".evoring-function", ".evoring-modules"  # in a snapshot
+CANNOT_SHIP = "the function cannot be sent to other machines"
+PYTHON = "{}.{}".format(*sys.version_info)
 _CACHED = type(functools.cache(len))
 
 Settings = Mapping[tuple[str, str], object]  # by module and name
@@ -35,6 +42,7 @@ class _Header(msgspec.Struct):
 
     path: list[str]
     cells: dict[str, list[str]]  # source that is in no file, for tracebacks
+    python: str = PYTHON
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -52,7 +60,42 @@ def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> object:
 
 def pack(task: Task, settings: Settings, file: BinaryIO) -> None:
     cells = {name: entry[2] for name, entry in list(linecache.cache.items()) if len(entry) == 4 and entry[1] is None}
-    file.write(msgspec.json.encode(_Header(list(map(os.path.abspath, sys.path)), cells)) + b"\n")
+    _pack(_Header(list(map(os.path.abspath, sys.path)), cells), task, settings, file)
+
+
+def shipment(task: Task, settings: Settings) -> dict[str, str]:
+    """Packs the function for other machines. Gives what a snapshot of the working folder must add, as paths by name.
+
+    A notebook's cells stay here, as any of them may hold a password.
+    """
+    inside = (os.path.relpath(each or ".") for each in sys.path if _is_in_the_project(each))
+    try:
+        with (task.scratch / FUNCTION).open("wb") as file:
+            _pack(_Header([*inside, MODULES], {}), replace(task, has_joined=True), settings, file)
+    except Exception as error:  # any object may refuse, with any error
+        raise InvalidInput(f"{CANNOT_SHIP}: {error}. Make that object inside the function, or in a module") from None
+    return {FUNCTION: file.name, **dict(_modules_elsewhere())}
+
+
+def _is_in_the_project(path: str) -> bool:
+    return Path(path := os.path.abspath(path)).is_relative_to(os.getcwd()) and not is_installed(f"{path}/")
+
+
+def _modules_elsewhere() -> Iterator[tuple[str, str]]:
+    """The code of those that have been imported, and that are neither installed nor in the working folder."""
+    for name, module in list(sys.modules.items()):
+        spec = getattr(module, "__dict__", {}).get("__spec__")
+        if not (spec and spec.name == name and name.isidentifier()) or name in (*sys.stdlib_module_names, "__main__"):
+            continue
+        for place in spec.submodule_search_locations or [spec.origin] * spec.has_location:
+            if not (is_installed(f"{place}/") or _is_in_the_project(place)):
+                code = (each for each in Path(place).rglob("*") if each.suffix in (".py", ".so"))
+                for path in filter(Path.is_file, (Path(place), *code)):
+                    yield f"{MODULES}/{path.relative_to(Path(place).parent)}", str(path)
+
+
+def _pack(header: _Header, task: Task, settings: Settings, file: BinaryIO) -> None:
+    file.write(msgspec.json.encode(header) + b"\n")
     _Pickler(file).dump((task, {name: value for name, value in settings.items() if _can_pack(value)}))
     file.flush()
 
@@ -66,11 +109,15 @@ def _can_pack(value: object) -> bool:
 
 
 def unpack() -> Task:
+    if is_in_a_snapshot := bool(workspace.plan_in(os.environ.get(workspace.VARIABLE)).project):
+        os.environ[VARIABLE] = FUNCTION
     if VARIABLE not in os.environ:
         raise InvalidInput("this run's function is in the program that called minimize or maximize; run that again")
     with open(os.environ[VARIABLE], "rb") as file:
         header = msgspec.json.decode(file.readline(), type=_Header)
-        sys.path[:] = header.path
+        if header.python != PYTHON:
+            raise InvalidInput(f"the function needs Python {header.python}, not {PYTHON}; install evoring in that one")
+        sys.path[:] = [*map(os.path.abspath, header.path), *(sys.path if is_in_a_snapshot else ())]
         linecache.cache.update({name: (0, None, lines, name) for name, lines in header.cells.items()})
         task: Task
         task, settings = cloudpickle.load(file)

@@ -18,7 +18,7 @@ from evoring.optimize import outcome
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.identities import Identities
 from evoring.optimize.reports import Earlier
-from evoring.results.history import history_of_disks
+from evoring.results import gathered
 
 
 def points_in(encoding: Encoding, points: Iterable[Any], budget: int | None) -> list[Structure]:
@@ -64,7 +64,7 @@ def earlier_search(
     elites = {each.id: each for each in (*stored.front, *stored.niches.values())}
     results: dict[str, tuple[float, Structure, Metrics, Traits]] = {}
     rows: Iterable[Candidate | Evaluation] = itertools.chain(
-        stored.top, elites.values(), history_of_disks(run, folder.all_data())
+        stored.top, elites.values(), gathered.history_in(run, folder)
     )
     for row in rows:
         if row.fitness is not None and row.id not in results:

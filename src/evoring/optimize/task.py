@@ -18,6 +18,7 @@ class Task:
     scratch: Path  # private, and gone after the call
     flush: Callable[[], None] = field(default=lambda: None)  # after each evaluation
     generators: list[Any] = field(default_factory=list)
+    has_joined: bool = False  # it runs on a machine that has joined, which has no `scratch`
     # All forks share these, so that an evaluator goes on where the last one left off.
     children: mmap.mmap | None = None  # how many each slot has bred
     drawn_from: mmap.mmap | None = None  # whether the function moves each of the generators

@@ -59,6 +59,7 @@ def of_peer(node: Node) -> views.ThisPeer:
         sent_bytes=dict(ctx.rpc.sent_bytes),
         sent_messages=ctx.rpc.sent_messages,
         time=ctx.wall_clock(),
+        address=ctx.members.mine.address,
     )
 
 

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.contents import some_of
 from evoring.evaluate.names import HIDDEN
+from evoring.evaluate.packages import requirements_of
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.protocol import DATA, OUTPUT, SCRATCH, UNSURE, Hash, Hashed
 from evoring.evaluate.workspace import WRITTEN, Workspace
@@ -150,7 +151,8 @@ def run_trial(run: Run, count: int, seed: int, show: Callable[[Attempt], None]) 
 
 
 def reference_from(hashed: Hashed) -> Reference:
-    return Reference((hashed.hash,), files=hashed.files, sources=hashed.sources, packages=hashed.packages)
+    packages, pins = hashed.packages, requirements_of(hashed.packages)
+    return Reference((hashed.hash,), files=hashed.files, sources=hashed.sources, packages=packages, requirements=pins)
 
 
 def undeclared_files(run: Run) -> list[str]:
@@ -170,7 +172,7 @@ def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
         "holds": files,
         "pins": [*problem.inputs, *problem.environment],
         "leaves out": list(run.project.left_out),
-        "was tried with": [" ".join(each) for each in run.reference.packages.items()],
+        "was tried with": [" ".join(each).strip() for each in run.reference.packages.items()],
     }
     yield f"Snapshot {run.snapshot} {'; '.join(f'{verb} {some_of(each)}' for verb, each in parts.items() if each)}."
     read = [*undeclared_files(run), *run.reference.sources]

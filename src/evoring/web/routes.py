@@ -21,7 +21,7 @@ from evoring.model.record import REF_BYTES, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.format import CHUNK_BYTES
-from evoring.web import dashboard, late, limits
+from evoring.web import dashboard, late, limits, project
 from evoring.web.answers import Refused, answer, as_json
 from evoring.web.budget import Budget
 from evoring.web.bundles import send_weights
@@ -88,6 +88,7 @@ class Routes:
             "/v1/peers/*/records": {"POST": self._holdings},
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
+            "/v1/project": {"POST": self._project},
             "/v1/ticket": {"POST": self._ticket},
             "/v1/start": {"POST": self._start},
             "/v1/stop": {"POST": self._stop},
@@ -158,6 +159,12 @@ class Routes:
         self._budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
         async with self._downloads.of(lambda: self._api.full_page(after, partial)) as page:
             return await send(request, as_json(page))
+
+    async def _project(self, request: web.BaseRequest) -> web.StreamResponse:
+        wanted = await _read_json(request, project.Wanted)
+        async with self._downloads.of(lambda: asyncio.to_thread(project.read_part, self._run, wanted)) as part:
+            self._budget.charge(limits.LOOKUP_PRICE_S + len(part) * limits.BYTE_PRICE_S)
+            return await send(request, answer(part, "application/octet-stream"))
 
     async def _get(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(await self._look_up(self._api.get, request))

@@ -1,0 +1,65 @@
+"""Names the packages that a problem imports as pip knows them, and finds those that a machine has to install."""
+
+import functools
+import importlib
+import os
+import shlex
+import subprocess
+import sys
+from collections.abc import Mapping
+from contextlib import suppress
+from importlib import metadata
+
+import msgspec
+
+from evoring.evaluate.fingerprints import versions
+from evoring.model.errors import InvalidInput
+from evoring.model.search import Run
+
+_distributions = functools.cache(metadata.packages_distributions)  # it reads the list of every installed file
+
+
+def requirements_of(packages: Mapping[str, str]) -> dict[str, str]:
+    """By module, for those that pip has installed."""
+    return {name: f"{each.name}=={each.version}" for name in packages if (each := _distribution(name))}
+
+
+def require_packages(run: Run) -> None:
+    """Raises InvalidInput, with the command that would mend it, unless this machine has the run's versions."""
+    own = {os.path.basename(name.removesuffix("/__init__.py")) for name in run.project.files if name.endswith(".py")}
+    pins, packages = run.reference.requirements, run.reference.packages
+    wanted = {name: each for name, each in packages.items() if own.isdisjoint((name, f"{name}.py"))}
+    found, faults = _versions_here(list(wanted)) if wanted else {}, {}
+    for name, version in wanted.items():
+        here = found.get(name)
+        if not version and name in pins:
+            version = pins[name].partition("==")[2]
+            here = each.version if here is not None and (each := _distribution(name)) else here
+        if here != version:
+            pin = pins.get(name) or f"{name}=={version}".removesuffix("==")
+            faults[pin] = f"lacks {name} {version}".strip() if here is None else f"has {name} {here}, not {version}"
+    if faults:
+        command = shlex.join([sys.executable, "-m", "pip", "install", *faults])
+        raise InvalidInput(f"this machine {'; it '.join(faults.values())}. To get the run's packages: {command}")
+
+
+def _distribution(module: str) -> metadata.Distribution | None:
+    with suppress(metadata.PackageNotFoundError):
+        return metadata.distribution(module)
+    return next(map(metadata.distribution, _distributions().get(module, ())), None)
+
+
+def _versions_here(names: list[str]) -> dict[str, str]:
+    """In another process, since a launcher lives for weeks and should stay small."""
+    done = subprocess.run([sys.executable, "-P", "-m", __name__, *names], stdin=subprocess.DEVNULL, capture_output=True)
+    if done.returncode:
+        raise InvalidInput(f"importing {', '.join(names)} ends Python here, with status {done.returncode}")
+    return msgspec.json.decode(done.stdout.split(b"\0")[-2], type=dict[str, str])
+
+
+if __name__ == "__main__":
+    asked, sys.argv[1:] = sys.argv[1:], []
+    for module in asked:
+        with suppress(Exception):
+            importlib.import_module(module)
+    os.write(1, b"\0" + msgspec.json.encode(versions()) + b"\0")

@@ -1,0 +1,57 @@
+"""Brings the run's snapshot to this machine from any members, none of which is trusted.
+
+`snapshot.store` keeps a file only if it has the digest that the invitation gives it, or that an update does which the
+operator has signed. Names come from those two alone, and nothing that is fetched is an archive.
+"""
+
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from evoring.client import Client
+from evoring.evaluate import snapshot, updates
+from evoring.model.errors import EvoringError, NotFound, Unsure
+from evoring.model.search import Run
+from evoring.web.link import Request
+from evoring.web.project import PART_BYTES, Wanted, key_of
+
+
+def fetch_project(run: Run, addresses: Sequence[str], only_news: bool = False) -> None:
+    """Completes the latest snapshot in `run.folder`. The first address is asked which that is. Raises Unsure."""
+    with ExitStack() as held:
+        draft = Path(held.enter_context(tempfile.TemporaryDirectory(prefix=".evoring-")), "download")
+        members = [held.enter_context(_Member(run, address)) for address in addresses]
+
+        def downloads(of: str, name: str) -> Iterator[Path]:
+            reason = "none answers"
+            for member in list(members):
+                try:
+                    yield member.download(of, name, draft)
+                    reason = f"the copy at {member.address} is not the run's"
+                except EvoringError as error:
+                    reason = str(error)
+                members.append(members.pop(0))
+            raise Unsure(f"no member has sent the project's {name}: {reason}")
+
+        def store(wanted: Run) -> None:
+            snapshot.store(wanted, Path(run.folder), partial(downloads, wanted.snapshot))
+
+        if members and run.operator:
+            with suppress(NotFound):
+                updates.accept(run, members[0].download("", "", draft).read_bytes(), store)
+        if not only_news:
+            store(updates.latest(run))
+
+
+class _Member(Client):
+    def download(self, of: str, name: str, path: Path) -> Path:
+        with path.open("wb") as file:
+            while file.tell() <= snapshot.MOST_BYTES:
+                wanted = msgspec.json.encode(Wanted(key_of(self.run), of, name, file.tell()))
+                if file.write(self._call(Request("POST", "/v1/project", wanted))) < PART_BYTES:
+                    return path
+        raise Unsure(f"{self.address} sends more than a snapshot can hold")

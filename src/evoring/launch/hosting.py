@@ -1,0 +1,140 @@
+"""Opens the ring of `evoring run` or `minimize` to other machines, and is its operator as far as they need one.
+
+Somebody waits for such a ring's result, and may not be watching. So once the peers here have done their part, members
+that are down get `ABSENT_S` to come back, and are then given up. Until then nobody is, as a laptop may just be offline.
+"""
+
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+
+from evoring.client import Client
+from evoring.host.folder import id_in
+from evoring.launch.addresses import check_ports, own_address
+from evoring.launch.folder import RingFolder
+from evoring.launch.invitation import contacts_in, contacts_of, for_joiners, merged, write_invitation
+from evoring.launch.share import spell_ids
+from evoring.launch.supervisor import Plan, Supervisor
+from evoring.model.errors import Conflict, InvalidInput, Unsure
+from evoring.model.files import is_invitation
+from evoring.model.search import Contacts
+from evoring.model.views import Status
+from evoring.web.link import Endpoint
+
+ABSENT_S = 60.0
+JOINING = "--dir DIR --host ITS_ADDRESS"
+LOOK_S = 5.0
+MOST_PORT = 65535
+
+
+class Listening(msgspec.Struct, frozen=True):
+    host: str = "127.0.0.1"
+    port: int = 0
+    http_port: int = 0
+    is_open: bool = False
+    invitation: str = ""  # empty: in the ring's folder
+
+    @classmethod
+    def of(cls, listen: str | None, invitation: str | Path | None, port: int, http_port: int) -> "Listening":
+        """Raises InvalidInput."""
+        if listen is None:
+            if invitation:
+                raise InvalidInput("an invitation needs `listen`, the HOST:PORT at which other machines reach this one")
+            return cls(port=port, http_port=http_port)
+        if port:
+            raise InvalidInput("`listen` has the port, so leave out `port`")
+        path = os.path.abspath(os.path.expanduser(invitation)) if invitation else ""
+        if os.path.lexists(path) and not is_invitation(Path(path)):
+            raise InvalidInput(f"{invitation} exists, and is no invitation; choose another name")
+        if path and not os.access(os.path.dirname(path), os.W_OK):
+            raise InvalidInput(f"cannot write {invitation}, as its folder is missing or read-only")
+        where = Endpoint.parse(listen)
+        try:  # `parse` takes a wildcard for loopback
+            host = own_address(listen.rpartition(":")[0].strip("[]"), "listen's host")
+        except OSError as error:
+            raise InvalidInput(str(error)) from None
+        return cls(host, where.port, http_port, True, path)
+
+    def refuse_if_cut_off(self, folder: RingFolder) -> None:
+        if (elsewhere := folder.contacts().peers) and not self.is_open:
+            raise InvalidInput(
+                f"the ring in {folder.path} has members on other machines, such as {elsewhere[0]}, so give `listen` "
+                "again. Those that have gone for good are given up at the finish"
+            )
+
+    def applied_to(self, plan: Plan) -> Plan:
+        """It stops any peers that a killed launcher has left at another host. Raises InvalidInput."""
+        self.refuse_if_cut_off(folder := plan.folder)
+        if self.is_open:
+            plan = replace(plan, peers=plan.peers or [0])  # all have left, and one joins again
+            for_joiners(folder.load_run())
+        check_ports(self.port, self.http_port, len(plan.peers))
+        if max(self.port, self.http_port) + len(plan.peers) - 1 > MOST_PORT:
+            raise InvalidInput(f"the ports of {len(plan.peers)} peers count up, and would pass {MOST_PORT}")
+        if folder.any_running() and {Endpoint.parse(each).host for each in contacts_in(folder).peers} != {self.host}:
+            with Supervisor(plan, lambda _: None, lambda _: None).running():
+                pass
+        return replace(plan, host=self.host, port=self.port, http_port=self.http_port, is_local=not self.is_open)
+
+
+CLOSED = Listening()
+
+
+class Hosting:
+    def __init__(self, folder: RingFolder, listening: Listening, report: Callable[[str], None]) -> None:
+        self._folder, self._report = folder, report
+        self._invitation = Path(listening.invitation or folder.path / "invitation.toml")
+        self._written: Contacts | None = None
+        self._epoch, self._look_at = 0, 0.0
+        self._absent_since: dict[int, float] = {}
+
+    def look(self, client: Client, status: Status) -> None:
+        """Raises Unsure."""
+        ours = set(map(id_in, self._folder.all_data()))
+        if status.epoch != self._epoch or time.monotonic() >= self._look_at:
+            members = client.ring(member=True).members
+            self._folder.note_contacts(others := contacts_of(each for each in members if each.id not in ours))
+            self._invite(merged(contacts_in(self._folder), others))
+            is_known = all(each.http for each in members if each.up)
+            self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known
+        is_at_the_finish = status.stop_reason or status.state == "finished" or ours.isdisjoint(status.not_done)
+        self._wait_for(client, [each for each in status.absent if is_at_the_finish and each not in ours], status)
+
+    def _invite(self, contacts: Contacts) -> None:
+        if (before := self._written) != contacts:
+            self._written, path = contacts, self._invitation
+            try:
+                write_invitation(self._folder.load_run(), contacts, path)
+            except InvalidInput as error:
+                self._report(str(error))
+            else:
+                if not before:
+                    self._report(f"copy {path} to each machine, and run: evoring join {path.name} {JOINING}")
+
+    def _wait_for(self, client: Client, absent: list[int], status: Status) -> None:
+        now = time.monotonic()
+        if set(absent) - self._absent_since.keys():
+            self._report(f"waiting up to {ABSENT_S:g} s for the members that are down: {spell_ids(absent)}")
+        self._absent_since = {each: self._absent_since.get(each, now) for each in absent}
+        if absent != status.absent or now - max(self._absent_since.values(), default=now) < ABSENT_S:
+            return None
+        with suppress(Conflict):  # one of them answers after all
+            if status.margin >= 0:
+                with suppress(Unsure):  # those that do not vote yet may be most of the ring
+                    client.retire(*absent)
+                    return self._tell(absent, 0)
+            if (recovery := client.recover(confirm=True)).given_up:
+                self._tell(recovery.given_up, recovery.lost.leaders)
+        return None
+
+    def _tell(self, given_up: list[int], leaders: int) -> None:
+        self._absent_since = {each: time.monotonic() for each in given_up}
+        self._report(
+            f"gave up the members that stayed down: {spell_ids(given_up)}. Results that only they hold are missing"
+            + f", among them {leaders:,} of the leaders" * bool(leaders)
+        )

@@ -1,0 +1,58 @@
+"""An invitation is a run file with the addresses of some members. So it pins the code as every run file does."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_run, write_run
+from evoring.model.search import Contacts, Run
+from evoring.model.views import Member
+
+MOST_CONTACTS = 16
+
+
+def write_invitation(run: Run, contacts: Contacts, path: Path) -> None:
+    write_run(replace(for_joiners(run), copied_from=(), contacts=contacts), path)
+
+
+def for_joiners(run: Run) -> Run:
+    """Raises InvalidInput if no machine could join with it."""
+    if not run.secret:
+        raise InvalidInput("a client's file cannot invite; give the run file that has the `secret`, or a peer's --dir")
+    if run.problem.has_project and not run.snapshot:
+        raise InvalidInput("this run has no snapshot of its project to send; `evoring fork` makes one that has")
+    if run.problem.is_a_call and not run.problem.directory:
+        if not (run.project.files and (shipped := RingFolder(Path(run.folder)).shipped).exists()):
+            raise InvalidInput('this search has not shipped its function; call it again with listen="HOST:PORT"')
+        return load_run(shipped)
+    return run
+
+
+def contacts_of(members: Iterable[Member]) -> Contacts:
+    """Those that are up come first."""
+    ranked = sorted(members, key=lambda each: not each.up)
+    peers, http = (each.address for each in ranked), (each.http for each in ranked)
+    return Contacts(_spread(filter(None, peers)), _spread(filter(None, http)))
+
+
+def contacts_in(folder: RingFolder) -> Contacts:
+    """Of the folder's own peers."""
+    return merged(
+        *(Contacts((each.listen,), (each.http,)) for each in folder.all_whereabouts().values() if not each.left)
+    )
+
+
+def merged(*lists: Contacts) -> Contacts:
+    peers, http = (each for one in lists for each in one.peers), (each for one in lists for each in one.http)
+    return Contacts(_spread(peers), _spread(http))
+
+
+def _spread(addresses: Iterable[str]) -> tuple[str, ...]:
+    """Every host gets a place before any gets a second."""
+    listed, first = list(addresses), dict[str, str]()
+    for address in listed:
+        first.setdefault(address.rpartition(":")[0], address)
+    return tuple(dict.fromkeys([*first.values(), *listed]))[:MOST_CONTACTS]

@@ -1,0 +1,106 @@
+"""Makes the run that other machines get of a search by `minimize`. It runs in the launcher.
+
+The caller's evaluators stay forks in its own folder. The others work in a snapshot of that folder, which also holds the
+function. Both runs name that snapshot, and so belong to one ring. Later calls keep it, so invitations stay good.
+"""
+
+import os
+import random
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from evoring.evaluate import snapshot
+from evoring.evaluate.contents import some_of
+from evoring.evaluate.spawn import FORK_SERVER
+from evoring.host.network.terms import differences, terms_of
+from evoring.launch.folder import RingFolder
+from evoring.model.candidate import structure_id
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_run, with_directory, write_run
+from evoring.model.search import Run
+from evoring.optimize import sameness
+from evoring.optimize.encoding import Encoding, space_of
+from evoring.optimize.reports import Request
+from evoring.optimize.shipping import CANNOT_SHIP, FUNCTION, MODULES
+from evoring.peer.orders import Evaluated, Failed, Output
+from evoring.results.reevaluate import evaluators
+from evoring.results.reference import with_reference
+from evoring.results.trial import undeclared_files
+
+
+def with_shipment(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:
+    """`run` has the request's settings, and the digests of its inputs. Raises InvalidInput."""
+    if not (shipped := _kept(folder, run)):
+        if not request.listening.is_open:
+            return run
+        try:
+            shipped = _ship(folder, run, request, note)
+        except InvalidInput as error:
+            raise InvalidInput(f"{CANNOT_SHIP}: {error}".replace("]` under [problem]", "]` to the call")) from None
+    return replace(run, snapshot=shipped.snapshot, project=shipped.project, folder=os.path.abspath(folder.path))
+
+
+def _kept(folder: RingFolder, run: Run) -> Run | None:
+    if not folder.shipped.exists():
+        return None
+    ours = replace(run, snapshot=(shipped := load_run(folder.shipped)).snapshot)
+    is_alike = terms_of(ours) == terms_of(shipped)
+    if folder.contacts().peers:
+        if is_alike:
+            return shipped
+        change = differences(ours, terms_of(shipped))
+        raise InvalidInput(f"other machines have joined this search, and {change}. Undo that, or use start_from")
+    lists = [(each.problem.ignore, each.problem.outputs, each.problem.noisy) for each in (ours, shipped)]
+    with suppress(InvalidInput):  # its copy is damaged
+        if is_alike and lists[0] == lists[1] and snapshot.store(shipped, folder.path):
+            return shipped
+    folder.shipped.unlink()
+    return None
+
+
+def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:
+    added = {name: Path(path) for name, path in request.shipment.items()}
+    shipped = snapshot.with_snapshot(with_directory(run, os.getcwd()), added)
+    with _in_new_processes():
+        shipped = with_reference(shipped)
+    if reference := shipped.reference.record():
+        sample = reference.without_weights().structure, reference.fitness
+        if difference := sameness.other_scores(run, request, [sample]):
+            raise InvalidInput(f"its copy scores otherwise than it does in this program ({difference} in the copy)")
+    elif not (shipped.candidate_bytes or shipped.reference.seconds):
+        _refuse_if_only_the_copy_fails(run, shipped, Encoding(space_of(request.outline)))
+    snapshot.store(shipped, folder.path)
+    write_run(shipped, folder.shipped)
+    snapshot.remove_draft(shipped)
+    files = [
+        name.removeprefix(f"{MODULES}/") for name, each in shipped.project.files.items() if each and name != FUNCTION
+    ]
+    note(f"machines that join are sent {some_of(['the function', *files])}")
+    if outside := undeclared_files(shipped):
+        note(f"they are not sent {some_of(outside)}, which it reads. If scores depend on that, name it in `inputs`")
+    return shipped
+
+
+def _refuse_if_only_the_copy_fails(run: Run, shipped: Run, encoding: Encoding) -> None:
+    structure = encoding.decode([random.random() for _ in encoding.axes])
+
+    def outputs(of: Run) -> list[Output]:
+        with evaluators(of, 1) as evaluate:
+            return evaluate([(structure_id(structure), structure)])
+
+    with _in_new_processes():
+        (copy,) = outputs(shipped)
+    if isinstance(copy, Failed) and not copy.infeasible and isinstance(outputs(run)[0], Evaluated):
+        raise InvalidInput(f"it works in this program, but its copy fails with {copy.error}")
+
+
+@contextmanager
+def _in_new_processes() -> Iterator[None]:
+    held = {name: os.environ.pop(name) for name in [FORK_SERVER] if name in os.environ}
+    try:
+        yield
+    finally:
+        os.environ.update(held)

@@ -1,0 +1,40 @@
+"""Serves the stored copies of the run's snapshots to a machine that joins, which checks all that it gets.
+
+A project may hold private data, so the clients' token is not enough: a request must prove the peers' secret.
+"""
+
+import hmac
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.files import STORE
+from evoring.model.search import Run, stays_inside
+from evoring.web.access import proof
+
+PART_BYTES = 1024 * 1024  # a shorter part is a file's last
+
+
+class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    key: str
+    snapshot: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{16})?\Z")] = ""  # empty: the latest signed update
+    name: str = ""
+    offset: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 0
+
+
+def key_of(run: Run) -> str:
+    return proof(run.secret.encode(), "project")
+
+
+def read_part(run: Run, wanted: Wanted) -> bytes:
+    if not hmac.compare_digest(wanted.key.encode(), key_of(run).encode()):
+        raise InvalidInput("only the holder of an invitation may fetch the project")
+    name = f"{wanted.snapshot}/files/{wanted.name}" if wanted.snapshot else f"update-{run.run_id}.json"
+    for folder in filter(None, (run.folder, *run.copied_from)) if stays_inside(name) else ():
+        with suppress(OSError, UnicodeError), Path(folder, STORE, name).open("rb") as file:
+            return os.pread(file.fileno(), PART_BYTES, wanted.offset)
+    raise NotFound(f"this peer has no copy of {name[:200]!r}")
