@@ -52,6 +52,7 @@ def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeyp
         listing = ["git", "ls-tree", "-r", "--name-only", "HEAD:src"]
         committed = subprocess.check_output(listing, cwd=CHECKOUT, text=True).splitlines()
         assert committed and [name for name in committed if not (installed / name).is_file()] == []
+    assert os.access(venv / "share/evoring/deploy/spot.sh", os.X_OK)
     (metadata,) = installed.glob("evoring-*.dist-info/METADATA")
     for library in ("matplotlib", "onnx", "polars"):
         assert re.search(rf"^Requires-Dist: {library}\b.*extra == .pitch.$", metadata.read_text(), re.MULTILINE)

@@ -40,8 +40,8 @@ def invite(run_file: RunFile = None, /, *, out: Path, target: Target = ANY) -> N
     out
         Where to write the invitation. Its holder can be a peer, so keep it private. Only an invitation is replaced.
     """
-    run = for_joiners(target.load_run(run_file))
     with target.connect(run_file, USUAL_WAIT_S) as client:
+        run = for_joiners(client.run)
         contacts = merged(_known_to(client), contacts_of(client.ring().members))
     write_invitation(run, contacts, out)
     say(f"Wrote {out}. Keep it private. On each machine: evoring join {out.name} {JOINING}")

@@ -43,7 +43,7 @@ def is_torn(inputs: Fingerprints) -> bool:
 
 def versions() -> dict[str, str]:
     """Of the packages that this process has imported. An installed one that does not tell its own has an empty one."""
-    names = sys.modules.keys() - sys.stdlib_module_names - {"evoring", "msgspec"}
+    names = sys.modules.keys() - sys.stdlib_module_names - {"evoring", "msgspec", "typing_extensions"}
     modules = {name: getattr(sys.modules[name], "__dict__", {}) for name in sorted(names) if name.isidentifier()}
     return {
         name: str(each.get("__version__", ""))

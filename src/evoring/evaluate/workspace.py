@@ -93,7 +93,7 @@ def _lay_out(run: Run, root: Path) -> tuple[str, Digests]:
     project, entries = Path(run.problem.path_of(".")), run.project.files
     place = Path(*("up",) * (LEVELS + 2 - len(project.parts)), *project.parts[1:][-LEVELS - 1 :])
     template = root / private.TREE / place
-    for name in (".", *(name for name in entries if not entries[name])):
+    for name in {".", *(os.path.dirname(name) if entries[name] else name for name in entries)}:
         (template / name).mkdir(parents=True, exist_ok=True)
     room, linked = COPIED_BYTES, {}
     for size, name in sorted(((files / name).stat().st_size, name) for name in entries if entries[name]):

@@ -70,6 +70,7 @@ def main() -> None:
             else:
                 _open_and_search(request)
     except EvoringError as error:
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # the caller hangs up as soon as it has read this
         _send(Refusal(type(error).__name__, str(error).replace(*_NOISY_ADVICE)))
         sys.exit(1)
     except KeyboardInterrupt:

@@ -1,0 +1,85 @@
+"""Other machines join a search by `minimize`."""
+
+import json
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack, closing
+
+import pytest
+
+from evoring.client import Client
+from evoring.launch.addresses import reserve
+from tests.ring.harness import PATIENCE_S, Launchers, until
+
+HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1
+SCRIPT = """
+import json, sys, threading, time
+sys.path.append("../library")
+import evoring, helper
+helper.scale = 3
+{setup}
+
+def loss(p):
+    time.sleep(0.05)
+    return helper.scale * abs(p["x"] - float(open("peak").read())) + {term}
+
+search = evoring.minimize(loss, {{"x": evoring.Float(-9, 9)}}, workers=1, dir="ring", **json.loads(sys.argv[1]))
+history = search.history()
+print(json.dumps([search.evaluations, [each.id for each in search.top], list(history.id), list(history.peer)]))
+"""
+
+
+def command(folder, setup="", term="1", **options):
+    for name, text in {
+        "library/helper.py": "scale = 1",
+        "library/late.py": "one = 1",
+        "project/peak": "2",
+        "project/search.py": SCRIPT.format(setup=setup, term=term),
+    }.items():
+        (folder / name).parent.mkdir(exist_ok=True)
+        (folder / name).write_text(text)
+    return {"args": [sys.executable, "search.py", json.dumps(options)], "cwd": folder / "project", "text": True}
+
+
+def call(folder, **options):
+    return subprocess.run(**command(folder, **options), capture_output=True, timeout=PATIENCE_S)
+
+
+def test_a_resumed_search_is_joined_outlives_its_caller_and_returns_the_whole_result(tmp_path):
+    _, first, _, _ = json.loads(call(tmp_path, evaluations=10).stdout)
+    with ExitStack() as held:
+        launchers, port = held.enter_context(closing(Launchers(tmp_path))), reserve("127.0.0.1", 0, held)
+        opened = {"evaluations": 10**6, "listen": f"127.0.0.1:{port}", "invitation": "invitation"}
+        caller = held.enter_context(subprocess.Popen(**command(tmp_path, **opened)))
+        held.callback(caller.kill)
+        until((tmp_path / "project/invitation").exists, "the invitation")
+        (other := tmp_path / "far/away").mkdir(parents=True)
+        joiner = launchers("join", shutil.copy(tmp_path / "project/invitation", other), *HERE, dir=other / "ring")
+        until(lambda: joiner.ask("m0", Client.this_peer).voting, "the joiner to vote")
+        caller.kill()
+        until(lambda: joiner.ask("m0", Client.status).down == [0], "the caller to be missed")
+        joiner.await_evaluations("m0", joiner.ask("m0", Client.this_peer).evaluations + 5)
+        assert "give `listen` again" in call(tmp_path, evaluations=10**6).stderr
+
+        caller = held.enter_context(subprocess.Popen(**command(tmp_path, **opened), stdout=subprocess.PIPE))
+        held.callback(caller.kill)
+        until(lambda: joiner.ask("m0", Client.stop) is None, "the caller to be back")
+        count, top, ids, peers = json.loads(printed := caller.communicate(timeout=PATIENCE_S)[0])
+    assert len(ids) == count and set(peers) == {0, 1} and len(top) == min(len(set(ids)), 1000)
+    assert [ids.count(each) for each in first] == [1] * 10
+    assert call(tmp_path, evaluations=10**6).stdout == printed  # with the joiner gone
+
+
+@pytest.mark.parametrize(
+    ("setup", "term", "cause"),
+    [
+        ("lock = threading.Lock()", "lock.locked()", "_thread.lock"),
+        ("", '__import__("late").one', "No module named 'late'"),
+        ("sys.setrecursionlimit(5000)", "sys.getrecursionlimit()", "scores otherwise"),
+    ],
+)
+def test_a_function_that_cannot_be_shipped_is_refused_with_the_cause(tmp_path, setup, term, cause):
+    said = call(tmp_path, setup=setup, term=term, evaluations=5, listen="127.0.0.1:13999").stderr.splitlines()[-1]
+    assert "cannot be sent to other machines" in said and cause in said
+    assert not (tmp_path / "project/ring/run.toml").exists()
