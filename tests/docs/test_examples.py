@@ -57,6 +57,7 @@ def test_no_page_with_examples_is_left_out():
     assert {name for name in names if steps(name)} - {"docs/performance.md"} == {
         "README.md",
         "docs/inputs.md",
+        "docs/weights.md",
         *ALONE,
         *ON_A_CLUSTER,
     }
@@ -74,6 +75,27 @@ def test_the_page_on_inputs_updates_the_search_of_the_page_on_problems(tmp_path)
     (tmp_path / "search.toml").write_text(declared.replace("../data", "data") + "[stop]\nevaluations = 20\n")
     reader.shell("mkdir data images; evoring run search.toml --peers 1 --dir runs/hill; sed -i 's/0.1)/0.2)/' hill.py")
     assert "changes hill.py" in reader.follow("docs/inputs.md")
+
+
+AROUND_EVALUATE = """
+new_model, load = list, lambda path: path.read_text().split()
+save = lambda model, path: path.write_text(" ".join(model))
+train = lambda model, x: model.append("epoch") or 1 / len(model)
+
+class Training:
+    evaluate = evaluate
+    random = lambda self, rng: {"x": rng.random()}
+    breed = lambda self, parents, rng: {"x": rng.random()}
+"""
+
+
+def test_the_page_on_weights_trains_on_from_a_parents_folder(tmp_path):
+    (shown,) = steps("docs/weights.md")
+    (tmp_path / "training.py").write_text(shown.text + AROUND_EVALUATE)
+    search = 'problem.factory = "training:Training"\nislands = { count = 1, population = 2 }\nstop.evaluations = 40'
+    (tmp_path / "search.toml").write_text(search)
+    Reader(tmp_path, {}).shell("evoring run search.toml --peers 1 --dir run; evoring export --dir run --out out")
+    assert "epoch epoch" in (tmp_path / "out/1/files/model.pt").read_text()
 
 
 @pytest.mark.parametrize("page", ALONE)

@@ -383,7 +383,8 @@ async def test_a_losers_weights_never_leave_its_worker(tmp_path):
         loser, *others = await collect(pool, 3)
     assert [each.record.bundle.size for each in others] == [10**6, 10**6]
     assert (loser.fitness, loser.metrics, loser.kept) == ([0], {0: {"n": 0}}, {})
-    assert sum(path.stat().st_size for path in (tmp_path / "spool").iterdir()) < 2.01e6
+    files = {path.stat().st_ino: path.stat().st_size for path in tmp_path.rglob("*") if path.is_file()}
+    assert 2e6 < sum(files.values()) < 2.01e6
 
 
 @on_uvloop

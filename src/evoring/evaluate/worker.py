@@ -353,9 +353,8 @@ class Worker:
             origin = Origin(
                 body.origin.peer if body.origin else 0, self._inputs.begin(is_repeat=True), self._inputs.code
             )
-            found = problem.evaluate(
-                self._problem, claimed.id, body.structure, [*map(Parent, parents)], origin, self._settings
-            )
+            job = claimed.id, body.structure, [*map(Parent, parents)]
+            found = problem.sealed(*job, problem.score(self._problem, *job, self._settings), origin)
             inputs = self._inputs.fingerprints()
             self._trials.finish(keep=False)
             agrees = problem.reproduces(self._problem, claimed, found, self._tolerance, scale)
