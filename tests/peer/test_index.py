@@ -2,6 +2,7 @@
 
 import asyncio
 import heapq
+import itertools
 from types import SimpleNamespace
 
 import msgspec
@@ -68,6 +69,12 @@ def test_no_niche_is_lost_to_another_result_of_the_same_structure(placed, rng):
     assert one._ctx.elites.digest == other._ctx.elites.digest
     bests = {unpack(one.get(id).traits).niche: one.get(id).score for id in one._ctx.elites.niches}
     assert bests == {(cell,): label.score for label, cell in sorted(placed)}
+
+
+def test_ties_in_a_niche_do_not_depend_on_which_result_became_a_repeat_first():
+    cells = [pack(Traits(niche=(cell,))) for cell in (0, 1)]
+    found = [Label(0.0, bytes([byte]) * 16, 4096, Retention.LEADER, cell) for byte in (1, 2) for cell in cells]
+    assert len({index_of(order)._ctx.elites.digest for order in itertools.permutations(found)}) == 1
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ its own. A repeat can be an elite, and nothing else.
 
 import hashlib
 import struct
+import zlib
 from collections.abc import Sequence
 from typing import Literal
 
@@ -161,6 +162,8 @@ class Elites:
         others = [_ordered(value * sign) for value, sign in zip(traits.objectives[1:], self._signs[1:], strict=False)]
         for value in others:
             standing = standing << 64 | value
+        # Ties go first by what a result shares with its repeat, so becoming one changes no tie with a third.
+        standing = (standing << 8 * _KEY_BYTES | int.from_bytes(id[:_KEY_BYTES])) << 32 | zlib.crc32(packed[1:])
         standing = (standing << 1 | traits.is_repeat) << 8 * ID_BYTES | int.from_bytes(id)
         point = [standing, *[value >> self._shift for value in others]]
         for axis, step in self._steps if others else ():
