@@ -3,6 +3,7 @@ import random
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from evoring import Result
 from evoring.evaluate import spool
@@ -19,12 +20,17 @@ def write(folder, numbers):
     return records
 
 
-def test_the_spool_is_bounded_and_keeps_an_unbroken_tail(tmp_path, monkeypatch):
+@pytest.mark.parametrize("count", range(990, 1001))  # every place in a lap
+def test_the_spool_is_bounded_and_keeps_an_unbroken_tail(tmp_path, monkeypatch, count):
     monkeypatch.setattr(spool, "FILE_BYTES", 2000)
-    records = write(tmp_path, range(1000))
-    salvaged = Spool(tmp_path).salvage()
-    assert len(salvaged) > 10 and salvaged == records[-len(salvaged) :]
-    entry_bytes = spool._HEADER.size + len(msgspec.msgpack.encode(records[-1]))
+    records = write(tmp_path, range(count))
+    laps, lap_bytes = [[]], 0
+    for each in records:
+        if lap_bytes >= 2000:
+            laps, lap_bytes = [laps[-1], []], 0
+        laps[-1].append(each)
+        lap_bytes += (entry_bytes := spool._HEADER.size + len(msgspec.msgpack.encode(each)))
+    assert Spool(tmp_path).salvage() == laps[0] + laps[1]
     assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 2 * (2000 + entry_bytes)
 
 

@@ -14,7 +14,7 @@ from evoring.proving.faults import FullDisk, Partition, Pause, PowerLoss, Stop, 
 from evoring.proving.generate import generate
 from evoring.proving.sim import bundles
 from evoring.proving.sim.disk import Medium
-from evoring.proving.work_shapes import FIRST_BUNDLED_SEED
+from evoring.proving.work_shapes import FIRST_VARIED_SEED
 from evoring.proving.workload import Shape, submission
 from tests.peer.test_configure import follow
 from tests.peer.test_narrow_uplinks import narrow
@@ -42,7 +42,7 @@ async def obstacles(machine):
 
 
 def test_random_scenarios_with_bundles_pass():
-    drawn = (generate(FIRST_BUNDLED_SEED + each, 3, 5) for each in range(40))
+    drawn = (generate(FIRST_VARIED_SEED + each, 3, 5) for each in range(40))
     for scenario in [each for each in drawn if each.workload.bundle_bytes][:3]:
         assert watch(scenario).passed
 

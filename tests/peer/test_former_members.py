@@ -9,6 +9,7 @@ WAVES, EACH, STAYING = 4, 3, 7
 # These are bounded, or not keyed by peer.
 BOUNDED = {"KnownIds._older", "KnownIds._recent", "ProgressTable._former", "Stall._made"}
 BOUNDED |= {"RecentDifferences._by_base"}  # its keys begin with an epoch, which may equal an id
+BOUNDED |= {"Admission._gained", "Admission._lacking"}  # likewise with the step of a version
 SCENARIO = f"""
 warm_up = 5
 duration_s = {WAVES * 12 + 30}

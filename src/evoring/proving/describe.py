@@ -27,7 +27,6 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         archive_disk_mb=scenario.search.archive.disk_mb,
         direction=scenario.search.problem.direction,
         population=scenario.search.islands.population,
-        islands=scenario.search.islands.count,
         skew_s=skew_s,
         aged=scenario.ring.aged_archive_mb > 0,
         slots=ring.widths if isinstance(ring.evaluators, tuple) else ring.evaluators,

@@ -90,7 +90,6 @@ class Setup(Item, frozen=True, kw_only=True):
     bundle_bytes: int = 0  # of each simulated result, beside its weights
     signs: tuple[float, ...] = ()  # of the objectives, if there are several
     has_niches: bool = False
-    islands: int = 1  # of each peer
 
     def slots_of(self, peer: int) -> int:
         return self.slots[peer] if isinstance(self.slots, tuple) else self.slots
@@ -325,6 +324,16 @@ class GivenUp(Item, frozen=True):
     holders: tuple[int, ...]  # whose disks have had it whole for a while
 
 
+class Outdone(Item, frozen=True):
+    """A simulated peer's pooled island was full, and dropped this result or turned it away."""
+
+    time: float
+    peer: int
+    life: int
+    made: int  # the evaluations of that life so far
+    id: str
+
+
 class Copies(Item, frozen=True):
     """Soon after the loss of a zone: the entries on the disk of one peer that was up. A real peer locks its own."""
 
@@ -366,7 +375,7 @@ class BareLoop(Item, frozen=True):
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
     | Child | Evaluation | Unspooled
-    | Inherited | Call | Listing | Holdings | Unmatched | GivenUp | Copies | Usage | WrongMachine
+    | Inherited | Call | Listing | Holdings | Unmatched | GivenUp | Outdone | Copies | Usage | WrongMachine
     | BareLoop | ClockOffset
 )  # fmt: skip
 ItemT = TypeVar("ItemT", bound=Item)

@@ -16,7 +16,7 @@ WIDE_SHARE = 0.25
 LONG_SHARE = 0.25  # of the rings of up to LONG_RING peers; an idle ring costs as much to simulate as a busy one
 LONG_RING = 10
 CONTINUED_SHARE = 0.2
-FIRST_BUNDLED_SEED = 200_000_000  # lower ones are named in tests and records, and stay as they were
+FIRST_VARIED_SEED = 200_000_000  # lower ones are named in tests and records, and stay as they were
 BUNDLED_SHARE = 0.25
 FILL_COPIES = 8  # of each first member, which costs no time to make. They cross the link before the faults begin
 MOST_BUNDLE_BYTES = 20e6
@@ -42,7 +42,7 @@ def with_other_work(scenario: Scenario) -> Scenario:
 def with_bundles(scenario: Scenario, share: float = BUNDLED_SHARE) -> Scenario:
     """A peer's results then need from a small part of its link to most of it. As many entries fit as before."""
     rng, workload, search = Random(f"bundles/{scenario.seed}"), scenario.workload, scenario.search
-    if scenario.seed < FIRST_BUNDLED_SEED or rng.random() >= share:
+    if scenario.seed < FIRST_VARIED_SEED or rng.random() >= share:
         return scenario
     link_bytes = 1e6 * scenario.machines.bandwidth_mb_s * workload.cost_s / max(scenario.ring.widths)
     bundle_bytes = int(min(rng.choice((0.005, 0.02, 0.1)) * link_bytes, MOST_BUNDLE_BYTES))
@@ -112,7 +112,7 @@ def _needs_a_best(fault: faults.Fault) -> bool:
 def with_traits(scenario: Scenario, share: float = TRAITS_SHARE) -> Scenario:
     """Gives that share of scenarios several objectives, niches, constraints, or some of each."""
     rng = Random(f"traits/{scenario.seed}")
-    if rng.random() >= share:
+    if scenario.seed < FIRST_VARIED_SEED or rng.random() >= share:
         return scenario
     problem, workload = scenario.search.problem, scenario.workload
     has_front, has_niches = rng.choice(((1, 0), (1, 0), (1, 0), (0, 1), (0, 1), (1, 1), (0, 0)))

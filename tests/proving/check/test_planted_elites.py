@@ -1,6 +1,7 @@
 """The checker catches bugs in the front and the niches. Each scenario passes without its bug."""
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model import elites
 from evoring.model.record import Record, Traits
@@ -9,6 +10,7 @@ from evoring.peer.archive.editions import Editions, Shown
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.store import ArchiveStore, Label
+from evoring.peer.search.pooled import PooledIslands
 from evoring.peer.storage.archive import Retention
 from evoring.proving.faults import Kill, Partition
 from evoring.proving.scenario import Load, RingSettings, Scenario
@@ -29,7 +31,21 @@ SPLIT = Scenario(
     clients=Load(per_second=1, elites_per_second=2),
     faults=(Partition(at_s=2, for_s=12, victims=(0, 1, 2)), Kill(at_s=17, for_s=1, victims=(1,), disk="empty")),
 )
-bug = Bugs({"split": SPLIT})
+RETURN = replace(
+    SPLIT,
+    duration_s=12.0,
+    settle_s=1.0,
+    ring=RingSettings(peers=4),
+    search=replace(SPLIT.search, islands=IslandSettings(count=1, population=20)),
+    workload=Shape(cost_s=0.3, weights_bytes=40),
+    faults=(Kill(at_s=9, victims=(1,), disk="empty"),),
+)
+bug = Bugs({"split": SPLIT, "return": RETURN})
+
+
+@bug("P2", "return", "its islands lack it")
+def a_pooled_island_is_reported_but_not_loaded(patch):
+    patch.setattr(PooledIslands, "resume", lambda *_: None)
 
 
 @bug("elites", "split", "worse than at")

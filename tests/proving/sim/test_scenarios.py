@@ -18,6 +18,7 @@ from evoring.proving.history import Call, Evaluation, Event, Exit, Fault, Mark, 
 from evoring.proving.scenario import load, shipped_names
 from evoring.proving.sim import simulate
 from evoring.proving.sim.timeline import timeline
+from evoring.proving.work_shapes import FIRST_VARIED_SEED, with_traits
 from evoring.proving.zoned import with_zones
 
 NAMED = [name for name in shipped_names() if not name.startswith(("kestrel", "falcon", "half-drains"))]
@@ -255,6 +256,23 @@ def test_random_scenario_with_changes(seed):
 @pytest.mark.parametrize("seed", range(6))
 def test_random_scenario_with_zones(seed):
     passing(with_zones(generate(seed, 4, 9)))
+
+
+@pytest.mark.parametrize("seed", range(FIRST_VARIED_SEED, FIRST_VARIED_SEED + 4))
+def test_random_scenario_with_objectives_niches_or_constraints(seed):
+    passing(with_traits(generate(seed, 3, 6), share=1))
+
+
+def test_top_counts_no_live_peer_as_unreachable_while_evaluations_are_quick():
+    drawn, cost_s = generate(77420032, 1, 4), 0.008
+    work, stop = drawn.workload, drawn.search.stop
+    if stop.evaluations:
+        stop = replace(stop, evaluations=int(stop.evaluations / (cost_s / work.cost_s) / drawn.ring.evaluators))
+    quick = replace(
+        work, cost_s=cost_s, fill_cost_s=min(work.fill_cost_s, cost_s), weights_bytes=min(work.weights_bytes, 100)
+    )
+    ring, search = replace(drawn.ring, evaluators=1), replace(drawn.search, stop=stop)
+    passing(replace(drawn, ring=ring, workload=quick, search=search))
 
 
 @pytest.mark.parametrize("seed", [133001346, 135002202])

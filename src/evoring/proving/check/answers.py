@@ -66,8 +66,6 @@ def _order(facts: Facts) -> Iterator[Breach]:
 
 def _islands(facts: Facts) -> Iterator[Breach]:
     population = max(facts.values_of("islands.population", facts.setup.population))
-    if facts.setup.signs or facts.setup.has_niches:  # a peer then pools its islands into one
-        population *= max(facts.values_of("islands.count", facts.setup.islands))
     for call in facts.answered("islands"):
         for number, island in enumerate(call.islands):
             distinct = len({id for id, _ in island})

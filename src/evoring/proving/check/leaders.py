@@ -262,8 +262,13 @@ class Truth:
         lost = self.best_lost(call) if len(owed) > call.exact_to else -inf
         if facts.setup.bundle_bytes:  # no list is exact below a result whose bundle is still being copied
             latest = (each for each in facts.history.all(Evaluation) if call.begin - BUNDLE_S < each.end < call.end)
-            lost = max([lost, *(facts.score(each) for each in latest if each.fitness is not None)])
+            lost = max([lost, *(facts.score(each) for each in latest if self._was_on_its_way(each, call))])
         return min(sum(score > max(lost, self._old_floor) for score in owed), self.size)
+
+    def _was_on_its_way(self, result: Evaluation, call: Call) -> bool:
+        """At some moment that the list may show, it had waited for its copies for longer than a small one does."""
+        copied = (each.time for each in self._copied.get(result.id, ()) if each.fitness == result.fitness)
+        return min([call.end, *copied]) > max(result.end + NEWS_S, self.as_of(call))
 
     def _that_fit(self, call: Call, results: list[Evaluation], times: list[float]) -> list[float]:
         """The scores of the results that are owed, and had room in the ring as it was at each of these times."""

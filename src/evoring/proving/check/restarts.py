@@ -17,7 +17,7 @@ from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import SAVE_S, held, surely_held
-from evoring.proving.history import Call, Evaluation, Event, GivenUp, Unspooled
+from evoring.proving.history import Call, Evaluation, Event, GivenUp, Outdone, Unspooled
 
 FRESH_S = 15.0
 STATE_COPIES = 3
@@ -339,28 +339,32 @@ def _in_state_by(facts: Facts, process: Process, time: float) -> set[str]:
 
 def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     """Hold a report against the islands. An island only ever drops its worst member, so a result that the report
-    counts is either there or outdone by a whole population. With a front or niches, the fitness does not say which."""
-    if facts.setup.signs or facts.setup.has_niches:
-        return
+    counts is either there or outdone by a whole population. With a front or niches the fitness does not say which,
+    so the simulator records each. A drill has no such record, and is judged while the island has a free place."""
     reports = [report for report in process.events.get("restart", ()) if report.time < call.begin]
     if not reports or reports[-1] is not process.events["restart"][-1]:
         return
     members = {id[: facts.id_digits] for island in call.islands for id, _ in island}
-    given_up = {each.id[: facts.id_digits] for each in facts.history.all(GivenUp)}  # see `storage`
+    given_up = [each for each in facts.history.all(GivenUp) if each.peer == call.peer and each.time < call.end]
+    outdone = [each for each in facts.history.all(Outdone) if each.peer == call.peer and each.time < call.end]
+    kept = {int(life): int(count) for life, count in reports[-1].fields["lives"].items()}
+    dropped = {each.id[: facts.id_digits] for each in given_up}  # `storage` judges these
+    dropped |= {each.id[: facts.id_digits] for each in outdone if each.made <= kept.get(each.life, inf)}
     scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
     # A candidate that was given up as unreadable may have been one of those that outdid a result.
     told = (report for each in facts.machines.of_peer[process.peer] for report in each.events.get("restart", [])[-1:])
     rivals = int(min(facts.values_of("islands.population", facts.setup.population))) - sum(
         report.fields.get("unreadable", 0) for report in told
     )
-    rivals -= sum(each.peer == process.peer and each.time < call.end for each in facts.history.all(GivenUp))
+    rivals -= len(given_up)
     floor = inf if rivals < 1 else scores[rivals - 1] if len(scores) >= rivals else -inf
+    if facts.setup.signs or facts.setup.has_niches:
+        floor = -inf if outdone or len(scores) < rivals else inf
     for earlier in facts.machines.lives_of(process):
         for each in () if earlier is process else surely_held(reports[-1], earlier, facts.setup, facts.conditions):
             entered = each.kind in ("new", "fill") and facts.score(each) > floor
-            missing = (
-                entered and each.id not in members and each.id not in given_up and _worst_score(facts, each.id) > floor
-            )
+            is_due = entered and each.id not in dropped
+            missing = is_due and each.id not in members and _worst_score(facts, each.id) > floor
             if missing and not (may_be_torn(facts, each.peer, each.end) or _lost_to_migrants(facts, each, rivals)):
                 message = f"reported that it had kept {each.id}, from {facts.when(each.end)}, but its islands lack it"
                 yield facts.breach(call.end, process.peer, message)

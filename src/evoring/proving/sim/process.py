@@ -11,11 +11,13 @@ import msgspec
 from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.samples import Samples
 from evoring.model.errors import EvoringError
+from evoring.model.record import Record
 from evoring.peer.api import PeerApi
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
 from evoring.peer.ports import PeerStopped, Ports
+from evoring.peer.search.pooled import PooledIslands
 from evoring.proving import history
 from evoring.proving.sim.bundles import Bundles, holders_of
 from evoring.proving.sim.cpu import MEMBER_S, REQUEST_S, ROW_S, Thread
@@ -123,6 +125,17 @@ class Process:
                 self._place.record(history.GivenUp(stage.now(), self._place.id, str(fields["id"]), holders))
             if event == "boot" and self.peer and self.loop.thread:
                 self._charge_for(self.peer.node.ctx.members)
+            if event == "boot" and self.peer and isinstance(islands := self.peer.node.state.islands, PooledIslands):
+                islands.add = functools.partial(self._add_and_record, islands)  # type: ignore[method-assign]
+
+    def _add_and_record(self, islands: PooledIslands, island: int, record: Record, lineage: str | None = None) -> bool:
+        rivals, node = [record, *islands.records.values()], self.peer and self.peer.node
+        has_entered = PooledIslands.add(islands, island, record, lineage)
+        for each in rivals if len(islands.records) == islands.population else ():
+            if node and each.id not in islands:
+                who = self._place.id, node.ctx.session, node.state.made
+                self._place.record(history.Outdone(self._stage.now(), *who, each.id.hex()))
+        return has_entered
 
     def _charge_for(self, members: Members) -> None:
         """The work on this table grows with the ring, even where the messages that cause it do not."""
