@@ -58,10 +58,11 @@ WAIT_BYTES_PER_S = 150_000
 LONGEST_WAIT_S = 150.0
 DELTA_S = 1.0
 CURRENT_S = 1.5  # an older commit is made again before it is sent, even if nothing has changed
-UNCOMMITTED_S = 1.9  # if the last commit is still this old, the disk has failed or is slow, and is not waited for
 REPLY_S = 0.5
 PROMPT_S = 0.25
 RESULTS_S = 0.02  # those of a beat come within this time of it, and its round follows them
+AFTER_RESULTS_S = 0.002
+COMMIT_EVERY_S = 1.0
 COMMIT_WAIT_S = 0.5
 LAGGING_S = 6.0
 UNSAVED_S = 10.0
@@ -114,8 +115,8 @@ class Replicator:
         self._batches = self._saved_batches = 0
         self._saved_at = float("-inf")  # when the newest saved version was last the present one
         self._saved = asyncio.Event()
-        self._round_at = math.inf
-        self._rounds_commit: asyncio.Future[bool] | None = None
+        self._beat_at = math.inf  # the next, while this peer waits for it
+        self._committing: asyncio.Future[bool] | None = None
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
@@ -204,10 +205,10 @@ class Replicator:
     def changed(self) -> None:
         """Call when there are new results."""
         self._batches += 1
-        if now() > self._round_at - RESULTS_S:
+        if self._ctx.round_s != BEAT_S:
+            self._dirty.set()
+        elif now() > self._beat_at - RESULTS_S:
             self.hurry.set()
-        elif self._tried and now() - self._tried.time > self._ctx.round_s:
-            self._dirty.set()  # the last round had nothing to commit
 
     def commit(self) -> asyncio.Future[bool]:
         """Ends when the state as it is now is synced here, or could not be."""
@@ -267,24 +268,31 @@ class Replicator:
     async def run(self) -> None:
         self.is_running = True
         self._ctx.spawn(self._commit_for_ever())
-        self._round_at = now()
+        ctx, is_regular, next_round = self._ctx, False, 0.0
         while True:
-            next_round, self._round_at, every_s = self._round_at, math.inf, None
-            if now() > next_round - RESULTS_S:
-                self._ctx.set_round(every_s := BEAT_S if self._is_at_ease() else DELTA_S)
-                next_round = now() + every_s + 2 * RESULTS_S - (self._ctx.wall_clock() + 2 * RESULTS_S) % every_s
-            await self._send_round(every_s)
-            self._round_at = next_round
-            await self.hurry.wait(next_round + RESULTS_S - now())
+            if is_regular:
+                ctx.set_round(BEAT_S if self._is_at_ease() else DELTA_S)
+            if not (is_at_ease := ctx.round_s == BEAT_S):
+                next_round = now() + ctx.tick_in(DELTA_S)
+            elif is_regular:
+                next_round = now() + BEAT_S + 2 * RESULTS_S - (ctx.wall_clock() + 2 * RESULTS_S) % BEAT_S
+            await self._send_round(ctx.round_s if is_regular else None)
+            self._beat_at = next_round if is_at_ease else math.inf
+            is_hurried = await self.hurry.wait(next_round + (RESULTS_S if is_at_ease else AFTER_RESULTS_S) - now())
+            is_regular, self._beat_at = not is_hurried or now() > self._beat_at - RESULTS_S, math.inf
 
     def _is_at_ease(self) -> bool:
         ctx, holders = self._ctx, self._confirmed.keys()
         if self._sending or not holders or not holders <= self._prompt.keys() or self._last_room[1] <= 0:
             return False
-        if ctx.health.loss_s or ctx.health.is_crowded:
+        if ctx.health.loss_s or ctx.health.is_crowded or not self._has_a_sound_disk():
             return False
         is_light = self.committed is not None and not self.committed.manifest.head.bundles
         return is_light and len(ctx.config.zones) <= 1 and ctx.members.stays(ctx.me)
+
+    def _has_a_sound_disk(self) -> bool:
+        store, last = self._ctx.store, self._committed
+        return last is not None and now() - last.time < BEAT_S + REPLY_S and store.write_s < PROMPT_S
 
     async def flush(self) -> None:
         """Bring the disk and every holder up to the present. Neither waits for the other to recover."""
@@ -296,10 +304,14 @@ class Replicator:
         await commit
 
     async def _commit_for_ever(self) -> None:
-        me = self._ctx.me
+        me, due = self._ctx.me, 0.0
         while True:
             await self._dirty.wait(3600)
-            waiters, self._commit_waiters = self._commit_waiters, []
+            while not self._commit_waiters and now() < due - COMMIT_EVERY_S / 20:
+                await self._dirty.wait(due + AFTER_RESULTS_S - now())
+            due = now() + self._ctx.tick_in(COMMIT_EVERY_S, COMMIT_EVERY_S)
+            self._committing = asyncio.get_running_loop().create_future()
+            waiters, self._commit_waiters = [*self._commit_waiters, self._committing], []
             taken = self._take(self.holders())
             snapshot = taken.snapshot
             plan = self._snapshots.plan(me, snapshot.manifest)
@@ -312,6 +324,7 @@ class Replicator:
                 self._note_saved(taken)
                 if self._ctx.members.size == 1:
                     self.settled_claims = snapshot.settled_claims
+            self._committing = None
             for waiter in waiters:
                 resolve(waiter, saved)
             self._hurry_the_bundles()
@@ -397,14 +410,15 @@ class Replicator:
     async def _send_round(self, every_s: float | None = None) -> None:
         """Without a period, to every holder. Even an unchanged state is committed, to show that it is current."""
         last = self._committed
-        if last is None or now() - last.time > CURRENT_S or (every_s and last.batches < self._batches):
-            if self._rounds_commit is None or self._rounds_commit.done():
-                self._rounds_commit = self.commit()
-            self._dirty.set()  # a disk that is still busy with the last round's goes straight on
-            await asyncio.wait([self._rounds_commit], timeout=every_s / 2 if every_s else COMMIT_WAIT_S)
+        if every_s == BEAT_S:
+            await asyncio.wait([self.commit()], timeout=2 * COMMIT_WAIT_S)
+        elif self._committing is not None:
+            await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
+        elif last is None or now() - last.time > CURRENT_S:
+            await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
         holders = self.holders()
         taken = self._committed
-        if taken is None or now() - taken.time > UNCOMMITTED_S:
+        if taken is None or now() - taken.time > CURRENT_S + COMMIT_WAIT_S * (every_s != BEAT_S):
             taken = self._take(holders)
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
         turn, turns = round(self._ctx.wall_clock() / (every_s or 1)), min(max(len(holders), LEAST_COPIES), COPIES)
