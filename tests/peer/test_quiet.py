@@ -60,13 +60,13 @@ def test_at_ease_every_holder_has_each_result_within_a_beat(cost_s):
     copied = []
 
     def look(stage, machines):
-        if 12 < stage.now() < 24:
+        if 22 < stage.now() < 34:
             nodes = evolving(machines)
             copies = [nodes[holder].snapshots.of(0)[0].version for holder in nodes[0].replicator.holders()]
             copied.append((stage.now(), len(copies), min(each.evaluations for each in copies), copies[0].step))
 
     shape = Shape(cost_s=cost_s, weights_bytes=40, trend=0)
-    run = watch(calm(5, ISLANDS, workload=shape, warm_up=5, duration_s=25), look)
+    run = watch(calm(5, ISLANDS, workload=shape, warm_up=15, duration_s=25), look)
     ends = [each.end for each in run.history.all(Evaluation) if each.peer == 0]
     for time, holders, fewest, _ in copied:
         assert holders == 3 and fewest >= sum(end < time - 2.1 for end in ends)

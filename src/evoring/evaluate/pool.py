@@ -25,7 +25,7 @@ from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Eva
 from evoring.peer.ports import DiskError, batch_s
 
 EARLY_S = 0.002  # by which a timer may fire before its tick
-LONGEST_LOOK_S = 2.5  # a longer gap means that the machine was paused, which is no fault of the job
+LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
 REPLACEMENT_S = 5.0
 TIMER_S = 0.001  # the shortest wait that the loop can time
 PASS_EVERY_S = 25e-6  # for each slot, so that passes take a few percent of the loop at most
@@ -43,7 +43,6 @@ class WorkerPool:
         """Takes over workers whose `wait_until_loaded` has returned."""
         self.slots = len(loaded)
         self.timeout_s = loaded[0].settings.timeout_s
-        self.round_s = float("inf")
         self._has_evaluated = False
         self._loop = asyncio.get_running_loop()
         self._spool = Spool(spool_folder)
@@ -236,8 +235,7 @@ class WorkerPool:
 
     def _keep_looking(self) -> None:
         if self._timer is None and (self._queue.pending or any(slot.is_busy for slot in self._slots)):
-            tick_s = min(batch_s(self._evaluation_s), self.round_s)
-            wait_s = tick_s - (time.time() + EARLY_S) % tick_s + EARLY_S
+            wait_s = (tick_s := batch_s(self._evaluation_s)) - (time.time() + EARLY_S) % tick_s + EARLY_S
             self._timer = self._loop.call_later(wait_s, self._look, self._loop.time())
 
     def _look(self, last_look: float) -> None:

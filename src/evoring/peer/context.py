@@ -52,16 +52,11 @@ class Context:
         self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng, ports.monotonic)
         self.bundles = Fetcher(ports.bundles, self.members, self.rpc, self.store, self.tasks, self.session)
         self.ring_time = self.rpc.clock.read
-        self._evaluator = ports.evaluator
-        self.set_round(1.0)
+        self.round_s = 1.0  # between two commits; see `saved/replicator.py`
 
     @property
     def config(self) -> Config:
         return self.members.config
-
-    def set_round(self, round_s: float) -> None:
-        """The time between two commits, which no batch of outputs outlasts. See `saved/replicator.py`."""
-        self.round_s = self._evaluator.round_s = round_s
 
     def tick_in(self, about_s: float, tick_s: float = TICK_S) -> float:
         """Work that can wait a second shares the tick of the whole second, and longer waits end with a round."""

@@ -39,8 +39,6 @@ def until_tick(wall_s: float, about_s: float, tick_s: float = TICK_S) -> float:
 
 def batch_s(evaluation_s: float) -> float:
     """How long outputs gather before the peer looks. The quicker they come, the staler a long queue's parents."""
-    if evaluation_s >= 0.5:
-        return BEAT_S
     return 4 * TICK_S if evaluation_s >= 0.25 else 2 * TICK_S if evaluation_s >= 0.025 else TICK_S
 
 
@@ -113,7 +111,6 @@ class Evaluator(Protocol):
 
     slots: int  # how many jobs run at once
     timeout_s: float  # for one job; a new value also holds for those that have begun
-    round_s: float  # no batch of outputs takes longer
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
 
     def held_failures(self) -> int:

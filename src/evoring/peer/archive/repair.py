@@ -236,7 +236,7 @@ class Repair(Keeper[Span, Version]):
 
     async def _make_room(self) -> None:
         while True:
-            await asyncio.sleep(self._ctx.tick_in(NEW_ENTRIES_S))
+            await asyncio.sleep(NEW_ENTRIES_S)
             for span in list(self._archive.segments):
                 if self._archive.size_bytes <= SPARE_BUDGETS * self._ctx.run.archive.disk_mb * 1e6:
                     break

@@ -101,10 +101,10 @@ class Gossip:
     async def run(self) -> None:
         save_at = now() + SAVE_EVERY_S
         while True:
-            if await self._wake.wait(self._ctx.tick_in(SAVE_EVERY_S)):
+            if await self._wake.wait(SAVE_EVERY_S):
                 self._broadcast()
                 await asyncio.sleep(max(BATCH_S, BATCH_PER_PEER_S * self._members.size) + self._ctx.health.slack_s / 2)
-            if now() >= save_at - 1.0:
+            if now() >= save_at:
                 save_at = now() + SAVE_EVERY_S
                 self._ctx.spawn(self.save(commit_delay_s=2.0, with_downtimes=True))
 

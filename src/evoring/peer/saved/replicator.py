@@ -4,8 +4,8 @@ Results are committed in rounds. Between commits the evaluator's spool has them.
 
 In each round one holder is sent what has changed, and its confirmation serves as a ping. Holders take turns by the wall
 clock, so that each peer is called in every round by one of its predecessors. Rounds are a second apart, so no copy is
-over 3 s old. While the peer is *at ease*, in one zone and with holders that confirm at once, they are a beat apart, and
-the other holders are *pushed* their deltas, to which they do not reply.
+over 3 s old. While the peer is *at ease*, in one zone and with holders that have long been prompt, they are a beat
+apart, and the other holders are *pushed* their deltas, to which they do not reply.
 Only committed versions are sent, so an intact disk is never behind a copy, unless the disk is too slow or too full.
 
 A holder that goes down is usually back, with its copy, within a minute or two, and a new copy is the dearest thing that
@@ -60,6 +60,7 @@ DELTA_S = 1.0
 CURRENT_S = 1.5  # an older commit is made again before it is sent, even if nothing has changed
 REPLY_S = 0.5
 PROMPT_S = 0.25
+CALM_S = 10.0  # after a start or any trouble, until the peer is at ease
 RESULTS_S = 0.02  # those of a beat come within this time of it, and its round follows them
 AFTER_RESULTS_S = 0.002
 COMMIT_EVERY_S = 1.0
@@ -268,10 +269,11 @@ class Replicator:
     async def run(self) -> None:
         self.is_running = True
         self._ctx.spawn(self._commit_for_ever())
-        ctx, is_regular, next_round = self._ctx, False, 0.0
+        ctx, is_regular, next_round, calm_since = self._ctx, False, 0.0, now()
         while True:
             if is_regular:
-                ctx.set_round(BEAT_S if self._is_at_ease() else DELTA_S)
+                calm_since = calm_since if self._is_calm() else now()
+                ctx.round_s = BEAT_S if now() - calm_since > CALM_S else DELTA_S
             if not (is_at_ease := ctx.round_s == BEAT_S):
                 next_round = now() + ctx.tick_in(DELTA_S)
             elif is_regular:
@@ -281,7 +283,7 @@ class Replicator:
             is_hurried = await self.hurry.wait(next_round + (RESULTS_S if is_at_ease else AFTER_RESULTS_S) - now())
             is_regular, self._beat_at = not is_hurried or now() > self._beat_at - RESULTS_S, math.inf
 
-    def _is_at_ease(self) -> bool:
+    def _is_calm(self) -> bool:
         ctx, holders = self._ctx, self._confirmed.keys()
         if self._sending or not holders or not holders <= self._prompt.keys() or self._last_room[1] <= 0:
             return False

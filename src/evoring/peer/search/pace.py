@@ -61,8 +61,7 @@ class Pace:
         slots, cost_s = self.slots, self._evaluation_s[True] if has_parents else self.cost_s
         if cost_s >= SLOW_S and self._ctx.health.is_swamped:
             return slots
-        look_s = min(batch_s(cost_s), self._ctx.round_s)
-        jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * look_s / cost_s, MAX_AHEAD_JOBS))
+        jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))
         jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
         most = 8 * slots + len(self._islands.slots) // 4
         if jobs > most and cost_s < ORDER_S:

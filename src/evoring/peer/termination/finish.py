@@ -20,7 +20,6 @@ from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
-from evoring.peer.ports import BEAT_S
 from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import NO_ORDER, RunState
@@ -179,7 +178,7 @@ class Termination:
             if reason and await self._is_ready_to_be_done():
                 return
             is_timed = reason or self.rules.duration_s or self._breeder.is_stuck  # `look` brings all other news
-            await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S if is_timed else BEAT_S))
+            await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S if is_timed else self._ctx.round_s))
 
     async def _is_ready_to_be_done(self) -> bool:
         if self.is_busy():

@@ -233,8 +233,7 @@ class TokenRing:
 
     async def _watch(self) -> None:
         while True:
-            left_s = SILENCE_S - self.silence_s
-            await asyncio.sleep(min(left_s, self._ctx.tick_in(BEAT_S)) if left_s > 1e-3 else HEARTBEAT_S)
+            await asyncio.sleep(max(HEARTBEAT_S, SILENCE_S - self.silence_s))
             heard_at = self._heard_at
             if self.silence_s >= SILENCE_S - 1e-3 and self._ctx.config.is_started:
                 # Also lets a peer that was paused read the heartbeats that are waiting for it.

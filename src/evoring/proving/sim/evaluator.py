@@ -200,7 +200,6 @@ class Evaluator:
         self._outputs: list[Output] = []
         self._has_outputs = asyncio.Event()
         self._looking = self._looks_soon = False
-        self.round_s = float("inf")
         self.evaluation_s = 0.0  # of the latest result
         self.best = -math.inf  # the score of the best result
 
@@ -282,7 +281,7 @@ class Evaluator:
             self._hand_over(sorted(self._unseen, key=lambda other: worker is None or other is not worker))
         elif not self._looking:
             self._looking = True
-            tick_s = min(batch_s(self.evaluation_s), self.round_s)
+            tick_s = batch_s(self.evaluation_s)
             self.loop.call_later(tick_s - self.loop.clock.now % tick_s, self._look)
 
     def _look_soon(self) -> None:
