@@ -131,7 +131,8 @@ class TokenRing:
                 peer, Token(onward, self.best_score), min(PASS_S * (1 + len(tried)), MAX_PASS_S)
             ):
                 self._passed_to, self._visited = peer, max(self._visited, mark, key=_progress)
-                self._ctx.spawn(self._await_the_heartbeat_of(peer))
+                if self._is_offbeat:
+                    self._ctx.spawn(self._await_the_heartbeat_of(peer))
                 break
             tried.add(peer)
             mark = await self._heartbeat_if_due(mark)
@@ -141,8 +142,7 @@ class TokenRing:
     async def _await_the_heartbeat_of(self, holder: int) -> None:
         """The poll is also a probe of every peer but the holder, which is therefore watched from here."""
         self._heard = heard = AutoResetEvent()
-        is_heard = await heard.wait(max(self._heartbeat_in_s, 0.0) + OVERDUE_S + self._ctx.health.slack_s)
-        if not is_heard and self._ctx.round_s == BEAT_S:
+        if not await heard.wait(max(self._heartbeat_in_s, 0.0) + OVERDUE_S + self._ctx.health.slack_s):
             self._ctx.rpc.doubt(holder)
 
     def _is_ahead(self, mark: Mark) -> bool:
