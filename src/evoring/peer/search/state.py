@@ -50,6 +50,7 @@ class State:
         self.outbox = outbox
         self.to_retry = Retries()
         self.is_restored = False
+        self.leased_from = 1 << 62
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
         self.old_leaders: set[Rank] = set()  # that the imported parts name, and that this run's index has yet to get
@@ -199,6 +200,7 @@ class State:
             clock=self.clock(),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
+        settled = min(settled, self.leased_from)
         return SavedState(
             Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
         )
