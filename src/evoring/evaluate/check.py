@@ -253,7 +253,7 @@ class Check:
             return False
         parents = order.parents[first : first + len(results.fitness)]
         is_first = not (self._samples.are_enough or self._margins.results)
-        self._margins.note_best((max([each[0].fitness * sign for each in parents[:2] if each], default=-math.inf),))
+        self._margins.note_best((max([each[0].fitness * sign for each in parents if each], default=-math.inf),))
         if self._margins.note([fitness * sign for fitness in results.fitness]):
             self._unchecked_s = math.inf
         had_enough, bar = self._samples.are_enough, -math.inf if self._deviation else self._samples.bar(sign)

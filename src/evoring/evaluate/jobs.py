@@ -11,16 +11,15 @@ import math
 import os
 import select
 import threading
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
 from evoring.evaluate import protocol
 from evoring.evaluate.arena import Arena, Block
-from evoring.evaluate.parents import _NAME, ParentStore
+from evoring.evaluate.parents import ParentStore
 from evoring.evaluate.protocol import BREEDS, EVALUATIONS, TICKET, URGENT
-from evoring.peer.orders import Breed, Evaluate, Job, Picks, View
+from evoring.peer.orders import Breed, Evaluate, Job
 
 _encode = msgspec.msgpack.Encoder().encode
 _flatten = itertools.chain.from_iterable
@@ -55,7 +54,6 @@ class JobQueue:
         self._unwritten = [bytearray() for _ in self._pipes]
         self._orders: dict[int, _Posted] = {}  # by number
         self._numbers = itertools.count(1)
-        self._names, self._blocks = bytearray(), deque[Block]()
         self._evaluations = 0  # orders
         self._parents = ParentStore(self.arena, workers)
 
@@ -159,28 +157,10 @@ class JobQueue:
             yield from (ticket[0] for ticket in TICKET.iter_unpack(tickets + unwritten))
             unwritten.clear()
 
-    def _publish(self, view: View) -> Block:
-        """Blocks are freed by age, which only a prototype may do."""
-        if view.block is None:
-            names = self._names = self._names or bytearray(_NAME.size * len(view.members))
-            for slot in view.changed:
-                each = view.members[slot]
-                self._blocks.append(block := self.arena.put(each.body))
-                _NAME.pack_into(names, slot * _NAME.size, each.id, each.digest, each.checksum, each.fitness, *block)
-            view.block = self.arena.put(_encode((names, view.rankings)))
-            self._blocks.append(view.block)
-            while len(self._blocks) > 20_000:
-                self.arena.free(self._blocks.popleft())
-        return view.block
-
     def _post(self, order: Job) -> None:
-        if isinstance(picks := order.parents, Picks):
-            slots = ([], []) if isinstance(order, Breed) else (picks.first, picks.second)
-            parents = [-1] * len(picks), _encode((self._publish(picks.view), picks.island, *slots))
-        else:
-            if self._parents.is_full:
-                self._parents.keep_only(_flatten(_flatten(each.order.parents for each in self._orders.values())))
-            parents = list(map(len, order.parents)), self._parents.names(_flatten(order.parents))
+        if self._parents.is_full:
+            self._parents.keep_only(_flatten(_flatten(each.order.parents for each in self._orders.values())))
+        parents = list(map(len, order.parents)), self._parents.names(_flatten(order.parents))
         if isinstance(order, Breed):
             priority, content = BREEDS, _encode((order.job, hex(order.seed), *parents))
         else:

@@ -176,7 +176,6 @@ class Children(Message, frozen=True):
     ids: list[bytes]
     structures: list[bytes]
     seconds: float
-    picks: list[int] = []
 
 
 class Scored(Message, frozen=True):

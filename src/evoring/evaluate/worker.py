@@ -43,7 +43,6 @@ from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 T = TypeVar("T")
 
 RETRIES = 4  # of an evaluation that raises while its inputs keep changing
-_decode_view = msgspec.msgpack.Decoder(tuple[memoryview, list[tuple[memoryview, int, int]]]).decode
 
 
 class Worker:
@@ -190,9 +189,6 @@ class Worker:
         channel, parents, rng = self._channel, self._taker.parents, Random(int(seed, 16))
         deadline, stop = (began := time.monotonic()) + LONGEST_ORDER_S, 0
         children: list[tuple[bytes, bytes]] = []
-        self._first, self._picks = first, list[int]()
-        if counts[0] < 0:
-            counts, names = self._from_the_view(names, len(counts), rng)
         for job, count in enumerate(counts, first):
             if job != order[0] and not self._goes_on(job, deadline):
                 break
@@ -208,29 +204,10 @@ class Worker:
             self._give_back()
         channel.flush()
 
-    def _from_the_view(self, lease: bytes, count: int, rng: Random | None) -> tuple[list[int], bytes]:
-        block, island, first, second = msgspec.msgpack.decode(lease)
-        names, rankings = _decode_view(self._taker._segments.view(block))
-        if rng:
-            packed, among, tournament = rankings[island]
-            ranking, power, random = packed.cast("H"), 1 / tournament, rng.random
-            size, slots = len(ranking), self._picks
-            for _ in range(count):
-                one, other = among - int(among * random() ** power) or 1, size - int(size * random() ** power) or 1
-                slots += (ranking[-one], ranking[-other]) if one < other else (ranking[-other], ranking[-one])
-        else:
-            slots = [0] * (2 * count)
-            slots[::2], slots[1::2] = first, second
-        return [2] * count, b"".join([names[slot * NAME_BYTES : (slot + 1) * NAME_BYTES] for slot in slots])
-
     def _add_children(self, job: int, children: list[tuple[bytes, bytes]], began: float) -> None:
         if children:
             ids, structures = map(list, zip(*children, strict=True))
-            self._channel.add(
-                protocol.Children(
-                    job, ids, structures, time.monotonic() - began, self._picks[2 * (job - self._first) :]
-                )
-            )
+            self._channel.add(protocol.Children(job, ids, structures, time.monotonic() - began))
 
     def _child(self, job: int, rng: Random, parents: list[Parent]) -> tuple[bytes, bytes] | protocol.Raised:
         self._channel.words[RUNNING_JOB], began = job, time.monotonic()
@@ -245,8 +222,6 @@ class Worker:
         """Gives the time that the last took."""
         first, ids, structures, bars, counts, names, floor, peer = order
         taker, deadline, stop, seconds = self._taker, time.monotonic() + LONGEST_ORDER_S, 0, 0.0
-        if counts[0] < 0:
-            counts, names = self._from_the_view(names, len(counts), None)
         if peer != self._peer:  # the id may come late, or change
             self._peer = peer
             self._surroundings.set_variable("EVORING_PEER", str(peer))

@@ -8,7 +8,6 @@ An order goes to one worker. Its outcomes may come in several parts, and in any 
 import itertools
 import math
 from collections.abc import Sequence
-from typing import Any
 
 import msgspec
 
@@ -21,30 +20,6 @@ COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, 
 Parents = tuple[Record, ...]  # of one child; none for a random structure
 
 _flatten = itertools.chain.from_iterable
-
-
-class View(msgspec.Struct, eq=False):
-    """The islands at one moment. The first three are by slot."""
-
-    members: list[Record]
-    ids: list[bytes]
-    lineages: list[str]
-    changed: set[int]  # slots, since the view before
-    rankings: list[tuple[bytes, int, int]]  # of each island: its slots, worst first; how many breed; the tournament
-    block: tuple[int, int, int] | None = None
-
-
-class Picks(Sequence[Parents]):
-    def __init__(self, view: View, island: int, first: list[int], second: list[int]) -> None:
-        self.view, self.island, self.first, self.second = view, island, first, second
-
-    def __len__(self) -> int:
-        return len(self.first)
-
-    def __getitem__(self, at: Any) -> Any:
-        if isinstance(at, slice):
-            return Picks(self.view, self.island, self.first[at], self.second[at])
-        return self.view.members[self.first[at]], self.view.members[self.second[at]]
 
 
 class Breed(msgspec.Struct, frozen=True, gc=False):
@@ -91,7 +66,6 @@ class Bred(msgspec.Struct, frozen=True, gc=False):
     ids: Sequence[bytes]
     structures: Sequence[bytes]  # JSON as the problem made it; an id is that of the canonical form
     seconds: float  # for all of them
-    picks: Sequence[int] = ()
 
     @property
     def jobs(self) -> range:

@@ -5,7 +5,7 @@ import time
 from evoring.host.history.writer import Backlog, Encoded
 from evoring.model.record import Record
 from evoring.model.rows import Block, Outcome, Purpose, Stretch
-from evoring.peer.orders import Evaluate, Evaluated, Failed, Picks
+from evoring.peer.orders import Evaluate, Evaluated, Failed
 
 BLOCK_BYTES = 500_000
 ROW_BYTES = 60  # beside its structure, its metrics and its error
@@ -45,11 +45,6 @@ class Batcher:
             earlier = [each[0].open().parents for each in parents]
             block.parent_counts += map(len, earlier)
             block.parents += [id for each in earlier for id in each]
-        elif isinstance(parents, Picks):
-            slots = [0] * (2 * len(ids))
-            slots[::2], slots[1::2] = parents.first, parents.second
-            block.parent_counts += [2] * len(ids)
-            block.parents += map(parents.view.ids.__getitem__, slots)
         else:
             block.parent_counts += map(len, parents)
             block.parents += [parent.id for each in parents for parent in each]
@@ -61,14 +56,10 @@ class Batcher:
         block.began_ms += [int(each * 1e3) for each in output.began]
         block.cost_us += [int(each * 1e6) for each in output.seconds]
         known = self._lineages
-        block.lineages += (
-            list(map(parents.view.lineages.__getitem__, parents.first))
-            if isinstance(parents, Picks)
-            else [
-                known.get(each[0].digest) or self._learn_lineage(each[0]) if each else id.hex()
-                for id, each in zip(ids, parents, strict=True)
-            ]
-        )
+        block.lineages += [
+            known.get(each[0].digest) or self._learn_lineage(each[0]) if each else id.hex()
+            for id, each in zip(ids, parents, strict=True)
+        ]
         for offset, traits in output.traits.items():
             if traits.objectives:
                 block.objectives[before + offset] = traits.objectives

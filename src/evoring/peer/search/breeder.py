@@ -23,7 +23,6 @@ from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.claims import Refused, Verdict
 from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures
-from evoring.peer.search.leases import Leases
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.outcomes import Outcomes
 from evoring.peer.search.pace import Pace
@@ -82,8 +81,6 @@ class Breeder:
         self.weights = Weights(ctx, evaluator, state, replicator.holders, self._take, self._held_back_share)
         self._paused = self._is_running = False
         self._counted = 0  # evaluations, when outputs were last taken
-        self._leases = Leases(self)
-        self._claimant.of_a_lease = self._leases.on_verdicts
         replicator.on_room = wake.set
 
     @property
@@ -179,7 +176,6 @@ class Breeder:
 
     def _on_outputs(self, outputs: list[Output]) -> None:
         """Results and failures are taken in the order in which they came, since failures in a row are counted."""
-        outputs = self._leases.take(outputs)
         ended = (each for each in outputs if not isinstance(each, Bred))
         for kind, some in itertools.groupby(ended, type):
             if kind is Evaluated:
@@ -255,10 +251,7 @@ class Breeder:
             self._claim_inherited(min(allowance, failures.room, copyable - breeding))
         if room > 0 and not (self._suspects.holds_others_back or self._migration.is_behind):
             orders += self._order_retries(room)
-            if state.made > 5000 and not any(map(state.islands.lacks_founders, range(state.islands.count))):
-                orders += self._leases.order(int(room) - under_way, pace.evaluations_per_order(room))
-            elif not self._repeats.resting:
-                orders += self._leases.order(0, 1)
+            if not self._repeats.resting:
                 has_idle_slots = breeding + self.begun < self.slots
                 orders += self._breeding.order(room, pace.ahead(has_parents=True) + held, has_idle_slots)
         self._send(orders)

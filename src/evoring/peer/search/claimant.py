@@ -41,7 +41,6 @@ class Claimant:
         self._ctx = ctx
         self._on_verdicts = on_verdicts
         self._is_idle = is_idle
-        self.of_a_lease: Callable[[int, int, Refused], bool] = lambda *_: False
         self._evaluations = evaluations
         self._unrefused: dict[bytes, tuple[int, float]] = {}  # by id: the claim's number, and when it was sent
         self._unsent: dict[int, list[tuple[int, list[bytes]]]] = {}  # by owner
@@ -129,8 +128,7 @@ class Claimant:
     def _conclude(self, number: int, ids: list[bytes], refused: Refused) -> None:
         if self._is_open(number, ids):
             del self._asked[number, ids[0]]
-            if not self.of_a_lease(number, len(ids), refused):
-                self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
+            self._on_verdicts([id for id in ids if id not in refused] if refused else ids, refused)
 
     async def _ask_around(self, number: int, ids: list[bytes], silent: int | None, unheard: set[int]) -> None:
         """An unheard peer may have granted it, and would take a dropped child for done. So it gives way to no grant."""

@@ -14,7 +14,6 @@ Whatever leaves a sheltered island or fails to enter it is offered to the open o
 or outdone by a whole population. An id is on one island at most, so a migrant that arrives twice is held once.
 """
 
-import array
 import bisect
 import heapq
 import math
@@ -26,7 +25,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.model.search import FOUNDERS, IslandSettings
-from evoring.peer.orders import Parents, View
+from evoring.peer.orders import Parents
 from evoring.peer.saved.manifest import EMPTY_SLOT, IslandStats
 from evoring.peer.search.merit import merit_of
 
@@ -90,7 +89,6 @@ class Islands:
         self.slots: list[bytes] = [EMPTY_SLOT] * (self.count * self.population)  # refs, island after island
         self.records: dict[bytes, Record] = {}  # by ref
         self._members: list[Record] = [_NOBODY] * len(self.slots)  # by slot
-        self._ids, self._slot_lineages, self._changed = [b""] * len(self.slots), [""] * len(self.slots), set[int]()
         self._own_scores = [-math.inf] * self.population  # a heap of the best that this process has made
         self._lineages: dict[bytes, str] = {}  # of the members, by id
         self._recent_lineages: dict[bytes, str] = {}  # also of former members, which children under way have as parents
@@ -180,33 +178,6 @@ class Islands:
         best = tuple([members[slot] for _, slot in ranking[: 1 - self._settings.parents : -1]])
         return [pair + best for pair in pairs] if best else pairs
 
-    def view(self) -> View:
-        changed, self._changed = self._changed, set()
-        rankings = [
-            (
-                array.array("H", [slot for _, slot in each.ranking]).tobytes(),
-                self._breeds_from(each),
-                self._settings.tournament,
-            )
-            for each in self._islands
-        ]
-        return View(self._members[:], self._ids[:], self._slot_lineages[:], changed, rankings)
-
-    def bars_to_enter(self, saved_bars: Sequence[float], floor: float) -> list[float]:
-        bars = [min(bar, max(saved, self._own_scores[0])) for bar, saved in zip(self.bars(), saved_bars, strict=False)]
-        return [min(bar, bars[OPEN], floor) for bar in bars] or [-math.inf] * self.count
-
-    def add_brood(self, island: int, children: int, kept: Iterable[Record]) -> None:
-        self._results += children
-        if self._results > TURNOVER_WINDOW:
-            self.add_results([], [], [], {})
-        for record in kept:
-            if record.fitness * self._sign > self._best_scores.get(lineage := record.lineage, -math.inf):
-                self.note_best(record, lineage)
-            if self.add(island, record, lineage):
-                heapq.heappushpop(self._own_scores, merit_of(record, self._sign))
-        self.note_attempts(island, children)
-
     def turnover(self) -> float:
         """In how many results the quickest island has lately replaced as many members as it breeds from."""
         return self._results * min([self._breeds_from(each) / (each.entered + 1) for each in self._islands])
@@ -291,9 +262,7 @@ class Islands:
         self._lineages[record.id] = lineage = record.lineage if lineage is None else lineage
         if len(self._recent_lineages) > RECENT_POPULATIONS * len(self.slots):
             self._recent_lineages = dict(self._lineages)
-        self._recent_lineages[record.id] = self._slot_lineages[slot] = lineage
-        self._ids[slot] = record.id
-        self._changed.add(slot)
+        self._recent_lineages[record.id] = lineage
         self.slots[slot] = ref = record.ref
         self.records[ref] = self._members[slot] = record
         bisect.insort(ranking, (score, slot))

@@ -50,7 +50,6 @@ class State:
         self.outbox = outbox
         self.to_retry = Retries()
         self.is_restored = False
-        self.leased_from = 1 << 62
         self.imports: dict[str, tuple[int, bytes]] = {}
         self.is_importing = False
         self.old_leaders: set[Rank] = set()  # that the imported parts name, and that this run's index has yet to get
@@ -200,7 +199,6 @@ class State:
             clock=self.clock(),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
-        settled = min(settled, self.leased_from)
         return SavedState(
             Manifest(head, b"".join(self.islands.slots)), members | other_refs, settled, self.islands.bars()
         )
