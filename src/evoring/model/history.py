@@ -65,7 +65,7 @@ class History:
         self._restored_until_ms = restored.history_until_ms if restored else -1
         self.rows = self.missing = 0
         self.notes: list[str] = []
-        self._stores, self._counts, self._total = list(stores), counts, total
+        self.stores, self._counts, self._total = list(stores), counts, total
 
     def __iter__(self) -> Iterator[Evaluation]:
         for batch in self.batches():
@@ -73,7 +73,7 @@ class History:
 
     def batches(self) -> Iterator[list[Evaluation]]:
         self.rows, self.missing, self.notes = 0, 0, []
-        holders, _, silent = files = catalogue(self._stores)
+        holders, _, silent = files = catalogue(self.stores)
         if silent:
             self.notes.append(f"could not read {_some(silent)}")
         coverage: dict[int, Coverage] = defaultdict(Coverage)

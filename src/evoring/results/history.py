@@ -74,11 +74,15 @@ def writer_for(out: Path) -> Writer:
 
 
 def write_history(history: History, write: Writer, out: Path) -> None:
+    write_whole(out, lambda path: write(history, path))
+
+
+def write_whole(out: Path, write: Callable[[Path], object]) -> None:
     """The file appears whole or not at all."""
     try:
         out.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=out.parent, prefix=".evoring-") as scratch:
-            write(history, Path(scratch, out.name))
+            write(Path(scratch, out.name))
             put_in_place(Path(scratch, out.name), out)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror or error}") from None

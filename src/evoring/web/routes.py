@@ -29,6 +29,7 @@ from evoring.web.commands import under_a_revision
 from evoring.web.connections import Connection
 from evoring.web.downloads import Downloads
 from evoring.web.history import HistoryReader
+from evoring.web.sampler import Sampler
 
 if TYPE_CHECKING:
     from evoring.peer.api import PeerApi
@@ -64,6 +65,7 @@ class Routes:
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
         self._history = HistoryReader(api, budget)
+        self._sampler = Sampler(api, budget)
         self._downloads = Downloads()
         # A * stands for the third part of the path.
         self._table: dict[str, dict[str, Handler]] = {
@@ -83,6 +85,7 @@ class Routes:
             "/v1/overview": {"GET": self._overview},
             "/v1/ring": {"GET": self._ring},
             "/v1/failures": {"GET": _plain(self._history.failures)},
+            "/v1/sample": {"GET": self._sample},
             "/v1/peers/*/history": {"GET": self._history_files},
             "/v1/peers/*/inventory": {"GET": self._holdings},
             "/v1/peers/*/records": {"POST": self._holdings},
@@ -204,6 +207,9 @@ class Routes:
 
     async def _ring(self, request: web.BaseRequest) -> web.StreamResponse:
         return as_json(await self._api.ring(_flag(request, "member")))
+
+    async def _sample(self, request: web.BaseRequest) -> web.StreamResponse:
+        return await send(request, answer(await self._sampler.json(), "application/json"))
 
     async def _history_files(self, request: web.BaseRequest) -> web.StreamResponse:
         peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)

@@ -1,10 +1,14 @@
-"""The dashboard: one page with its style and script inlined, so that it takes one request and no cookie."""
+"""The dashboard: one page with its style and script inlined, so that it takes one request and no cookie.
+
+The report is a second page of the same parts, which holds its data too.
+"""
 
 import base64
 import hashlib
 import html
 from importlib import resources
 
+import msgspec
 from aiohttp import web
 
 from evoring.model import views
@@ -12,7 +16,20 @@ from evoring.model.health import Health, health
 from evoring.model.search import Run
 from evoring.web.answers import Refused, answer
 
-_SCRIPTS = ("dom", "format", "read", "chart", "summary", "ring", "peers", "candidates", "failures", "main")
+_SHARED = ("dom", "format", "chart", "parameters", "importance", "niches", "explore")
+_SCRIPTS = (*_SHARED, "read", "summary", "ring", "peers", "candidates", "failures", "main")
+_PITCH_ANCESTRY = ("seed", "parent", "founder", "founder (number)")
+
+
+class Objective(views.View, frozen=True):
+    name: str
+    sign: int  # 1 if higher is better
+
+
+class Subject(views.View, frozen=True):
+    objectives: list[Objective]
+    niches: tuple[int, ...]
+    hidden: tuple[str, ...]  # fields of a structure that are no parameters
 
 
 class Overview(views.View, frozen=True):
@@ -21,14 +38,28 @@ class Overview(views.View, frozen=True):
     identity: dict[str, str]
     health: Health
     status: views.Status
+    subject: Subject
+
+
+def subject_of(run: Run) -> Subject:
+    directions = run.problem.objectives or {"fitness": run.problem.direction}
+    objectives = [Objective(name, 1 if each == "maximize" else -1) for name, each in directions.items()]
+    return Subject(objectives, run.problem.niches, _PITCH_ANCESTRY if run.is_pitch else ())
 
 
 def overview(run: Run, status: views.Status) -> Overview:
-    return Overview(run.run_id, run.problem.factory, run.identity, health(status), status)
+    return Overview(run.run_id, run.problem.factory, run.identity, health(status), status, subject_of(run))
 
 
 def page() -> web.Response:
     return _answer(*_PAGE, 200)
+
+
+def offline_page(report: object) -> bytes:
+    """Without a `<`, no text in the data can end its element."""
+    markup, policy = _inline("report.html", (*_SHARED, "report"))
+    data = msgspec.json.encode(report).replace(b"<", rb"\u003c")
+    return markup.replace(b"/* policy */", policy.encode()).replace(b"/* report */", data)
 
 
 def refusal(error: Refused) -> web.Response:
@@ -41,6 +72,7 @@ def refusal(error: Refused) -> web.Response:
 
 def _answer(markup: bytes, policy: str, status: int) -> web.Response:
     response = answer(markup, "text/html; charset=utf-8", status)
+    policy += "; connect-src 'self'; frame-ancestors 'none'"
     response.headers.update({"Content-Security-Policy": policy, "Referrer-Policy": "no-referrer"})
     return response
 
@@ -50,10 +82,11 @@ def _inline(name: str, scripts: tuple[str, ...]) -> tuple[bytes, str]:
     style = _read("style.css")
     script = "\n".join(_read(f"{each}.js") for each in scripts)
     policy = (
-        f"default-src 'none'; script-src {_digest(script)}; style-src {_digest(style)}; connect-src 'self'; "
-        "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+        f"default-src 'none'; script-src {_digest(script)}; style-src {_digest(style)}; "
+        "img-src data:; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'"
     )
-    return _read(name).replace("/* style */", style).replace("/* script */", script).encode(), policy
+    markup = _read(name).replace("<!-- explore -->", _read("explore.html"))
+    return markup.replace("/* style */", style).replace("/* script */", script).encode(), policy
 
 
 def _read(name: str) -> str:

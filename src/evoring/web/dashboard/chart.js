@@ -23,9 +23,11 @@ function roundTicks(low, high, leastStep = 0) {
 // Halved, since the distance between two doubles may not be one.
 const between = (low, high) => (value) => (value / 2 - low / 2) / (high / 2 - low / 2);
 
-function valueAxis(values) {
-  const [low, high] = [Math.min(...values), Math.max(...values)];
-  if (low > 0 && high / low > LOG_FROM_RATIO) {
+const extent = (values) => values.reduce(([low, high], value) => [Math.min(low, value), Math.max(high, value)], [Infinity, -Infinity]);
+
+function valueAxis(values, isLog) {
+  const [low, high] = extent(values);
+  if (low > 0 && (isLog ?? high / low > LOG_FROM_RATIO)) {
     const powers = roundTicks(Math.log10(low), Math.log10(high), 1);
     const share = between(powers[0], powers.at(-1));
     const ticks = powers.map((power) => 10 ** power).filter((tick) => tick > 0 && tick < Infinity);
@@ -52,11 +54,11 @@ function timeAxis(start, end, most) {
 function drawChart(id, description, across, up, marks) {
   const { width, height } = byId(id).getBoundingClientRect();
   const widest = (axis) => CHARACTER_PX * Math.max(...axis.ticks.map((tick) => axis.label(tick).length));
-  const [left, right, floor] = [Math.max(52, widest(up) + 10), width - MARGIN.right, height - MARGIN.bottom];
+  const [left, right, floor] = [Math.max(52, widest(up) + 14), width - MARGIN.right, height - MARGIN.bottom];
   const x = (value) => (left + across.share(value) * (right - left)).toFixed(1);
   const y = (value) => (floor - up.share(value) * (floor - MARGIN.top)).toFixed(1);
   const every = Math.ceil(((widest(across) + 10) * across.ticks.length) / Math.max(1, right - left));
-  const anchor = (tick) => (width - x(tick) < widest(across) / 2 ? "end" : "middle");
+  const anchor = (tick) => (width - x(tick) < widest(across) / 2 + 4 ? "end" : "middle");
   byId(id).setAttribute("aria-label", description);
   show(
     id,

@@ -35,6 +35,13 @@ const [timeOfDay, dateAndTime] = [{}, { dateStyle: "medium" }].map(
 const ago = (time) => `${duration(peerNow() - time)} ago`;
 const moment = (time) => (peerNow() - time < 12 * 3600 ? timeOfDay : dateAndTime).format(time * 1000);
 
+// For JSON that holds structures, whose integers may have more digits than a double keeps. A reviver is slow.
+function parseExactly(text) {
+  const keepDigits = (name, value, { source }) =>
+    typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(source) ? JSON.rawJSON(source) : value;
+  return JSON.parse(text, /[:,[\s]-?\d{16}/.test(text) ? keepDigits : undefined);
+}
+
 // One line for a structure. Long lists and strings are abridged, or they would push all the rest out of sight.
 function brief(value, outermost = true) {
   if (JSON.isRawJSON(value)) return value.rawJSON;

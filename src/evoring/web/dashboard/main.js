@@ -9,19 +9,25 @@ const TABLE_MS_A_PEER = 10; // in a large ring, the table of peers is fetched fr
 const HIDDEN_FACTOR = 30;
 const LAST_COUNTS_MS = 200; // they may arrive after the finish, when the peer is about to exit
 const WATCH_S = 25;
+const INSIGHT_MS = 6000;
+const INSIGHT_MS_A_RESULT = 3;
+const SAMPLE_MS_A_RESULT = 12; // each new sample is fitted anew
 
 const overview = new Reading();
-let ring, best, leaders, lineages, failures, entries, progress, membership;
+let ring, best, leaders, lineages, failures, entries, progress, membership, sample, front, niches;
+const explorer = new Explorer((id) => entries.load(id));
 const ringView = new RingView(byId("ring"));
 let panel = {}; // what the address's fragment has opened
 let finalEpoch; // in which the best was read after the finish, and so stays true without a majority
 let finishedAt = -Infinity;
 let isGathering = false;
+let isExploring = false;
 let wake = () => {}; // ends the wait between two refreshes
 
 // The same run file may be begun again, with the same id and key, and nothing of the old run must stay on the page.
 function forgetTheRun() {
-  [ring, best, leaders, lineages, failures] = Array.from({ length: 5 }, () => new Reading());
+  [ring, best, leaders, lineages, failures, sample, front, niches] = Array.from({ length: 8 }, () => new Reading());
+  explorer.forget();
   [entries, progress, membership, finalEpoch] = [new Entries(), new Progress(), new Membership(), null];
   show("top");
 }
@@ -47,6 +53,7 @@ function render() {
   progress.draw(ring.value?.history ?? [], status, best);
   showTop(leaders, entries, status, isLive);
   showScatter(leaders, entries);
+  showInsights();
   showSearch(status, lineages);
   showRestarts(members, status);
   showPeers(members);
@@ -112,6 +119,7 @@ async function refreshOnce() {
   progress.note(status);
   membership.note(status);
   if (status.failure_causes.length && !document.hidden && !isGathering) gatherFailures(status);
+  if (status.best && !document.hidden && !isExploring) gatherInsights(overview.value).catch(showOwnFault);
   const lineagesMs = Math.max(TOP_REFRESH_MS, SURVEY_MS_A_PEER * status.peers);
   await keepingTheVerdictCurrent([
     ring.refresh(() => read("ring"), TABLE_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_FACTOR : 1), `${status.epoch} ${status.state}`),
@@ -142,6 +150,31 @@ async function gatherFailures({ peers, state, failures: total }) {
   await failures.refresh(() => readExactly("failures", 1000 * WATCH_S), Math.max(2 * REFRESH_MS, SURVEY_MS_A_PEER * peers), state);
   isGathering = false;
   showFailures(failures, overview.value.status);
+}
+
+// These answers can be large and slow, so no refresh waits for them, and the larger they are the rarer.
+async function gatherInsights({ subject, status: { state, epoch } }) {
+  const gather = (reading, path, extraMs) => reading.refresh(() => readExactly(path, 1000 * WATCH_S), INSIGHT_MS + (extraMs || 0), `${state} ${epoch}`);
+  isExploring = true;
+  await Promise.all([
+    gather(sample, "sample", SAMPLE_MS_A_RESULT * sample.value?.points.length),
+    subject.objectives.length > 1 && gather(front, "front", INSIGHT_MS_A_RESULT * front.value?.candidates.length),
+    subject.niches.length > 0 && gather(niches, "niches", INSIGHT_MS_A_RESULT * niches.value?.candidates.length),
+  ]);
+  isExploring = false;
+  showInsights();
+}
+
+function showInsights() {
+  const doubts = Object.entries({ front, "map of niches": niches, sample }).map(([name, { value, error, time }]) => {
+    if (error) return value ? `The ${name} is that of ${moment(time)}: ${error.message}. ` : `The ${name} cannot be read: ${error.message}. `;
+    if (value && !overview.value.status.best) return `The ${name} is that of ${moment(time)}. `;
+    return value?.complete === false && `Results may be missing from the ${name}. `;
+  });
+  byId("explore-stale").hidden = !doubts.some(Boolean);
+  show("explore-stale", doubts);
+  const { subject } = overview.value;
+  explorer.update({ subject, sample: sample.value, front: front.value?.candidates, niches: niches.value?.candidates, best: entries.get(best.value?.id).value });
 }
 
 // Whatever goes wrong in the page, it must not go on showing the last verdict, nor stop asking.

@@ -48,13 +48,7 @@ async function ask(path, timeoutMs = TIMEOUT_MS) {
 }
 
 const read = async (path, timeoutMs) => (await ask(path, timeoutMs)).json();
-
-// For answers that hold structures, whose integers may have more digits than a double keeps.
-async function readExactly(path, timeoutMs) {
-  const keepDigits = (name, value, { source }) =>
-    typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(source) ? JSON.rawJSON(source) : value;
-  return JSON.parse(await (await ask(path, timeoutMs)).text(), keepDigits);
-}
+const readExactly = async (path, timeoutMs) => parseExactly(await (await ask(path, timeoutMs)).text());
 
 // The last answer to one question, and whether it is still current.
 class Reading {

@@ -1,0 +1,85 @@
+"""What `evoring report` shows, gathered from a ring or from its disks."""
+
+from collections.abc import Callable, Iterable
+from random import Random
+
+import msgspec
+
+from evoring.client import Client
+from evoring.model.candidate import Candidate
+from evoring.model.elites import Kind
+from evoring.model.errors import NotFound
+from evoring.model.history import Store, catalogue
+from evoring.model.sampling import Point, Sample
+from evoring.model.search import Run
+from evoring.model.views import Elite, Elites, Entry
+from evoring.results.collect import from_seal
+from evoring.results.elites import doubts_about, elites_of
+from evoring.results.seal.seal import Sealed
+from evoring.web.dashboard import Subject, subject_of
+
+FILES = 64
+DESCRIBED_BYTES = 8_000_000  # for the structures and metrics of one list; its other members have only their figures
+
+
+class Report(msgspec.Struct):
+    run_id: str
+    problem: str
+    subject: Subject
+    evaluations: int
+    failures: int
+    sample: Sample
+    best: list[Point]  # one or none
+    notes: list[str]
+    front: list[Point] = []
+    niches: list[Point] = []
+
+
+def report_of_seal(run: Run, source: Sealed) -> Report:
+    totals, collected = source.seal.progress.totals, from_seal(run, source, 1)
+    figures = totals.evaluations, totals.failures, sample_of(source.history()), points_of(collected.candidates[:1])
+    report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, collected.notes)
+    return _with_elites(report, lambda kind: elites_of(run, source, kind))
+
+
+def report_of_ring(client: Client, partial: bool) -> Report:
+    run, status, sample = client.run, client.status(member=True), sample_of(client.history().stores)
+    top = client.top(1, partial=partial)
+    notes = ["incomplete: the best that could be read may not be the true best"] * (top.exact_to < len(top.candidates))
+    try:
+        best = points_of(client.get(each.id) for each in top.candidates)
+    except NotFound:
+        best, notes = [], ["incomplete: the best could not be read"]
+    figures = status.evaluations, status.failures, sample, best
+    report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, notes)
+    return _with_elites(report, lambda kind: (client.front if kind == "front" else client.niches)(partial=partial))
+
+
+def sample_of(stores: Iterable[Store]) -> Sample:
+    files, rng = catalogue(stores), Random(0)
+    sample = Sample(unread=len(files.silent))
+    for name, wanted in sample.plan(files.sizes, FILES, rng).items():
+        list(sample.take(name, files.read(name), wanted, rng))
+    return sample
+
+
+def points_of(members: Iterable[Candidate | Elite | Entry]) -> list[Point]:
+    points, room_bytes = [], DESCRIBED_BYTES
+    for each in members:
+        figures = each.id, each.fitness, each.objectives, each.niche
+        if room_bytes > 0 and each.metrics is not msgspec.UNSET:
+            structure = msgspec.Raw(msgspec.json.encode(each.structure))
+            room_bytes -= len(structure) + len(msgspec.json.encode(each.metrics))
+            points.append(Point(*figures, structure, dict(each.metrics)))
+        else:
+            points.append(Point(*figures))
+    return points
+
+
+def _with_elites(report: Report, read: Callable[[Kind], Elites]) -> Report:
+    kinds: dict[Kind, object] = {"front": report.subject.objectives[1:], "niches": report.subject.niches}
+    for kind in filter(kinds.get, kinds):
+        found = read(kind)
+        setattr(report, kind, points_of(found.candidates))
+        report.notes += [f"the {kind}: {doubt}" for doubt in doubts_about(found)]
+    return report
