@@ -137,6 +137,7 @@ def test_others_import_the_folder_of_a_peer_that_comes_back_without_it(monkeypat
         hidden.update((2, folder) for folder in range(3))
 
     hide(monkeypatch, hidden := set())
+    draw_out(monkeypatch)
     run = follow(fork(3, 3, Kill(at_s=1.5, for_s=5, victims=(2,)), fitness="declared"), script, must_pass=True)
     assert events(run, "importing", 2) and not events(run, "import_read", 2)
     assert read_before_the_finish(run) == {0, 1, 2}

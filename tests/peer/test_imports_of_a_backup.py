@@ -38,7 +38,7 @@ def only_place_0_has_a_backup(monkeypatch):
             def records(refs):
                 return (record for disk in disks for record in inventory.read_records(disk, refs))
 
-            yield Part(SimpleNamespace(seal=merge.seal(), records=records), source._run.fork, id)
+            yield Part(SimpleNamespace(seal=merge.seal(), records=records, folders=()), source._run.fork, id)
 
     monkeypatch.setattr(OldFolders, "look", look)
     monkeypatch.setattr(OldFolders, "open", open)
