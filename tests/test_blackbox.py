@@ -9,7 +9,7 @@ import msgspec
 from blackbox.checks import CHECKS, archive, best, ending, growth, health, leaders, members, requests, restarts
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
-from blackbox.record import Call, Evaluation, Fault, Gauge, Record
+from blackbox.record import Call, Evaluation, Fault, Gauge, Launch, Record
 
 DOCTORINGS = []
 
@@ -249,6 +249,15 @@ def every_read_refused(record):
         call.status = 503
 
 
+@caught_by(health.calm_rings_are_normal)
+def a_newcomer_refuses_reads_after_its_first_answer(record):
+    best, now = last(record, "best"), record.commanded("stop")[0].start
+    record.launches.append(Launch(5, 5, "empty", now - 2, may_exit=True))
+    record.calls = [
+        Call("best", 5, now - ago, now - ago, status, {}, best.body) for ago, status in ((1, 200), (0, 503))
+    ]
+
+
 @caught_by(members.epochs_agree)
 def two_rosters_in_one_epoch(record):
     last(record, "status", audit=True).body["members"].append(5)
@@ -314,6 +323,17 @@ def a_submit_evaluated_again_though_one_holder_kept_its_disk(record):
     for slot in (0, 1, 2):
         restart(record, slot)[1].disk = "empty"
     record.calls = [submit, msgspec.structs.replace(submit, start=now, end=now + 0.2)]
+    record.launches[4].evaluations.append(Evaluation(submit.request["structure"]["name"], 0, now + 0.1, now + 0.2))
+
+
+@caught_by(requests.archived_submits_are_not_evaluated_again)
+def a_submit_evaluated_again_that_had_outlived_its_holders(record):
+    submit, now = record.answers("submit")[0], record.commanded("stop")[0].start
+    submit.body["holders"] = [0, 1, 2]
+    for slot in (0, 1, 2):
+        restart(record, slot)[1].disk = "empty"
+    found = Call("get", 4, now - 1, now - 0.9, 200, {}, submit.body | {"archived": True})
+    record.calls = [submit, found, msgspec.structs.replace(submit, start=now, end=now + 0.2)]
     record.launches[4].evaluations.append(Evaluation(submit.request["structure"]["name"], 0, now + 0.1, now + 0.2))
 
 

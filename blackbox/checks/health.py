@@ -26,13 +26,19 @@ def peers_stay_up(record: Record, timeline: Timeline, verdict: Verdict) -> None:
 def calm_rings_are_normal(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     is_crowded = record.setup.cores or timeline.faults(0, NEVER, "loss")
     settled_s = RECOVERY_S if is_crowded else SETTLED_S
+    # A process that may give way leaves the ring calm. It is starting until it has given a `best`, or should have.
+    starting = [
+        (each.slot, each.start, min([each.start + settled_s, *answered]))
+        for each in record.launches
+        if each.may_exit
+        for answered in [[c.end for c in record.answers("best") if c.slot == each.slot and c.start > each.start]]
+    ]
     reads = [
         call
         for call in record.calls
         if call.kind in ("best", "top", "get") and "due" not in call.request
         if timeline.is_calm(call.start - settled_s, call.end)
-        # A newcomer that may give way leaves the ring calm, but needs as long to start as any other.
-        if not any(call.start - settled_s < each.start <= call.end for each in timeline.launches(call.slot))
+        if not any(call.slot == slot and start <= call.end and call.start < end for slot, start, end in starting)
     ]
     if refused := [call for call in reads if call.status not in (200, 404)]:
         first = f"{refused[0].kind} at slot {refused[0].slot} at {record.at(refused[0].start)}: {refused[0].body}"

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from blackbox.checks.archive import SETTLED_S, acknowledgements
+from blackbox.checks.archive import CACHE_S, SETTLED_S, acknowledgements
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
 from blackbox.record import Call, Record
@@ -45,20 +45,25 @@ def lineages_are_distinct(record: Record, timeline: Timeline, verdict: Verdict) 
 def archived_submits_are_not_evaluated_again(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     """In a calm ring. A result that may be a record is evaluated again as a check, which the log leaves out.
 
-    So may one whose holders have all lost their disks together, as P1 allows, until it is acknowledged again.
+    So may one whose holders have all lost their disks together, as P1 allows, until it is acknowledged or
+    found on a holder again.
     """
     starts = defaultdict(list)
     for each in (each for launch in record.launches for each in launch.evaluations):
         starts[each.name].append(each.start)
     earlier: dict[str, list[Call]] = defaultdict(list)
 
+    found: dict[str, list[Call]] = defaultdict(list)
+    for call in (call for call in record.answers("get") if call.body.get("archived") and call.body["holders"]):
+        found[call.body["id"]].append(call)
+
     def must_be_there(answer: Call, time: float) -> bool:
-        lost = timeline.disks_lost_together(answer.end, time)
+        lost = timeline.disks_lost_together(answer.end if answer.kind == "submit" else answer.start - CACHE_S, time)
         return answer.end < time and not any(group >= set(answer.body["holders"]) for group in lost)
 
     for call in sorted(record.answers("submit"), key=lambda call: call.end):
         name = call.request["structure"]["name"]
-        is_archived = any(must_be_there(answer, call.start) for answer in earlier[name])
+        is_archived = any(must_be_there(answer, call.start) for answer in earlier[name] + found[call.body["id"]])
         earlier[name].append(call)
         if is_archived and timeline.is_calm(call.start - SETTLED_S, call.end):
             is_repeated = any(call.start < start < call.end for start in starts[name])

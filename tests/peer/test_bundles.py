@@ -10,7 +10,7 @@ from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.copies.bundles import RESERVE_BYTES, Fetcher, Got
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.search.weights import Weights
-from evoring.proving.faults import FullDisk, Partition, Pause, PowerLoss, Stop, Terminate, Twin
+from evoring.proving.faults import FullDisk, Partition, Pause, PowerLoss, StalledDisk, Stop, Terminate, Twin
 from evoring.proving.generate import generate
 from evoring.proving.sim import bundles
 from evoring.proving.sim.disk import Medium
@@ -272,4 +272,11 @@ def test_damaged_files_that_outlive_their_database_are_not_trusted_for_long():
 def test_a_peer_that_exits_while_its_disk_refuses_a_results_bundle_says_so():
     faults = FullDisk(at_s=5, for_s=10, victims=(0,)), Terminate(at_s=10, for_s=8, victims=(0,))
     scenario = heavy(faults=faults)
+    assert events(watch(replace(scenario, workload=replace(scenario.workload, trend=100.0))), "unsaved")
+
+
+@pytest.mark.parametrize("before", [(), (FullDisk(at_s=4, for_s=16, victims=(0,)),)])
+def test_so_does_one_that_exits_while_that_sync_hangs(before):
+    faults = StalledDisk(at_s=8, for_s=25, victims=(0,)), Terminate(at_s=14, for_s=20, victims=(0,))
+    scenario = heavy(size=MB, cost_s=0.5, duration_s=40, faults=(*before, *faults))
     assert events(watch(replace(scenario, workload=replace(scenario.workload, trend=100.0))), "unsaved")

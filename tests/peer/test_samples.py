@@ -13,16 +13,15 @@ from tests.peer.watched import events, watch
 @pytest.fixture
 def only_folder_2_shows_it(monkeypatch):
     """The fitness has changed, but not for the samples of the other folders."""
-    probes, score = Part.probes, Scoring.score
-
-    class Unchanged(tuple):
-        pass
+    probes, score, unchanged = Part.probes, Scoring.score, []
 
     def probes_of(part, snapshot):
-        return probes(part, snapshot) if part.id == 2 else list(map(Unchanged, probes(part, snapshot)))
+        found = probes(part, snapshot)
+        unchanged.extend(probe[0] for probe in found if part.id != 2)
+        return found
 
     async def scored(scoring, old, is_probe=False):
-        return old[0] if isinstance(old, Unchanged) else await score(scoring, old, is_probe)
+        return old[0] if any(old[0] is each for each in unchanged) else await score(scoring, old, is_probe)
 
     monkeypatch.setattr(Part, "probes", probes_of)
     monkeypatch.setattr(Scoring, "score", scored)

@@ -3,6 +3,7 @@
 The draws have a stream of their own, so the ring and the faults of a seed stay as they are.
 """
 
+import math
 from random import Random
 from typing import Literal
 
@@ -123,7 +124,8 @@ def with_traits(scenario: Scenario, share: float = TRAITS_SHARE) -> Scenario:
         problem = replace(problem, niches=rng.choice(((3,), (4, 4), (12, 12), (50, 50, 40))))
     workload = replace(workload, violation_share=rng.choice((0.0, 0.3)) if has_front or has_niches else 0.3)
     if has_front or has_niches:  # elites are kept whatever the budget, so they must be light to stay within a tiny one
+        light = math.ceil(10 * scenario.search.archive.disk_mb)
         workload = replace(
-            workload, weights_bytes=min(workload.weights_bytes, int(10 * scenario.search.archive.disk_mb))
+            workload, weights_bytes=min(workload.weights_bytes, light), bundle_bytes=min(workload.bundle_bytes, light)
         )
     return replace(scenario, search=replace(scenario.search, problem=problem), workload=workload)

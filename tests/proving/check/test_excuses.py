@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import StopRules
+from evoring.peer.membership.config import Leaving
 from evoring.proving import history as h
 from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.facts import Facts
@@ -234,3 +235,21 @@ def test_a_check_of_the_fitness_that_never_ends_does_not_excuse_the_lack_of_a_ma
     story.event(20.5, 3, "fitness_checking")
     story.call(time, 0, "status", obstacles=("no_majority",))
     assert ("advised `recover`" in story.evidence("remedies")) != is_excused
+
+
+@pytest.mark.parametrize(
+    ("leaving", "votes", "event", "is_excused"),
+    [
+        (Leaving.ON_EXIT, False, "retired", True),
+        (Leaving.ON_EXIT, False, "finished", False),
+        (Leaving.ON_EXIT, True, "retired", False),
+        (Leaving.DRAINED, False, "retired", False),
+        (Leaving.NO, False, "retired", False),
+    ],
+)
+def test_only_a_retirement_may_do_without_members_and_only_without_the_resigned(leaving, votes, event, is_excused):
+    story = Story()
+    decide(story, 5, replace(story.config.changed(range(4), leaving=leaving, voter=votes), epoch=2), *range(7))
+    story.cut_off(10, 100, 0, 1, 2, 3)
+    story.event(50, 4, event, declared=True, peers=[0])
+    assert ("smaller side" in story.evidence("members")) != is_excused

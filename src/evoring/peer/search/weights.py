@@ -30,6 +30,7 @@ PATIENCE_S = 15.0  # with peers that may have the bytes of this peer's own work
 LIMITING_SHARE = 0.15  # of the evaluators' time
 LOOKS_AVERAGED = 20
 SYNC_TRIES = 120
+SYNC_S, SLOWEST_BYTES_PER_S = 5.0, 10e6  # a disk that is slower is taken to hang
 NOT_SYNCED = "this machine's disk did not take the result's weights"
 
 
@@ -65,7 +66,7 @@ class Weights:
         self._on_outputs = on_outputs
         self._last_held: asyncio.Task[None] | None = None
         self._held_back_share = held_back_share
-        self._syncing = 0
+        self._syncing: dict[int, float] = {}  # by job: when that sync is overdue
         self._idle_shares = dict.fromkeys((Limit.LINK, Limit.DISK), 0.0)  # lately
         self._mending: set[bytes] = set()
 
@@ -76,8 +77,9 @@ class Weights:
 
     @property
     def has_refused_results(self) -> bool:
-        """Some wait for a disk that has just failed to sync their bundles."""
-        return bool(self._syncing) and now() - self._bundles.no_room_at < 2 * LOOK_EVERY_S
+        """Some wait for a disk that has just failed to sync their bundles, or that hangs."""
+        has_failed = now() - self._bundles.no_room_at < 2 * LOOK_EVERY_S
+        return any(has_failed or due < now() for due in self._syncing.values())
 
     def submit(self, orders: list[Job]) -> None:
         if self._bundles.in_use.is_set():
@@ -112,7 +114,7 @@ class Weights:
                 if not self._bundles.has(bundle.name) and bundle.name not in self._mending:
                     self._mending.add(bundle.name)
                     self._ctx.spawn(self._mend(record, bundle))
-            syncing_share = min(max(self._syncing - AHEAD_JOBS, 0) / max(self._evaluator.slots, 1), 1.0)
+            syncing_share = min(max(len(self._syncing) - AHEAD_JOBS, 0) / max(self._evaluator.slots, 1), 1.0)
             for limit, share in ((Limit.LINK, self._held_back_share()), (Limit.DISK, syncing_share)):
                 self._idle_shares[limit] += (share - self._idle_shares[limit]) / LOOKS_AVERAGED
             await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
@@ -122,10 +124,10 @@ class Weights:
         with self._bundles.holding([bundle := record.bundle if record else None]):
             if record and bundle:
                 self._state.outbox.expect(record)
-                self._syncing += 1
+                self._syncing[output.job] = now() + SYNC_S + bundle.size / SLOWEST_BYTES_PER_S
                 if not await self._sync(bundle):
                     output = Failed(output.job, NOT_SYNCED, "", 0.0, began=False)
-                self._syncing -= 1
+                del self._syncing[output.job]
             if before:
                 await before
             self._state.note_spooled(bundle)
