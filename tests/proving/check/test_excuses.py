@@ -251,5 +251,5 @@ def test_only_a_retirement_may_do_without_members_and_only_without_the_resigned(
     story = Story()
     decide(story, 5, replace(story.config.changed(range(4), leaving=leaving, voter=votes), epoch=2), *range(7))
     story.cut_off(10, 100, 0, 1, 2, 3)
-    story.event(50, 4, event, declared=True, peers=[0])
+    story.event(50, 4, event, declared=True, peer=0)
     assert ("smaller side" in story.evidence("members")) != is_excused
