@@ -79,7 +79,7 @@ def test_new_islands_reach_running_peers_their_copies_and_those_that_were_down(c
         copies = [boot.snapshots.of(2) for id, boot in evolving(machines).items() if id != 2]
         owned = evolving(machines)[2].replicator.committed.manifest
         assert [each.refs() for held in copies for each in held].count(owned.refs()) >= 3
-        monkeypatch.setattr(Migration, "_take_in", lambda *_: None)  # or a peer that is back early changes the others
+        monkeypatch.setattr(Migration, "take_in", lambda *_: None)  # or a peer that is back early changes the others
         for machine in machines:
             machine.take_down("kill")
             machine.launch([machines[4].address], "empty" if machine.id == 2 else "intact")

@@ -10,11 +10,13 @@ fold so far.
 
 Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
 torn or lost changes at most who is pruned. One that was made with other contents of the same files is passed over.
+Peers bring each other's lines into their own folders (`peer/search/bulletin.py`).
 """
 
 import bisect
 import math
 import os
+import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -30,6 +32,8 @@ WINDOW = 256
 STRUCTURE_BYTES = 2000  # a larger one is left out
 FOLD = "fold-"  # with a number: holds the evaluations that have completed so many folds
 ENDS = "ends"  # holds the last reports of whole evaluations
+FOLDER = "rungs"  # in that of the trials
+_NAME = re.compile(f"({FOLD})?[0-9]+|{ENDS}")
 
 
 Stamp = tuple[str, str]  # digests of the names of an evaluation's data files, and of their contents and the code
@@ -91,16 +95,11 @@ class Rungs:
         """The latest entries, one for each structure."""
         entries: dict[str, Entry] = {}
         names, contents = self._stamp()
-        with suppress(OSError):
-            lines = (path := self._folder / name).read_bytes().splitlines(keepends=True)
-            if len(lines) > 2 * WINDOW:
-                (draft := path.with_suffix(f".{os.urandom(4).hex()}")).write_bytes(b"".join(lines[-WINDOW:]))
-                draft.replace(path)
-            for line in lines[-WINDOW:]:
-                with suppress(msgspec.DecodeError, UnicodeError):
-                    entry = _decode(line)
-                    if entry.stamp[0] != names or entry.stamp[1] == contents:
-                        entries[entry.id] = entry
+        for line in _latest(self._folder / name):
+            with suppress(msgspec.DecodeError, UnicodeError):
+                entry = _decode(line)
+                if entry.stamp[0] != names or entry.stamp[1] == contents:
+                    entries[entry.id] = entry
         return list(entries.values())
 
     def _append(
@@ -108,10 +107,41 @@ class Rungs:
     ) -> None:
         shown = msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null")
         entry = Entry(id, step, score, shown, self._stamp(), folds)
-        with suppress(OSError):
-            self._folder.mkdir(parents=True, exist_ok=True)
-            with open(self._folder / name, "ab", buffering=0) as file:
-                file.write(msgspec.json.encode(entry) + b"\n")
+        _add(self._folder / name, msgspec.json.encode(entry))
+
+
+def merge(folder: Path, lines: Sequence[tuple[str, bytes]]) -> list[tuple[str, bytes]]:
+    """Adds other peers' lines, each with the name of its rung. Gives the latest that were there before."""
+    held = [(path.name, line) for path in _files(folder) for line in _latest(path)]
+    known = set(held)
+    for name, line in lines:
+        if (name, line) not in known and _NAME.fullmatch(name):
+            _add(folder / name, line)
+    return held
+
+
+def _files(folder: Path) -> list[Path]:
+    with suppress(OSError):
+        return [folder / name for name in sorted(os.listdir(folder)) if _NAME.fullmatch(name)]
+    return []
+
+
+def _latest(path: Path) -> list[bytes]:
+    lines = []
+    with suppress(OSError):
+        lines = path.read_bytes().split(b"\n")[:-1]
+        if len(lines) > 2 * WINDOW:
+            (draft := path.with_suffix(f".{os.urandom(4).hex()}")).write_bytes(b"\n".join([*lines[-WINDOW:], b""]))
+            draft.replace(path)
+    return lines[-WINDOW:]
+
+
+def _add(path: Path, line: bytes) -> None:
+    with suppress(OSError):
+        path.parent.parent.mkdir(0o700, parents=True, exist_ok=True)  # it will hold checkpoints too
+        path.parent.mkdir(exist_ok=True)
+        with open(path, "ab", buffering=0) as file:
+            file.write(line + b"\n")
 
 
 def _is_among_the_best(score: float, rivals: list[float]) -> bool:

@@ -24,7 +24,7 @@ from evoring.evaluate.folds import Folds
 from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.protocol import TrialFields
 from evoring.evaluate.provenance import Provenance
-from evoring.evaluate.rungs import Rungs
+from evoring.evaluate.rungs import FOLDER, Rungs
 from evoring.model.candidate import Pruned
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
@@ -258,7 +258,7 @@ def rungs() -> Rungs | None:
     """In a worker of a search that prunes."""
     root = os.environ.get(protocol.TRIALS) if _worker and _worker.settings.prune else None
     return (
-        Rungs(Path(root, "rungs"), _worker.settings.prune_after, _worker.provenance.stamp) if _worker and root else None
+        Rungs(Path(root, FOLDER), _worker.settings.prune_after, _worker.provenance.stamp) if _worker and root else None
     )
 
 

@@ -14,6 +14,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
+from evoring.evaluate import rungs
 from evoring.evaluate.check import Check
 from evoring.evaluate.culprits import Attempts, Culprits
 from evoring.evaluate.memory import Memory, recall
@@ -127,6 +128,7 @@ class Lifetime:
                 zone=self._options.zone,
                 history=history,
                 bundles=bundles,
+                merge_rungs=lambda lines: asyncio.to_thread(rungs.merge, self._setup.trials / rungs.FOLDER, lines),
                 http=served_at,
                 in_flight=pool.in_flight,
                 unnamed_seat=unnamed if unnamed != seat else "",

@@ -316,7 +316,7 @@ class Lifecycle:
         node.evolving = True
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(node.migration.refill())
-        for part in (node.replicator, node.migration, node.breeder, node.progress_reporter):
+        for part in (node.replicator, node.migration, node.bulletin, node.breeder, node.progress_reporter):
             ctx.spawn(part.run())
         ctx.spawn(node.stock.run(node.lookup.knows_its_best))
         ctx.spawn(note_healing(ctx, node.register, node.progress, lambda: node.state.losses))

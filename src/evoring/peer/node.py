@@ -57,6 +57,7 @@ from evoring.peer.saved.replica import SavedStateReplica
 from evoring.peer.saved.replicator import Replicator
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.search.breeder import Breeder
+from evoring.peer.search.bulletin import Bulletin
 from evoring.peer.search.claims import Claims
 from evoring.peer.search.earlier import EarlierResults
 from evoring.peer.search.failures import Failures
@@ -123,6 +124,14 @@ class Node:
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
         self._wire_the_search(scatter, ports.evaluator)
+        self.bulletin = Bulletin(
+            ctx,
+            self.state,
+            ports.merge_rungs,
+            self.migration.take_in,
+            lambda: self.breeder.evaluation_s,
+            lambda: self.progress.total.evaluations,
+        )
         parts = self.archive, self.index, self.leader_poll, scatter
         self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._cells_held_by)
         self._wire_the_changes(seeds, ports)

@@ -6,7 +6,7 @@ only tells people when something happened, and sets the tick. `monotonic` drives
 
 import asyncio
 import sqlite3
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Protocol, TypeVar
@@ -236,6 +236,15 @@ class Bundles:
         return 0
 
 
+RungLine = tuple[str, bytes]  # the name of one of pruning's rungs, and a report there
+MergeRungs = Callable[[list[RungLine]], Awaitable[list[RungLine]]]
+
+
+async def no_rungs(lines: list[RungLine]) -> list[RungLine]:
+    """A real one adds these to the rungs that this peer's evaluators see, and gives the latest. It never raises."""
+    return []
+
+
 class PeerStopped(EvoringError):
     """The peer cannot go on: a duplicate outranks it, every evaluation fails, or its fitness is not the run's."""
 
@@ -269,3 +278,4 @@ class Ports:
     unnamed_seat: str = ""  # the seat that it would have if its machine had not been given a name
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)
+    merge_rungs: MergeRungs = no_rungs

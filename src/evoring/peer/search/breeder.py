@@ -126,6 +126,10 @@ class Breeder:
         return min(self._repeats.dryness, 1) if self.failures.to_retry else self._repeats.dryness
 
     @property
+    def evaluation_s(self) -> float:
+        return self._pace.cost_s
+
+    @property
     def rate(self) -> float:
         """Evaluations a second, if it lacks no work."""
         return 1 / 3600 if self.failures.room < math.inf else self.slots / self._pace.cost_s

@@ -68,6 +68,7 @@ class Islands:
         self.count = self.population = 0
         self.bests: dict[str, Record] = {}  # of this peer's own results, for its leading lineages
         self.success_share: float | None = None  # of recent children: those that beat their better parent
+        self.every_result_counts = False  # for the next child, as `bulletin.py` judges
         self._sign = sign
         self._rng = rng
         self._least_best = -math.inf

@@ -87,7 +87,7 @@ class Migration:
         self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
         self._backlog: float = LEAST_BACKLOG  # that is allowed
         self._drawing = False
-        writer.listeners.append(lambda record: None if self._group else self._take_in(record))
+        writer.listeners.append(lambda record: None if self._group else self.take_in(record))
         ctx.rpc.serve(Draw, self._on_draw)
 
     @property
@@ -225,7 +225,7 @@ class Migration:
     def _group(self) -> range | None:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
-    def _take_in(self, record: Record) -> None:
+    def take_in(self, record: Record) -> None:
         if self.takes_migrants and record.id not in self.imported and not record.is_repeat:
             self._state.add_migrant(record)
 
@@ -247,7 +247,7 @@ class Migration:
     async def _draw(self, peer: int, request: Draw) -> None:
         for record in await self._ctx.rpc.call(peer, request, transfer_timeout_s(DRAW_BYTES)) or ():
             if record.is_intact():
-                self._take_in(record)
+                self.take_in(record)
 
     async def _on_draw(self, request: Draw, sender: int) -> list[Record]:
         islands = self._state.islands

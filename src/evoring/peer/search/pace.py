@@ -57,9 +57,10 @@ class Pace:
 
         The evaluators share what is spare. Quick ones are held to a part of the population, or to the results that
         would replace such a part, if few do. On a swamped peer slow ones wait for each child, which eases the load.
+        So they do in a small search with a model, to which a child that has waited for an evaluation is worth little.
         """
         slots, cost_s = self.slots, self._evaluation_s[True] if has_parents else self.cost_s
-        if cost_s >= SLOW_S and self._ctx.health.is_swamped:
+        if cost_s >= SLOW_S and (self._ctx.health.is_swamped or self._islands.every_result_counts):
             return slots
         jobs = slots + AHEAD_JOBS + math.ceil(slots * min(AHEAD_BATCHES * batch_s(cost_s) / cost_s, MAX_AHEAD_JOBS))
         jobs = min(jobs, self._ctx.run.islands.lookahead * slots or jobs)
