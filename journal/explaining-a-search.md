@@ -53,3 +53,9 @@ In Chromium on shared cores, one run of each, with the time to write the file: 2
 A full grid of 100,000 cells with all structures (18 MB) opens in 1.2 s, and a click takes 0.36 s. The dashboard's polling of such a grid was not measured; it asks every five minutes.
 
 A screenshot showed what no test had: the comparison's headings stood one column to the left, since a rule hides empty quiet elements.
+
+## Optuna
+
+`to_optuna` walks the space, so it has the true bounds and scales, which the page must guess from the values. Optuna allows a name one kind of distribution, and two options may each have a `size`,
+so a name includes its option. It also tells choices apart by equality, so `1` and `True` get numbered labels. A stepped float is given as continuous, since Optuna would cut a range that its step does not divide in decimals.
+The history has only a pruned trial's last report, so plots of intermediate values show one point for each.

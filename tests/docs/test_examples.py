@@ -31,6 +31,7 @@ ALONE = {
     ),
     "docs/python.md": (WORKERS, "'kind': "),
     "docs/objectives.md": ({"00)": "00, workers=2)"}, "'width': "),
+    "docs/report.md": ({"evaluations=100": "evaluations=10, workers=1"}, "'units': "),
     "docs/problems.md": (
         {"10_000": "60", "--peers 3": "--peers 1", "--evaluations 400": "--evaluations 20 --workers 2"},
         "Wrote export",

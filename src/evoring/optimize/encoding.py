@@ -45,48 +45,48 @@ class Encoding:
         self._tables: list[Table] = []  # that can do without their keys
         self._parts: list[tuple[str, Part]] = []  # with their paths
         self._space = space
-        self._root = self._compile(space, "space", None)
+        self.root = self._compile(space, "space", None)
         fixed = (part.object for _, part in self._parts if isinstance(part, Fixed))
         self._mutable = {id(each) for each in fixed if not constants.is_stateless(each)}
         if not self.axes:
             raise InvalidInput("the space has nothing to search; put a Float, an Int, a Choice or a List in it")
-        if self._root.most_bytes() > limits.STRUCTURE_BYTES:
+        if self.root.most_bytes() > limits.STRUCTURE_BYTES:
             for table in self._tables:
                 table.is_keyed = False
-        if (size := self._root.most_bytes()) > limits.STRUCTURE_BYTES:
+        if (size := self.root.most_bytes()) > limits.STRUCTURE_BYTES:
             raise InvalidInput(f"the space's values take up to {size:,} bytes; the limit is {limits.STRUCTURE_BYTES:,}")
 
     def encode(self, structure: Structure) -> list[float]:
         """Raises InvalidInput for a structure that is not in the space."""
         point = [math.nan] * len(self.axes)
-        self._root.encode(structure, point)
+        self.root.encode(structure, point)
         return point
 
     def decode(self, point: Sequence[float]) -> Structure:
-        return self._root.decode(point)
+        return self.root.decode(point)
 
     def value(self, structure: Structure) -> Any:
         """With the types that the space was written with."""
-        return self._root.value(structure)
+        return self.root.value(structure)
 
     def mutable_objects(self, structure: Structure) -> list[object]:
         """The constants in `value(structure)` that the function could change."""
-        return [each for each in self._root.constants(structure) if id(each) in self._mutable] if self._mutable else []
+        return [each for each in self.root.constants(structure) if id(each) in self._mutable] if self._mutable else []
 
     def structure(self, value: Any, spare: Sequence[float] | None = None) -> Structure:
         """The inverse of `value`. Raises InvalidInput, unless all that is wrong is a dict's keys and there is a `spare`
         point to take the missing ones from."""
-        structure = self._root.structure(value, spare)
+        structure = self.root.structure(value, spare)
         self.encode(structure)
         return structure
 
     def cells(self, structure: Structure, name: str) -> Iterator[tuple[str, Any]]:
         """The same as a row of a table, whose columns' names begin with `name`."""
-        return self._root.cells(structure, name)
+        return self.root.cells(structure, name)
 
     def outline(self) -> Any:
         """JSON, from which `space_of` makes the space again."""
-        return self._root.outline()
+        return self.root.outline()
 
     def objects_by_label(self) -> dict[str, object]:
         """Under names that hold wherever an option stands among the others. Namesakes share one."""

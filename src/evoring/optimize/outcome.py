@@ -5,6 +5,7 @@ import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from importlib.util import find_spec
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
@@ -32,6 +33,7 @@ from evoring.results.violations import nothing_feasible
 from evoring.system.bundles.unread import loaded, without_bundle
 
 if TYPE_CHECKING:
+    import optuna
     import pandas
 
 RANKING, FUNCTION = "reevaluated.json", "function.json"
@@ -89,6 +91,21 @@ class SearchResult:
         for note in history.notes:
             warnings.warn(note, stacklevel=2)
         return frame.sort_values("time", kind="stable", ignore_index=True) if history.rows else frame
+
+    def to_optuna(self) -> "optuna.Study":
+        """A study in memory with a trial for each row of `history`, for Optuna's plots."""
+        if not find_spec("optuna"):
+            raise EvoringError("to_optuna needs `pip install optuna`; `evoring report` draws a search without it")
+        if not self._encoding:
+            raise InvalidInput("to_optuna needs the space of a `minimize` or `maximize`; try `evoring report`")
+        from evoring.optimize.to_optuna import study_of
+
+        folder = RingFolder(self.dir)
+        history = gathered.history_in(run := folder.load_run(), folder)
+        study = study_of(history, run.problem, self._encoding)
+        for note in history.notes:
+            warnings.warn(note, stacklevel=2)
+        return study
 
     def _cells(self, structure: Structure, result: Candidate | Evaluation) -> dict[str, object]:
         traits, metrics = trait_cells(result, self.objectives), result.metrics

@@ -96,12 +96,12 @@ class Stepped(Part):
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
         if type(structure) in (int, float) and self.space.low <= structure <= self.space.high:
             steps = round(DECIMALS.divide(DECIMALS.subtract(Decimal.from_float(structure), self.low), self.step))
-            if self._at(steps) == structure:
+            if self.at(steps) == structure:
                 return self.index.encode(steps, point)
         raise _outside(structure, self.index.path, f"in {self.space}")
 
     def decode(self, point: Sequence[float]) -> Structure:
-        return self._at(self.index.decode(point))
+        return self.at(self.index.decode(point))
 
     def outline(self) -> list[Any]:
         return [type(self.space).__name__, *astuple(self.space)]
@@ -109,7 +109,7 @@ class Stepped(Part):
     def most_bytes(self) -> int:
         return _most_bytes(self.space)
 
-    def _at(self, steps: int) -> float:
+    def at(self, steps: int) -> float:
         value = DECIMALS.add(self.low, DECIMALS.multiply(steps, self.step))
         return min(type(self.space.low)(value), self.space.high)
 
@@ -153,38 +153,38 @@ class Fixed(Part):
 
 class OneOf(Part):
     def __init__(self, index: Number, options: list[Part]) -> None:
-        self._index, self._options = index, options
+        self._index, self.options = index, options
         self._varying = [at for at, each in enumerate(options) if not each.is_fixed()]
 
     @functools.cached_property
     def _fixed(self) -> dict[bytes, int]:
         """Not before it is needed, as a choice around this one may change its labels."""
-        last_first = list(enumerate(self._options))[::-1]
+        last_first = list(enumerate(self.options))[::-1]
         return {canonical(each.decode(())): at for at, each in last_first if each.is_fixed()}
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
-        at = self._option_of(structure)
-        self._options[at].encode(structure, point)
+        at = self.option_of(structure)
+        self.options[at].encode(structure, point)
         self._index.encode(at, point)
 
     def decode(self, point: Sequence[float]) -> Structure:
         at: int = self._index.decode(point)
-        return self._options[at].decode(point)
+        return self.options[at].decode(point)
 
     def outline(self) -> list[Any]:
-        return ["Choice", *(option.outline() for option in self._options)]
+        return ["Choice", *(option.outline() for option in self.options)]
 
     def most_bytes(self) -> int:
-        return max(option.most_bytes() for option in self._options)
+        return max(option.most_bytes() for option in self.options)
 
     def value(self, structure: Structure) -> Any:
-        return self._options[self._option_of(structure)].value(structure)
+        return self.options[self.option_of(structure)].value(structure)
 
     def structure(self, value: Any, spare: Spare) -> Structure:
         """Of options that are equal, such as 1 and 1.0, that which is written like the value."""
         found = []
         for filling in dict.fromkeys((None, spare and tuple(spare))):
-            for option in self._options:
+            for option in self.options:
                 with suppress(InvalidInput):
                     option.encode(structure := option.structure(value, filling), {})
                     found.append(structure)
@@ -193,17 +193,17 @@ class OneOf(Part):
         return max(found, key=lambda each: _likeness(self.value(each), value))
 
     def cells(self, structure: Structure, name: str) -> Cells:
-        return self._options[self._option_of(structure)].cells(structure, name)
+        return self.options[self.option_of(structure)].cells(structure, name)
 
     def constants(self, structure: Structure) -> Iterator[Any]:
-        return self._options[self._option_of(structure)].constants(structure)
+        return self.options[self.option_of(structure)].constants(structure)
 
-    def _option_of(self, structure: Structure) -> int:
+    def option_of(self, structure: Structure) -> int:
         if self._fixed and (found := self._fixed.get(canonical(structure))) is not None:
             return found
         for at in self._varying:
             try:
-                self._options[at].encode(structure, {})
+                self.options[at].encode(structure, {})
             except InvalidInput:
                 continue
             return at
@@ -272,7 +272,7 @@ class Table(Part):
     is_keyed: bool = True  # otherwise a structure has no room for the names, and lists the values sorted by them
 
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None:
-        for name, each in self._by_name(structure).items():
+        for name, each in self.by_name(structure).items():
             self.fields[name].encode(each, point)
 
     def decode(self, point: Sequence[float]) -> Structure:
@@ -289,7 +289,7 @@ class Table(Part):
         return 2 + names + sum(field.most_bytes() + 1 for field in self.fields.values())
 
     def value(self, structure: Structure) -> Any:
-        named, fields = self._by_name(structure), self.fields.items()
+        named, fields = self.by_name(structure), self.fields.items()
         return {key: field.value(named[name]) for key, (name, field) in zip(self.keys, fields, strict=True)}
 
     def structure(self, value: Any, spare: Spare) -> Structure:
@@ -302,18 +302,18 @@ class Table(Part):
         return named if self.is_keyed else [named[name] for name in sorted(named)]
 
     def cells(self, structure: Structure, name: str) -> Cells:
-        named = self._by_name(structure)
+        named = self.by_name(structure)
         for key, field in self.fields.items():
             yield from field.cells(named[key], f"{name}.{key}")
 
     def constants(self, structure: Structure) -> Iterator[Any]:
-        for name, each in self._by_name(structure).items():
+        for name, each in self.by_name(structure).items():
             yield from self.fields[name].constants(each)
 
     def is_fixed(self) -> bool:
         return all(field.is_fixed() for field in self.fields.values())
 
-    def _by_name(self, structure: Structure) -> dict[str, Structure]:
+    def by_name(self, structure: Structure) -> dict[str, Structure]:
         if isinstance(structure, dict) and structure.keys() == self.fields.keys():
             return structure
         if not self.is_keyed and isinstance(structure, list) and len(structure) == len(self.fields):
