@@ -2,7 +2,8 @@
 
 import os
 import sys
-from contextlib import nullcontext
+from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -12,9 +13,9 @@ from cyclopts import Parameter
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial, with_operand
 from evoring.cli.words import candidate
 from evoring.model.candidate import Structure
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.files import FILE_BYTES, read_text
-from evoring.model.views import Lineages
+from evoring.model.views import Entry, Lineages, Top
 from evoring.system.bundles.unread import save_files, save_weights
 from evoring.system.terminal import print_json, say, warn
 
@@ -39,9 +40,9 @@ def top(
         raise InvalidInput("--lineages needs a majority, and cannot be --partial")
     with target.read(run_file) as ring, nullcontext() if lineages else offering_partial(ring):
         found = ring.lineages(k) if lineages else ring.top(k, partial=partial)
-    if json:
-        print_json(found)
-        return
+        if json:
+            print_json(_with_structures(found, ring.get))
+            return
     rows = [f"{rank:>5}  {each.id}  {each.fitness!r}" for rank, each in enumerate(found.candidates, 1)]
     heading = f"{'rank':>5}  {'id':<32}  fitness"
     if isinstance(found, Lineages):
@@ -53,6 +54,18 @@ def top(
     say("\n".join([heading, *rows]) if rows else "The archive is empty.")
     if found.unreachable:
         warn(f"{found.unreachable} of the peers did not answer; what only they hold may be missing")
+
+
+def _with_structures(found: Top | Lineages, read: Callable[[str], Entry]) -> object:
+    """One that was displaced meanwhile has none. Holders that are out of reach are waited for only once."""
+    listed = msgspec.to_builtins(found)
+    with suppress(Unsure):
+        for each in listed["candidates"]:
+            with suppress(NotFound):
+                each["structure"] = read(each["id"]).structure
+    if lacking := sum("structure" not in each for each in listed["candidates"]):
+        warn(f"{lacking:,} of the structures could not be read")
+    return listed
 
 
 def get(

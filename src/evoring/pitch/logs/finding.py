@@ -8,6 +8,7 @@ from pathlib import Path
 from evoring.model.errors import InvalidInput
 
 _SUFFIXES = (".csv", ".tsv")
+_PACKED_SUFFIXES = (".csv.gz", ".tsv.gz")
 
 
 def find_logs(entries: str | Sequence[str], keep_missing: bool = False) -> dict[str, Path]:
@@ -29,8 +30,10 @@ def _expand(entry: Path, keep_missing: bool) -> list[Path]:
         return [entry]
     if entry.is_dir():
         # glob passes over hidden files, such as the ._ twins that macOS leaves on a card
-        inside = (entry / name for name in glob.glob("**", root_dir=entry, recursive=True))
-        found = [path for path in inside if path.suffix.lower() in _SUFFIXES and path.is_file()]
+        inside = [path for name in glob.glob("**", root_dir=entry, recursive=True) if (path := entry / name).is_file()]
+        found = [path for path in inside if path.suffix.lower() in _SUFFIXES]
+        # Beside plain logs they may be copies, and would change the flights of a run that is under way.
+        found = found or [path for path in inside if path.name.lower().endswith(_PACKED_SUFFIXES)]
         if not found:
             raise InvalidInput(f"there is no .csv file in {entry.absolute()}")
     else:

@@ -1,8 +1,11 @@
 """The cells of a log, wherever its header stands and whatever separates its columns."""
 
 import codecs
+import gzip
+import io
 import itertools
 import re
+import zlib
 from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
@@ -21,6 +24,7 @@ from evoring.pitch.options import LogOptions, hint
 
 FILE_BYTES = 512 * 1024 * 1024
 _COLUMNS = 2000
+_GZIP = b"\x1f\x8b"
 _HEADER_LINES = 100
 _CELLS_LOST = 4  # a last row that lacks as many is cut off, in whatever order the columns now stand
 _SETTLED_ROWS = 5  # a fault of the whole file shows by then
@@ -112,14 +116,29 @@ def _cells(body: str, separator: str, names: list[str]) -> tuple[pl.DataFrame, I
     return cells.filter(is_filled), widths.filter(is_filled).to_numpy(), numbers.filter(is_filled).to_numpy()
 
 
+def _check_size(size_bytes: int) -> None:
+    if size_bytes > FILE_BYTES:
+        raise InvalidInput(f"it is larger than the limit of {FILE_BYTES // 2**20} MiB; split it into flights")
+
+
+def _unpacked(content: bytes) -> bytes:
+    try:
+        content = gzip.GzipFile(fileobj=io.BytesIO(content)).read(FILE_BYTES + 1)
+    except (OSError, EOFError, zlib.error):
+        raise InvalidInput("it is a gzip archive that is damaged or cut off") from None
+    _check_size(len(content))
+    return content
+
+
 def _text(path: Path, encoding: str | None) -> str:
     try:
-        if path.stat().st_size > FILE_BYTES:
-            raise InvalidInput(f"it is larger than the limit of {FILE_BYTES // 2**20} MiB; split it into flights")
+        _check_size(path.stat().st_size)
         content = path.read_bytes()
     except OSError as error:
         raise InvalidInput(f"it cannot be read: {error.strerror}") from None
-    if content.startswith((b"PK\3\4", b"\xd0\xcf\x11\xe0", b"\x1f\x8b")):
+    if content.startswith(_GZIP):
+        content = _unpacked(content)
+    if content.startswith((b"PK\3\4", b"\xd0\xcf\x11\xe0", _GZIP)):
         raise InvalidInput("it is a workbook or an archive; save or unpack it as CSV")
     if content.startswith((b"ULog", b"\xa3\x95", b"FMT,")):
         raise InvalidInput("it is a PX4 or ArduPilot log of many kinds of message; export the one that you need as CSV")
