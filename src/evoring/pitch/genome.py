@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from evoring.model.candidate import Structure, canonical
+from evoring.model.candidate import Infeasible, Structure, canonical
 from evoring.model.errors import InvalidInput
 from evoring.pitch.net.cells import CELLS, CellName
 from evoring.pitch.net.design import MAX_INPUTS, MAX_LAGS, MAX_LAYERS, MAX_UNITS, Design, Layer
@@ -26,6 +26,7 @@ PROMOTION = 4  # a child may train this many times as long as its parent
 RESTARTS = 0.3  # of the children of fully trained parents
 _WIDE_INPUTS, _LEAST_WIDENING = 16, 3
 _CLIP = 8.0
+_FEW_WEIGHTS = 20  # where a search for a front begins
 _SIZES = (16, 24, 32, 32)
 _CELLS: tuple[CellName, ...] = ("lstm", "lstm", "lstm", "lstm", "gru", "elman")
 
@@ -45,7 +46,11 @@ class Genome(Design, frozen=True):
 
 
 class Breeder:
-    def __init__(self, channels: Sequence[str], target: str, most_effort_s: float) -> None:
+    def __init__(
+        self, channels: Sequence[str], target: str, most_effort_s: float, max_weights: int | None = None
+    ) -> None:
+        self._max_weights = max_weights
+        self.seeks_every_size = False
         self._most_effort_s = most_effort_s
         self._channels = channels
         self._target = target
@@ -73,6 +78,8 @@ class Breeder:
             raise InvalidInput("the structure names an input twice")
         if self._target not in genome.inputs:
             raise InvalidInput(f"the structure's inputs must include the target, {self._target!r}")
+        if self._max_weights and genome.weight_count > self._max_weights:
+            raise Infeasible(f"the network has {genome.weight_count:,} weights; max_weights is {self._max_weights:,}")
         return genome
 
     def random(self, rng: Random) -> Genome:
@@ -94,8 +101,11 @@ class Breeder:
                 effort_s=FIRST_EFFORT_S,
                 founder=seed,
             )
+            if self.seeks_every_size and rng.random() < 0.5:
+                share = (_FEW_WEIGHTS / genome.weight_count) ** rng.random()
+                genome = self._shrunk(genome, share * genome.weight_count, rng)
             if genome.weight_count <= MAX_BRED_WEIGHTS:
-                return genome
+                return self._shrunk(genome, self._max_weights, rng)
 
     def breed(self, parent_id: str, structure: Structure, mate: Structure, rng: Random) -> Genome:
         """A variation of one parent, whose weights it will inherit. The mate lends only its choice of inputs.
@@ -110,7 +120,7 @@ class Breeder:
             child = self._cross(parent, _convert(mate), rng) if rng.random() < 0.2 else parent
             for mutate in rng.choices(list(self._mutations), list(self._mutations.values()), k=rng.choice((1, 1, 2))):
                 child = mutate(child, rng)
-            child = _with_room_for_probes(child, parent)
+            child = self._shrunk(_with_room_for_probes(child, parent), self._max_weights, rng)
             if child.weight_count <= max(MAX_BRED_WEIGHTS, parent.weight_count):
                 child = replace(child, parent=parent_id, seed=rng.getrandbits(32), effort_s=effort_s)
                 if (parent.effort_s or 0) >= self._most_effort_s and rng.random() < RESTARTS:
@@ -123,6 +133,13 @@ class Breeder:
         count = max(_LEAST_WIDENING, min(_WIDE_INPUTS, len(self._channels) // 2) - len(inputs))
         inputs = self._ordered([*inputs, *rng.sample(unused, min(count, len(unused)))])
         return replace(genome, inputs=inputs, parent=None, seed=rng.getrandbits(32))
+
+    def _shrunk(self, genome: Genome, most_weights: float | None, rng: Random) -> Genome:
+        """Takes away units, and less often inputs and lags, until it fits."""
+        while most_weights and genome.weight_count > most_weights:
+            (cut,) = rng.choices((_drop_units, self._drop_inputs, _drop_a_lag), (8, 3, 1))
+            genome = cut(genome, rng)
+        return genome
 
     def _cross(self, genome: Genome, mate: Genome, rng: Random) -> Genome:
         swapped = {name for name in self._channels if rng.random() < 0.3}
@@ -171,6 +188,15 @@ def _train_on(genome: Genome, rng: Random) -> Genome:
 
 def _change_lags(genome: Genome, rng: Random) -> Genome:
     return replace(genome, lags=min(MAX_LAGS, max(0, genome.lags + rng.choice((-1, 1)))))
+
+
+def _drop_a_lag(genome: Genome, rng: Random) -> Genome:
+    return replace(genome, lags=max(0, genome.lags - 1)) if genome.lags > 1 or len(genome.inputs) == 1 else genome
+
+
+def _drop_units(genome: Genome, rng: Random) -> Genome:
+    layers = _with_one_layer(genome, rng, lambda old: replace(old, size=old.size * 7 // 8)).layers
+    return replace(genome, layers=tuple(each for each in layers if each.size))
 
 
 def _resize_layer(genome: Genome, rng: Random) -> Genome:

@@ -48,6 +48,7 @@ class DataOptions(LogOptions, frozen=True, kw_only=True):
 class Options(DataOptions, frozen=True, kw_only=True):
     cost_s: Annotated[float, Meta(ge=0.05, le=2)] | None = None  # the most that an evaluation may take
     input_charge: Annotated[float, Meta(ge=0, le=10)] = 0.1  # in standard errors of the validation skill
+    max_weights: Annotated[int, Meta(ge=2)] | None = None  # the smallest network has a weight and a bias
     burn_s: Seconds = 0.0  # each evaluation burns CPU until it has used this much
     sleep_s: Seconds = 0.0  # each evaluation sleeps until it has lasted this long
 

@@ -13,7 +13,7 @@ import numpy as np
 from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.export import Averaged, write_weights
-from evoring.model.search import PITCH
+from evoring.model.search import PITCH, ProblemSettings
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.data import source
 from evoring.pitch.effort import Effort
@@ -44,9 +44,19 @@ class PitchProblem:
         self._enough_s = self._effort.enough_s(
             sum(end - first for first, end in self.data.layout.stretches["training"])
         )
-        self._breeder = Breeder(self.data.channels, self.data.task.target, self.options.cost_s or self._enough_s)
+        self._breeder = Breeder(
+            self.data.channels, self.data.task.target, self.options.cost_s or self._enough_s, self.options.max_weights
+        )
+        self._gives_error = False
         self._training = self.data.windows("training")
         self._validation = self.data.windows("validation", self._effort.validation_windows)
+
+    def use_settings(self, settings: ProblemSettings) -> None:
+        """A second objective is the size. A subclass may have others, which it then computes itself."""
+        if list(settings.objectives.items())[1:] == [("size", "minimize")]:
+            self._breeder.seeks_every_size, self._gives_error = True, settings.direction == "minimize"
+        elif settings.is_pitch and (len(settings.objectives) > 1 or settings.niches):
+            raise InvalidInput('pitch has no niches, and its objectives are { skill = "maximize", size = "minimize" }')
 
     def random(self, rng: Random) -> Structure:
         return _as_json(self._breeder.random(rng))
@@ -147,7 +157,9 @@ class PitchProblem:
             "validation_persistence_mse": errors.persistence,
         }
         charge = self.options.input_charge * errors.standard_error * len(network.design.inputs)
-        return Result(errors.skill - charge, network.encode(), metrics | {"weights": float(len(network.flat))})
+        skill, size = errors.skill - charge, float(len(network.flat))
+        fitness = (1 - skill if self._gives_error else skill, size) if self._breeder.seeks_every_size else skill
+        return Result(fitness, network.encode(), metrics | {"weights": size})
 
 
 def _write(model: Model, folder: Path) -> None:

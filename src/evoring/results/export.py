@@ -55,7 +55,12 @@ def destination(asked: Path | None) -> Path:
 
 def weights_needed(run: Run, top: int) -> int:
     """How many of the best candidates to collect with their weights."""
-    return max(top, _AVERAGE_AMONG) if run.is_pitch else top
+    return max(top, _AVERAGE_AMONG) if _has_average(run) else top
+
+
+def _has_average(run: Run) -> bool:
+    """`predict` prefers the average, which would have many times `max_weights`."""
+    return run.is_pitch and "max_weights" not in run.problem.options
 
 
 def write_export(
@@ -76,9 +81,10 @@ def write_export(
                 for rank, each in enumerate(weighted[:top], 1)
             ]
             to_average = Path(scratch, "candidates")
-            leaders = list(map(loaded, weighted[:_AVERAGE_AMONG])) if run.is_pitch and not collected.is_chosen else []
-            last = leaders[-1].fitness if leaders else -math.inf
-            behind = [each for each in collected.lineages if each.fitness < last]
+            is_averaged = _has_average(run) and not collected.is_chosen
+            leaders = list(map(loaded, weighted[:_AVERAGE_AMONG])) if is_averaged else []
+            last = leaders[-1].fitness * run.problem.sign if leaders else -math.inf
+            behind = [each for each in collected.lineages if each.fitness * run.problem.sign < last]
             to_average.write_bytes(msgspec.json.encode(leaders + behind))
             entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
             sure = f"only the first {exact_to:,} are" if exact_to else "no rank is"
