@@ -1,3 +1,4 @@
+import gzip
 from collections import Counter
 from random import Random
 
@@ -6,7 +7,7 @@ import pytest
 
 from evoring.model import sampling, segments
 from evoring.model.history import Store
-from evoring.model.rows import Block, Stretch
+from evoring.model.rows import Block, Evaluation, Stretch
 from evoring.results.report import FILES, sample_of
 
 
@@ -44,6 +45,12 @@ def test_a_row_of_a_small_file_is_as_likely_as_one_of_a_large_file():
         for name, wanted in sampling.Sample().plan(sizes, 16, Random(seed)).items():
             taken[sizes[name]] += wanted
     assert taken[1000] / taken.total() == pytest.approx(0.1, abs=0.015)
+
+
+def test_a_file_of_lines_is_counted_once_it_is_read():
+    lines = msgspec.json.Encoder().encode_lines([Evaluation(0, 1, "a" * 900, 0, 0, (), msgspec.Raw(b"1"), 1.0)] * 50)
+    sample = sample_of([Store("disk", lambda: {"0-1.jsonl.gz": len(lines)}, lambda _: gzip.compress(lines))])
+    assert sample.listed == sample.drawn == len(sample.points) == 50
 
 
 def test_large_structures_make_a_smaller_sample():

@@ -6,7 +6,6 @@ import matplotlib
 import msgspec
 import optuna
 import pytest
-from evoring.optimize.to_optuna import study_of
 from optuna.distributions import FloatDistribution, IntDistribution
 from optuna.visualization import matplotlib as plots
 
@@ -16,6 +15,7 @@ from evoring.model.errors import EvoringError
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings
 from evoring.optimize.encoding import Encoding
+from evoring.optimize.to_optuna import study_of
 
 matplotlib.use("agg")
 pytestmark = pytest.mark.filterwarnings("ignore::optuna.exceptions.ExperimentalWarning")

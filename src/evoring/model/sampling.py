@@ -21,7 +21,7 @@ from evoring.model.rows import Evaluation
 ROWS = 2000
 ROW_BYTES = 2000  # on average; of larger rows, fewer are taken
 FRAMES_A_FILE = 8
-LINE_BYTES = 150  # at least. The size of a file of lines is in bytes, so its rows are likelier than others
+LINE_BYTES = 300  # the size of a file of lines is in bytes, so its rows are an estimate until it has been read
 
 
 class Point(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -55,7 +55,13 @@ class Sample(msgspec.Struct):
         """Yields after each frame, so that a peer can do other work."""
         self.files += content is not None
         self.unread += content is None
-        for rows, share in _parts(name, content or b"", wanted, rng):
+        if name.endswith(SEGMENT):
+            parts = _frames(content or b"", wanted, rng)
+        else:
+            lines = history_lines.lines_in(content or b"") or b""
+            parts = iter([(whole := list(history_lines.rows_in(lines, Evaluation)), wanted)])
+            self.listed += len(whole) - len(lines) // LINE_BYTES
+        for rows, share in parts:
             room_bytes = share * ROW_BYTES
             for row in rng.sample(rows, min(share, len(rows))):
                 self.drawn += 1
@@ -67,10 +73,7 @@ class Sample(msgspec.Struct):
             yield
 
 
-def _parts(name: str, content: bytes, wanted: int, rng: Random) -> Iterator[tuple[list[Evaluation], int]]:
-    if not name.endswith(SEGMENT):
-        yield list(history_lines.rows_in(history_lines.lines_in(content) or b"", Evaluation)), wanted
-        return
+def _frames(content: bytes, wanted: int, rng: Random) -> Iterator[tuple[list[Evaluation], int]]:
     frames = segments.in_order(segments.frames_in(content))
     # A file that still grows has many small frames, which cost no more than a few packed ones.
     most = max(FRAMES_A_FILE, FRAMES_A_FILE * segments.LOOSE_BYTES * len(frames) // max(1, len(content)))

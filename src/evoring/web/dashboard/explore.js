@@ -220,7 +220,7 @@ class Explorer {
 
 function describeSample({ points, listed, drawn, files, unread, unasked }) {
   return [
-    drawn < listed ? `The sample is ${count(drawn)} rows, drawn at random from ${counted(files, "file")} spread over ${count(listed)} rows of history. `
+    drawn < listed ? `The sample is ${count(drawn)} rows, drawn at random from ${counted(files, "file")} spread over about ${count(listed)} rows of history. `
       : `The sample is all ${counted(drawn, "row")} of history that were found. `,
     points.length < drawn && `Leaving out checks and what failed, was pruned or is infeasible gives ${counted(points.length, "result")}. `,
     unasked > 0 && `${counted(unasked, "peer")} went unasked; evoring report asks all. `,
