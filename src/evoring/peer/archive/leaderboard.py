@@ -17,13 +17,14 @@ from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.poll import HIGHEST, LeaderPoll, Outcome
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.context import Context
+from evoring.peer.ports import BEAT_S, TICK_S
 from evoring.peer.quorum.best import BestReader
 from evoring.peer.quorum.register import Register
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import now, until, within
 
-REFRESH_AFTER_S = 2.5  # a heartbeat has been missed
+REFRESH_AFTER_S = 2.3  # a heartbeat has been missed
 REFRESH_WAIT_S = 2.5  # then the list is given with no rank exact
 SLOW_S = 0.2  # of slack. Heartbeats are then late because of the load, which more polls would add to
 EXACT_FOR_S = 3.3  # after its poll began; with `outbox.OVERDUE_S`, less than P8's 5 s
@@ -52,7 +53,8 @@ class Leaderboard:
         epoch = ctx.config.epoch if self._register.finished else 0  # after the finish no earlier poll will do
         is_slow = ctx.health.loss_s or ctx.health.slack_s > SLOW_S
         may_poll = ctx.members.margin >= 0 and (self._register.finished or not is_slow)
-        if may_poll and not self._is_fresh(self._polls.outcome, REFRESH_AFTER_S, asked, epoch):
+        missed_s = REFRESH_AFTER_S + TICK_S * (ctx.round_s == BEAT_S)  # heartbeats are then a tick further apart
+        if may_poll and not self._is_fresh(self._polls.outcome, missed_s, asked, epoch):
             refresh = ctx.spawn(self._polls.refresh())
             # While peers are falling silent a poll takes long, and its list would not be exact for long.
             is_worth_waiting = self._register.finished or not ctx.members.suspects

@@ -123,7 +123,6 @@ class Replicator:
         self._confirmed: dict[int, _Confirmed] = {}
         self._sending: dict[int, tuple[_Taken, asyncio.Task[None]]] = {}
         self._pushed: dict[int, Manifest] = ctx.members.by_peer()  # the last, if it is later than the confirmed one
-        self._served_at: dict[int, float] = ctx.members.by_peer()
         self._prompt: dict[int, None] = ctx.members.by_peer()  # holders that confirmed their last version at once
         self._refusing: dict[int, None] = ctx.members.by_peer()
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
@@ -376,7 +375,7 @@ class Replicator:
     def _on_change(self, peer: int) -> None:
         members = self._ctx.members
         self._ailing.pop(peer, None)
-        self._prompt.clear()  # the turns may have changed
+        self._prompt.pop(peer, None)
         if members.is_alive(peer) or not members.stays(peer):
             self._away.pop(peer, None)
         elif peer in self._confirmed:
