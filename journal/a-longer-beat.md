@@ -18,13 +18,13 @@ The profile is flat, so only fewer passes over this code can save much.
 
 ## The design
 
-On each even second, the *beat*, a peer collects slow results, breeds, commits, and sends a delta to all three holders. On each odd second comes the heartbeat.
+On each even second, the *beat*, a peer commits and sends a delta to all three holders. On each odd second comes the heartbeat.
 
 - **Copies.** Each lacks at most 2 s of results, where the three lacked 1, 2 and 3 s. So a lost disk costs 1 s on average and not 0.5 s, and three neighbours that die together 2 s at most and not 3.
 - **Replies.** Only one holder, in turn, confirms its delta. A peer thus still sends two messages a second for its copies. A push that is lost shows at that holder's next turn, so its copy can then be 6 s old.
 - **Failures.** Between two beats the poll calls every peer, and whoever is silent is checked. The last holder of the token watches the present one. In 16 simulated power cuts among 5 peers, the machine was found out after
   2.48 s on average and 3.02 s at most, against 2.56 and 3.02 s before.
-- **Only at ease.** With several zones, large weights, lost packets, a full core, or a holder that takes over 0.25 s, rounds are a second apart as before. Such rings gain nothing from the beat.
+- **Only at ease.** With several zones, large weights, lost packets, a full core, or a holder that takes over 0.25 s, rounds are a second apart as before, and for 10 s after that or after a start. Such rings gain nothing from the beat.
 
 ## Each step
 
@@ -34,26 +34,37 @@ Rings of 3 slept peers at 0.8 s and 25 KB, all at once on 4 cores of a busy VM, 
 |---|---|---|---|
 | 0.3.0 | 6.72; 1.60 | 17.5 | 7,043 |
 | Before | 7.33; 1.97 | 18.2 | 7,860 |
-| The beat, with every delta confirmed | 5.99; 1.42 | 14.8 | 6,321 |
+| The beat, with every delta confirmed, and slow results collected only then | 5.99; 1.42 | 14.8 | 6,321 |
 | Holders and the margin kept until the members change; one row for a census | 5.54; 1.47 | 13.9 | 6,013 |
 | A reply rides on the transport's acknowledgement; removed again | 5.59; 1.46 | 14.0 | 6,042 |
 
 A run of 30 s, which began sooner after the start, gave the beat only 8%: 7,904 and 7,277 µs.
 
+## Stale parents
+
+At first a peer also collected slow results and bred only on the beat, so a child was bred 9 children ahead and not 6. We undid that, since it harmed the search.
+`studies.widths` with its one peer forced to be at ease or not, simulated, 3,000 evaluations of 0.8 s, 10 seeds. Mean loss and its standard error:
+
+| | Every second | On the beat |
+|---|---|---|
+| Ellipsoid, 8 evaluators | 1,277 ± 170 | 1,709 ± 140 |
+| Hills, 8 | 0.290 ± 0.013 | 0.375 ± 0.011 |
+| Ellipsoid, 64 | 3,220 ± 210 | 3,667 ± 240 |
+
 ## All together
 
-Slept rings of 3, the three builds side by side, two runs of 40 s. CPU an evaluation, in µs, with the workers':
+Slept rings of 3, the builds side by side, two runs of 40 s. CPU an evaluation, in µs, with the workers':
 
-| | 0.3.0 | Before | Now |
+| | 0.3.0 | Before | After |
 |---|---|---|---|
-| 0.8 s | 7,249; 7,193 | 8,061; 7,755 | 6,314; 6,215 |
-| 50 ms | 1,353; 1,227 | 1,342; 1,305 | 1,274; 1,199 |
+| 0.8 s, with breeding on the beat (`6c6c6493`) | 7,249; 7,193 | 8,061; 7,755 | 6,314; 6,215 |
+| **0.8 s, as kept** | 7,354; 7,262 | 8,191; 7,772 | 6,589; 6,565 |
+| **50 ms, as kept** | 1,343; 1,348 | 1,310; 1,332 | 1,210; 1,252 |
 
-So 0.8 s gained a fifth, and 50 ms 5 to 8%. Pushes and the chores on the beat were not timed by themselves, and the totals show no further gain from them.
-Burnt, on pinned cores, one run each: 4,845 µs against 0.3.0's 6,197 at 0.8 s, and 1,165 against 1,217 at 50 ms.
+So 0.8 s gained 16 to 20%, and 50 ms 6 to 8%. Pushes were not timed by themselves.
 
-**The price is more repeats.** In three seeds of a simulated `kestrel` of 24 peers with light weights, 0.12, 0.07 and 0.07% were evaluated twice, against 0.07, 0.02 and 0.04% before. The first misses the target of 0.1%.
-A restart from a copy lost 1.6 s of work at most, against 0.8 s. At 0.8 s, a child is bred 9 children ahead and not 6.
+In three seeds of a simulated `kestrel` of 24 peers with light weights, 0.12, 0.04 and 0.02% were evaluated twice, against 0.07, 0.02 and 0.04% before. **The first misses the target of 0.1%.**
+A restart from a copy lost 1.6 s of work at most, against 0.8 s.
 
 ## What failed
 
@@ -67,8 +78,8 @@ A restart from a copy lost 1.6 s of work at most, against 0.8 s. At 0.8 s, a chi
 | Collapsing the heap into huge pages, with `MADV_COLLAPSE` after the start | 10% and 5% in two runs. Not kept: it needs Linux 6.1 and a walk of `/proc/self/maps`, and trimming the heap works against it |
 | `malloc` for all objects, with glibc's huge pages; without them | 1% and 9% worse |
 
-That case, which is [open](bugs/congested-link-starves-the-other-zone.md), is chaotic. The six bandwidths were within 2% of each other. Now two of them reach 46 s and the others 11 to 13 s; before, they were 13 to 19 s.
-The earlier replicator also reached 47 s when only other timers were moved, so we take this for chance, but have not shown it.
+That case, which is [open](bugs/congested-link-starves-the-other-zone.md), is chaotic: the six bandwidths were within 2% of each other, and moving any timer gave ages from 11 to 47 s.
+A drain on slow disks likewise took 26 to 33 s before, by the moment at which they became slow, and its test allows 30 s. That test failed until a peer had to be calm for 10 s, and kept its old timers meanwhile.
 
 We had expected the beat to save a third. But a second delta in one wake-up costs most of what the first does, and the heartbeat became only an eighth rarer.
 
