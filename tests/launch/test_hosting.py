@@ -7,26 +7,39 @@ from evoring.launch import hosting
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import Hosting, Listening
 from evoring.model.errors import InvalidInput
-from evoring.model.views import Recovery
+from evoring.model.search import StopRules
+from evoring.model.views import Ranked, Recovery
 
 
 @pytest.mark.parametrize(("margin", "remedy"), [(0, "retire"), (-1, "recover")])
-def test_an_absent_member_is_given_up_only_at_the_finish_and_after_a_wait(tmp_path, monkeypatch, margin, remedy):
+@pytest.mark.parametrize(
+    "ending",
+    [
+        {"stop_reason": "the run has lasted its 25 s"},
+        {"stop": StopRules(evaluations_without_improvement=5)},
+        {"stop": StopRules(evaluations_per_peer=5)},
+        {"stop": StopRules(target_fitness=5)},
+    ],
+)
+def test_an_absent_member_is_given_up_a_minute_after_the_end(tmp_path, monkeypatch, margin, remedy, ending):
     clock, said = SimpleNamespace(), []
     monkeypatch.setattr(hosting, "time", clock)
     monkeypatch.setattr(hosting, "id_in", lambda data: 0)
     (tmp_path / "peer-0").mkdir()
     client = Mock(**{"ring.return_value.members": [], "recover.return_value": Recovery([1], [0], True)})
+    client.run.problem.sign, client.this_peer().evaluations = 1, 5
+    client.islands().islands = [[Ranked("", 5)]]
     host = Hosting(RingFolder(tmp_path), Listening(is_open=True), said.append)
 
-    def commands_at(seconds, not_done):
+    def commands_at(seconds, **news):
         clock.monotonic = lambda: seconds
         fields = {"epoch": 1, "state": "running", "stop_reason": None, "obstacles": [], "absent": [1], "margin": margin}
-        host.look(client, SimpleNamespace(**fields, not_done=not_done))
-        return [name for name, _, _ in client.method_calls if name != "ring"]
+        fields |= {"evaluations_since_improvement": 5, "stop": StopRules(6, 6, 6, 6, 6)}
+        host.look(client, SimpleNamespace(**fields | news))
+        return [name for name, _, _ in client.method_calls if name in ("retire", "recover")]
 
-    assert commands_at(0, [0, 1]) == commands_at(1000, [0, 1]) == commands_at(1001, [1]) == commands_at(1060, [1]) == []
-    assert commands_at(1062, [1]) == [remedy]
+    assert commands_at(0) == commands_at(1000) == commands_at(1001, **ending) == commands_at(1060, **ending) == []
+    assert commands_at(1062, **ending) == [remedy]
     assert "gave up" in said[-1]
 
 

@@ -138,7 +138,8 @@ def continue_run(
         Evaluator processes for each peer that this command starts.
     """
     patch = changes.patch()
-    if (folder := target.stopped_folder()) and not folder.launched.exists() and folder.memory.exists():
+    folder = target.stopped_folder()
+    if folder and folder.memory.exists() and not (folder.launched.exists() or folder.contacts().peers):
         from evoring.cli.run import go_on  # slow to import
 
         with redirect_stdout(sys.stderr if json else sys.stdout):
@@ -147,6 +148,10 @@ def continue_run(
             print_json(rules)
         return
     rules = target.insist(run_file, lambda client: client.continue_run(patch), USUAL_WAIT_S)
+    if folder:  # members elsewhere go on without it
+        from evoring.results import gathered  # slow to import
+
+        gathered.outdate(folder)
     print_json(rules) if json else say(f"The run goes on. It stops {words.rules(rules)}.")
 
 

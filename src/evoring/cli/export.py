@@ -142,7 +142,8 @@ def stopped_disks(target: Target, given: tuple[Path, ...], partial: bool = False
     if given or not (folder := target.folder_to_read()):
         return list(given)
     disks = folder.all_data()
-    if not partial and folder.launched.exists() and may_run_without(folder.load_run(), disks):
+    may_span_machines = folder.launched.exists() or folder.contacts().peers
+    if not partial and may_span_machines and may_run_without(folder.load_run(), disks):
         raise Unsure(
             f"no peer of {folder.path} is running, and most disks of the ring are elsewhere, so it may be running "
             "without these. Ask one of its peers with --at HOST:PORT, or name the disks to read, as in "

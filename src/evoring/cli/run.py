@@ -20,6 +20,7 @@ from evoring.evaluate.hashing import lacks_hashes
 from evoring.evaluate.memory import recall
 from evoring.host.footprint import describe, fitted
 from evoring.launch import resume
+from evoring.launch.addresses import address
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import CLOSED, Listening
@@ -136,7 +137,6 @@ def _run(
 
 def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: int) -> StopRules:
     """Start the peers of a finished ring, continue the run and see it through. Gives the rules that ended it."""
-    CLOSED.refuse_if_cut_off(folder)
     the_run = folder.load_run()
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers):
@@ -217,7 +217,10 @@ def _see_through(
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
                     supervisor.idle.wait()
     except KeyboardInterrupt:
-        say(f"The peers have stopped. `evoring run --dir {plan.folder.path}` starts them again where they were.")
+        options = f"--dir {plan.folder.path}" + f" --listen {address(plan.host, plan.port)}" * listening.is_open
+        say(
+            f"The peers have stopped. `evoring run {options}` starts them again where they were."
+        )
         raise
     if _is_any_refused(plan.folder) and not was_refused:  # a short run can finish before such a peer exits
         raise InvalidInput(f"{DIFFERS}, so scores may be wrong. `evoring failures --dir {plan.folder.path}` says how")

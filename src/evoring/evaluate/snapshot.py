@@ -33,7 +33,8 @@ _DRAFT = ".evoring-snapshot-"
 _IGNORED = (
     ".git", ".hg", ".svn", ".idea", ".vscode", ".ipynb_checkpoints", ".*cache", ".DS_Store", ".*.sw?", "*~", ".nfs*",
     ".env", ".env.*", "*.env", ".envrc", ".netrc", ".ssh", ".aws", ".config", "nohup.out", "slurm-*.out",
-    STORE, ".evoring-*", "evoring-work-*", "*.ticket", "peer-[0-9m]*",
+    ".*_history", ".ipython", ".jupyter", ".local", ".gnupg", ".kube", ".docker", ".azure", ".git-credentials",
+    ".pypirc", ".pgpass", STORE, ".evoring-*", "evoring-work-*", "*.ticket", "peer-[0-9m]*",
 )  # fmt: skip
 # Files that mark a virtual environment, or the folder of a ring, a peer, an export or a backup.
 _MARKS = "pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db", "check.passes", "export.json", "backup.json"

@@ -4,6 +4,7 @@ Somebody waits for such a ring's result, and may not be watching. So once the pe
 that are down get `ABSENT_S` to come back, and are then given up. Until then nobody is, as a laptop may just be offline.
 """
 
+import math
 import os
 import time
 from collections.abc import Callable
@@ -102,8 +103,8 @@ class Hosting:
             self._invite(merged(contacts_in(self._folder), others))
             is_known = all(each.http for each in members if each.up)
             self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known
-        is_at_the_finish = status.stop_reason or status.state == "finished" or ours.isdisjoint(status.not_done)
-        self._wait_for(client, [each for each in status.absent if is_at_the_finish and each not in ours], status)
+        absent = [each for each in status.absent if each not in ours]
+        self._wait_for(client, absent if absent and _would_finish(client, status) else [], status)
 
     def _invite(self, contacts: Contacts) -> None:
         if (before := self._written) != contacts:
@@ -138,3 +139,18 @@ class Hosting:
             f"gave up the members that stayed down: {spell_ids(given_up)}. Results that only they hold are missing"
             + f", among them {leaders:,} of the leaders" * bool(leaders)
         )
+
+
+def _would_finish(client: Client, status: Status) -> bool:
+    """The ring applies a rule about the best only once that has its copies and a majority, which may never be."""
+    stop, sign = status.stop, client.run.problem.sign
+    if status.stop_reason or status.state == "finished":
+        return True
+    if (status.evaluations_since_improvement or 0) >= (stop.evaluations_without_improvement or math.inf):
+        return True
+    if stop.evaluations_per_peer and client.this_peer().evaluations >= stop.evaluations_per_peer:
+        return True
+    return stop.target_fitness is not None and (
+        any(each.kind == "held_back" for each in status.obstacles)
+        or any((each.fitness - stop.target_fitness) * sign >= 0 for one in client.islands().islands for each in one)
+    )
