@@ -108,6 +108,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The dashboard](dashboard.md) | Each peer measures its own rate; one request waits for the finish |
 | | [Clusters](clusters.md) | Every address is a seed; a dead node's folder is copied, and its lock never broken |
 | | [Labels, notice and limits on real platforms](platforms.md) | Scripts find the zone; a pod uses all of its notice |
+| | [Invitations](invitations.md) | A run file with addresses; files by hash from any member; the caller gathers a backup, and gives up joiners only at the finish |
 | | [Changing a run](changing-a-run.md) | A launcher takes the first folder that nobody runs; a marker for each id |
 | | [Founding once](found-once.md), [the next members](next-config.md) | Applicants and a ticket; wishes and downtime in gossip rows |
 | | [The catalogue of acknowledged entries](catalogue.md) | Every key on every peer, so that losses are counted and not inferred |

@@ -1,16 +1,18 @@
 """Other machines join a search by `minimize`."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
 from contextlib import ExitStack, closing
+from unittest.mock import patch
 
 import pytest
 
 from evoring.client import Client
 from evoring.launch.addresses import reserve
-from tests.ring.harness import PATIENCE_S, Launchers, until
+from tests.ring.harness import PATIENCE_S, Launchers, ask, until
 
 HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1
 SCRIPT = """
@@ -32,7 +34,7 @@ print(json.dumps([search.evaluations, [each.id for each in search.top], list(his
 
 def command(folder, setup="", term="1", **options):
     for name, text in {
-        "library/helper.py": "scale = 1",
+        "library/helper.py": 'import os; scale, user = 1, os.environ.get("WHO")',
         "library/late.py": "one = 1",
         "project/peak": "2",
         "project/search.py": SCRIPT.format(setup=setup, term=term),
@@ -55,7 +57,8 @@ def test_a_resumed_search_is_joined_outlives_its_caller_and_returns_the_whole_re
         held.callback(caller.kill)
         until((tmp_path / "project/invitation").exists, "the invitation")
         (other := tmp_path / "far/away").mkdir(parents=True)
-        joiner = launchers("join", shutil.copy(tmp_path / "project/invitation", other), *HERE, dir=other / "ring")
+        with patch.dict(os.environ, WHO="another"):
+            joiner = launchers("join", shutil.copy(tmp_path / "project/invitation", other), *HERE, dir=other / "ring")
         until(lambda: joiner.ask("m0", Client.this_peer).voting, "the joiner to vote")
         caller.kill()
         until(lambda: joiner.ask("m0", Client.status).down == [0], "the caller to be missed")
@@ -69,6 +72,20 @@ def test_a_resumed_search_is_joined_outlives_its_caller_and_returns_the_whole_re
     assert len(ids) == count and set(peers) == {0, 1} and len(top) == min(len(set(ids)), 1000)
     assert [ids.count(each) for each in first] == [1] * 10
     assert call(tmp_path, evaluations=10**6).stdout == printed  # with the joiner gone
+    assert [each["id"] for each in ask("top", "--dir", tmp_path / "project/ring")["candidates"]] == top[:10]
+
+
+def test_the_caller_may_not_read_other_data_than_joiners_are_sent(tmp_path):
+    """The first call ships the file, and does not read it."""
+    (tmp_path / "project").mkdir()
+    (rare := tmp_path / "project/rare").write_text("1")
+    with ExitStack() as held:
+        port = reserve("127.0.0.1", 0, held)
+        same = {"term": '(p["x"] == 7 and int(open("rare").read()))', "listen": f"127.0.0.1:{port}"}
+        assert call(tmp_path, evaluations=3, **same).returncode == 0
+        rare.write_text("2")
+        done = call(tmp_path, evaluations=6, points=[{"x": 7}], **same)
+    assert done.returncode and "rare changed" in done.stderr.splitlines()[-1]
 
 
 @pytest.mark.parametrize(

@@ -218,9 +218,7 @@ def _see_through(
                     supervisor.idle.wait()
     except KeyboardInterrupt:
         options = f"--dir {plan.folder.path}" + f" --listen {address(plan.host, plan.port)}" * listening.is_open
-        say(
-            f"The peers have stopped. `evoring run {options}` starts them again where they were."
-        )
+        say(f"The peers have stopped. `evoring run {options}` starts them again where they were.")
         raise
     if _is_any_refused(plan.folder) and not was_refused:  # a short run can finish before such a peer exits
         raise InvalidInput(f"{DIFFERS}, so scores may be wrong. `evoring failures --dir {plan.folder.path}` says how")

@@ -115,8 +115,9 @@ class Target:
         """The ring, or its disks if it has finished and its peers have exited."""
         if folder := self.folder_to_read():
             from evoring.results.finished import FinishedRing  # slow to import
+            from evoring.results.gathered import GatheredRing, is_whole
 
-            if finished := FinishedRing.open(self.load_run(run_file), folder):
+            if finished := (GatheredRing if is_whole(folder) else FinishedRing.open)(self.load_run(run_file), folder):
                 yield finished
                 return
         with self.connect(run_file) as client:

@@ -39,6 +39,7 @@ from evoring.evaluate.hashing import (
     comparable,
     hash_for,
     known_files,
+    of_another_peer,
     which_files,
     with_news,
     with_unread_additions,
@@ -404,7 +405,7 @@ class Check:
         self._unsettled |= seen
         within_s = SURVEY_S if self._passes.files else PATIENCE_S
         for answer in await self.network.survey(within_s) if seen.keys() - known else ():
-            self.note_files(answer.files)
+            self.note_files(of_another_peer(self._whole_run, answer.files))
         self.note_files(seen)
         known = known_files(self._whole_run, self._passes.files)
         wrong = {name for name in comparable(seen).keys() & comparable(known) if seen[name] != known[name]}
@@ -433,7 +434,7 @@ class Check:
         while exchange.seeds:
             asked_at, answers = self._now(), await exchange.survey(SURVEY_S + min(self._now() - began, 10) / 2)
             for answer in answers if self._notes_files else ():
-                self.note_files(answer.files)
+                self.note_files(of_another_peer(self._whole_run, answer.files))
             holders = [answer.asked for answer in answers if answer.has_samples]
             if holders and (samples := await exchange.fetch(holders[-1])):
                 if len(samples.first) > len(self._samples.first):

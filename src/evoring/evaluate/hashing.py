@@ -3,12 +3,14 @@
 `init` sees only a few evaluations, so the run file can lack inputs and outputs. Peers *note* either kind.
 """
 
+import os
 from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
 from evoring.evaluate.contents import SUBFOLDERS, Digests, digest, some_of
 from evoring.evaluate.protocol import OUTPUT, UNSURE, Hash, Hashed
+from evoring.evaluate.snapshot import EXECUTABLE
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
 
@@ -55,7 +57,25 @@ async def hash_for(run: Run, noted: Digests, ask: Ask) -> Hashed:
     differing = {name: each for name in sorted(inputs) if (each := found.files.get(name)) and each != known[name]}
     edited = [name for name, each in found.sources.items() if reference.sources.get(name, each) != each]
     hash = digest([found.hash, differing], 8).hex() if found.hash and differing else found.hash
-    return replace(found, hash=hash, differing=(*(found.broken or ()), *edited, *differing))
+    broken = tuple(name for name in differing if _as_shipped(run, name)) or found.broken
+    return replace(found, hash=hash, broken=broken, differing=(*(found.broken or ()), *edited, *differing))
+
+
+def _is_a_host(run: Run) -> bool:
+    """Whether it is that of a caller of `minimize`, who works in the real folder while others work in its snapshot."""
+    return bool(run.project.files) and not run.problem.directory
+
+
+def _as_shipped(run: Run, name: str) -> str:
+    """The digest that a file of data must have at such a host, if any."""
+    return run.project.files.get(name, "").removesuffix(EXECUTABLE) * (_is_a_host(run) and not name.endswith(".py"))
+
+
+def of_another_peer(run: Run, files: Digests) -> Digests:
+    """Those to note. A host's next call compares them, so it must not take on other machines' variables or paths."""
+    if not _is_a_host(run):
+        return files
+    return {name: each for name, each in comparable(files).items() if os.path.isfile(run.problem.path_of(name))}
 
 
 def with_unread_additions(run: Run, known: Digests, found: Hashed) -> Digests:
@@ -73,6 +93,7 @@ async def announce(run: Run, noted: Digests, ask: Ask) -> None:
 def with_news(run: Run, noted: Digests, seen: Digests) -> Digests:
     """A file keeps the digest that `init` or its first reader found, unless it turns out to be an output."""
     known = run.reference.files.keys() | noted.keys()
+    seen = seen | {name: _as_shipped(run, name) or each for name, each in comparable(seen).items()}
     return noted | {name: each for name, each in seen.items() if each == OUTPUT or name not in known}
 
 

@@ -66,10 +66,14 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None) -> Run:
     return replace(run, snapshot=name_of(snapshot), project=snapshot, folder=folder)
 
 
+def edited_files(run: Run) -> list[str]:
+    home, files = Path(run.problem.directory), run.project.files
+    return [name for name in files if files[name] and (home / name).exists() and not _holds(home / name, files[name])]
+
+
 def edits_in_words(run: Run) -> str:
     """Tells a user who resumes a run after an edit that the edit has no effect. Empty if there is none."""
-    home, files = Path(run.problem.directory), run.project.files
-    edited = [name for name in files if files[name] and (home / name).exists() and not _holds(home / name, files[name])]
+    edited = edited_files(run)
     return bool(edited) * (
         f"the run keeps its snapshot of {some_of(edited)}, which you have changed since. `evoring update` takes up "
         "an edit that changes no score; for any other, fork the run"

@@ -33,9 +33,12 @@ from evoring.results.trial import undeclared_files
 
 def with_shipment(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:
     """`run` has the request's settings, and the digests of its inputs. Raises InvalidInput."""
-    if not (shipped := _kept(folder, run)):
-        if not request.listening.is_open:
-            return run
+    if shipped := _kept(folder, run):
+        if edited := [name for name in snapshot.edited_files(shipped) if not name.endswith((".py", ".ipynb"))]:
+            note(f"joiners keep their copy of {some_of(edited)}. If your edit changes scores, give a new dir")
+    elif not request.listening.is_open:
+        return run
+    else:
         try:
             shipped = _ship(folder, run, request, note)
         except InvalidInput as error:

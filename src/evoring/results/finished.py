@@ -1,7 +1,7 @@
 """Answers reads of a finished ring from its disks, so that its results can be looked at with no peer running."""
 
 import sqlite3
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Self
 
@@ -23,6 +23,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.results.collect import agreed_on, lineages_of, saved_records, top_of
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
+from evoring.results.seal.seal import Sealed
 from evoring.system.bundles.unread import candidate_in
 
 
@@ -64,7 +65,7 @@ class FinishedRing:
         if not 1 <= k <= limits.TOP_K:
             raise InvalidInput(f"k must be from 1 to {limits.TOP_K}")
         best, sign = self.best(), self._run.problem.sign
-        with Folders(self._run, list(self._folders.values())) as source:
+        with self._source() as source:
             top = top_of(source.seal)
         head = views.Listed(best.id, best.fitness, any(each.archived for each in top.candidates if each.id == best.id))
         below = [
@@ -73,11 +74,11 @@ class FinishedRing:
         return views.Top([head, *below][:k], top.unreachable, top.exact_to)
 
     def front(self, *, partial: bool = False) -> views.Elites:
-        with Folders(self._run, list(self._folders.values())) as source:
+        with self._source() as source:
             return elites_of(self._run, source, "front")
 
     def niches(self, *, partial: bool = False) -> views.Elites:
-        with Folders(self._run, list(self._folders.values())) as source:
+        with self._source() as source:
             return elites_of(self._run, source, "niches")
 
     def lineages(self, k: int) -> views.Lineages:
@@ -86,7 +87,7 @@ class FinishedRing:
         best, sign = self._champion, self._run.problem.sign
         origin = self._find(best.id.hex())[0].origin
         head = LineageBest(best.score, best.id, origin.lineage if origin else "")
-        with Folders(self._run, list(self._folders.values())) as source:
+        with self._source() as source:
             kept = lineages_of(source, k)
         found = best_of_each([head, *(LineageBest.of(record, sign) for record in kept)], head[:2])
         return views.Lineages([each.view(sign, alive=False) for each in found[:k]], 0)
@@ -111,6 +112,9 @@ class FinishedRing:
 
     def candidate(self, id: str, local: bool = False) -> Candidate:
         return self._find(id)[0]
+
+    def _source(self) -> AbstractContextManager[Sealed]:
+        return Folders(self._run, list(self._folders.values()))
 
     def _find(self, id: str) -> tuple[Candidate, bool, list[int]]:
         key = parse_id(id)

@@ -7,15 +7,21 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
+import msgspec
+
 from evoring.client import Client
 from evoring.evaluate import updates
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate
+from evoring.model.errors import NotFound
 from evoring.model.history import History
 from evoring.model.search import Run
 from evoring.model.syncing import sync
+from evoring.peer.quorum.run_state import Best
 from evoring.results import held
 from evoring.results.backup.folder import Backup
+from evoring.results.collect import one_of_seal, top_of
+from evoring.results.finished import FinishedRing
 from evoring.results.history import history_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
@@ -76,3 +82,22 @@ def candidates_in(folder: RingFolder, results: Iterable[tuple[str, float]]) -> I
     for key, fitness in ((bytes.fromhex(id), fitness) for id, fitness in results):
         records = backup.records([ref for ref in backup.seal.results if ref.startswith(key)])
         yield next((candidate_in(each, backup.folders) for each in records if each.fitness == fitness), None)
+
+
+class GatheredRing(FinishedRing):
+    def __init__(self, run: Run, folder: RingFolder) -> None:
+        """For a folder that `is_whole`. Raises NotFound if the ring has no result."""
+        self._backup = Backup.open(folder.path / BACKUP, latest=True)
+        if not (listed := top_of(self._backup.seal).candidates):
+            raise NotFound("no evaluation gave a fitness")
+        self._archived = {each.id for each in listed if each.archived}
+        best = self.candidate(listed[0].id)
+        score, structure = best.fitness * run.problem.sign, msgspec.json.encode(best.structure)
+        super().__init__(run, {}, Best(score, bytes.fromhex(best.id), structure))
+
+    def _source(self) -> AbstractContextManager[Sealed]:
+        return nullcontext(self._backup)
+
+    def _find(self, id: str) -> tuple[Candidate, bool, list[int]]:
+        (found,) = one_of_seal(self._backup, id).candidates
+        return found, found.id in self._archived, []
