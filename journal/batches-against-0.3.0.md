@@ -29,6 +29,20 @@ Two earlier series lost almost nothing to the host. The first compared the first
 | `32ef2030`: orders, packed claims, the history in blocks | 9,007, 8,976, 12,599; and later 12,740, 6,116, 8,411 | 76.7, 77.8, 79.3 |
 | `62818f86`: own results raise the bars, leaders go in rounds, more children ahead | 18,449, 19,185, 19,983 | 79.6, 78.2, 78.6 |
 
+## After sampled ids, shared writes and the beat
+
+A later series on the same kind of machine lost almost nothing to the host.
+
+| Case | 0.3.0 | `eebe99da` |
+|---|---|---|
+| Wide, no cost: evaluations a second | 6,144, 6,947, 7,785 | 34,745, 36,162, 39,985 |
+| Wide, 1 ms: goodput, % | 50.7, 51.0, 52.1 | 82.2, 82.5, 84.8 |
+| Wide, 50 ms: waste, points | 2.00, 1.70, 1.71 | 1.76, 1.61, 1.41 |
+| Narrow, 50 ms: the same | 2.40, 2.16, 1.97 | 2.14, 1.98, 1.61 |
+| Narrow, 0.8 s: the same | 0.84, 0.69, 0.73 | 0.74, 0.73, 0.72 |
+
+Cheap evaluations are 5.2 times as fast. The waste at 50 ms fell by about a tenth, and at 0.8 s it is back to that of 0.3.0.
+
 ## What we got wrong
 
 We kept selection in the peer because we reckoned that bulk operations would cost it 8 µs a child. We had added up the costs of warm loops, and left out all that a real peer does beside: leaders, commits and reads of known ids.

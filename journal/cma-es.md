@@ -47,7 +47,29 @@ We nearly shipped a version that was tuned with one worker. With 16 results unde
 | One for every two, up to 8 | 11 | 25 | 42 |
 | One for every four, up to 4 | 11 | 23 | 50 |
 
-We kept the last, and CMA-ES now waits for 96 results for each worker, and 10 for each axis. So small and wide searches are as before.
+We kept the last, and CMA-ES now waits for 96 results for each worker, so small and wide searches are as before. On an instance that we had not tuned on, 16 workers then reached 62 after 10,000 evaluations, against 54 without it.
+
+## On other instances
+
+`python -m studies.optimize.bbob`, on instances 1 and 2, was well below the tuning figures, and showed a loss in 40 dimensions:
+
+| | 10 dimensions: 1,000 | 10,000 | 40 dimensions: 1,000 | 10,000 |
+|---|---|---|---|---|
+| IPOP-CMA-ES from pycma | 16.2 | 56.4 | 4.0 | 20.3 |
+| The island alone | 27.0 | 48.3 | 13.2 | 19.9 |
+| Both, with CMA-ES starting after 10 results for each axis | 34.4 | 59.6 | 11.7 | 22.3 |
+
+So CMA-ES now waits for as many results as the square of the dimension. It had also been left out whenever an island's members all tied, which is just where it helps on a plateau. We did not measure the two changes apart.
+Then `minimize` itself ran with one worker on instances 3, 4 and 5, which nothing had seen, in turns with 0.3.0:
+
+| | 10 dimensions: 1,000 | 10,000 | 40 dimensions: 1,000 | 10,000 |
+|---|---|---|---|---|
+| 0.3.0 | 26.1, 27.6, 30.6 | 50.7, 46.6, 47.0 | 13.0, 13.8, 13.8 | 21.2, 23.4, 20.4 |
+| `0aafbfad` | 41.6, 38.4, 42.1 | 64.1, 61.8, 61.4 | 13.4, 13.5, 12.7 | 22.5, 24.8, 21.0 |
+| Its mean; the target | 40.7; 37 | 62.4; 62 | 13.2; 14 | 22.8; 25 |
+
+**Both targets in 40 dimensions are missed,** and the second in 10 is met only within the spread. A model of 120 points cannot fit a quadratic of 861 terms, and a larger one costs the cube of its size.
+Separable functions pay for the gain, since the island has fewer children: the separable ellipsoid in 40 dimensions ends near 0.1, where 0.3.0 reached 1e-5.
 
 ## Where the state lives
 
