@@ -150,6 +150,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Backups, and what went on from them, passed for whole](backup-passes-for-whole.md)
 - [A backup waited for a member that had died with its peer](backup-waits-for-a-member-that-died-with-its-peer.md)
 - [A fork called ranks exact that its old run had dropped](fork-forgets-the-old-floor.md)
+- [A fork took its own `steps` for those of the old run](fork-forgets-the-old-steps.md)
 - [A fork judged the old run by a former member's folder](fork-trusts-a-former-members-folder.md)
 - [A live export dropped an entry that `top` lacked](live-export-drops-an-entry-that-top-lacks.md)
 - [After a restore, new failures were hidden by the copies of an older table](failures-hidden-after-a-restore.md)
@@ -255,6 +256,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A stall that had passed was reported as lost work](stall-that-has-passed-is-reported-as-lost-work.md)
 - [A newcomer that stood in called a list exact, after every disk was lost](stand-in-calls-a-list-exact-after-every-disk-is-lost.md)
 - [A finished search ignored start_from and points](start-from-ignored-by-a-finished-folder.md)
+- [`start_from` dropped the elites of a narrower space](start-from-drops-the-elites-of-a-narrower-space.md)
 - [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
 - [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
 - [`status` said "healthy" after entries had lost every copy](status-calls-a-ring-with-lost-entries-healthy.md)

@@ -5,6 +5,7 @@ import json
 import math
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,8 @@ import pytest
 import evoring
 from evoring import Float, Int, Result
 from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.search import ArchiveSettings
+from evoring.optimize import api
 from studies.fronts import ours
 
 SPACE = {"x": Int(0, 20), "y": Int(0, 20)}
@@ -82,3 +85,15 @@ def test_the_operators_spread_along_a_front_and_reach_it():
     length = 0.3 * math.sqrt(8)
     found = ours.search(distances, [Float(0, 1)] * 8, 500, seed=1, objectives=2)
     assert {int(8 * each.fitness / length) for each in found if sum(each.objectives) < 1.1 * length} >= set(range(8))
+
+
+def test_a_narrower_space_keeps_its_own_elites_whatever_their_rank(monkeypatch):
+    def cost(p):
+        return Result(100 * p["a"] + p["b"], niche=[p["a"]])
+
+    monkeypatch.setattr(api, "Search", partial(api.Search, archive=ArchiveSettings(size=3)))  # 1,000 would take long
+    space, options = {"a": Int(0, 9), "b": Int(0, 3)}, {"niches": 10, "workers": 1}
+    points = [{"a": a, "b": b} for a in range(10) for b in range(4)]
+    evoring.minimize(cost, space, evaluations=40, dir="a", points=points, **options)
+    later = evoring.minimize(cost, space | {"b": Int(1, 3)}, evaluations=1, dir="b", start_from="a", **options)
+    assert [each.fitness for each in later.niches.values()] == [100 * a + 1 for a in range(10)]

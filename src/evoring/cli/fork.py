@@ -130,7 +130,7 @@ def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None
     fork = Fork(
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
     )
-    fork = replace(fork, objectives=old.problem.objectives, niches=old.problem.niches)
+    fork = replace(fork, objectives=old.problem.objectives, niches=old.problem.niches, steps=old.problem.steps)
     return replace(run, fork=replace(fork, earlier_run_id=old.fork.run_id, earlier_without=old.fork.without))
 
 

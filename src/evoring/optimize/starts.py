@@ -10,15 +10,18 @@ from typing import Any
 
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, Metrics, Structure, structure_id
+from evoring.model.elites import Elites, pack
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Traits
 from evoring.model.rows import Evaluation
-from evoring.model.search import Search
+from evoring.model.search import ProblemSettings, Search
 from evoring.optimize import outcome
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.identities import Identities
 from evoring.optimize.reports import Earlier
 from evoring.results import gathered
+
+Results = dict[str, tuple[float, Structure, Metrics, Traits]]  # by id
 
 
 def points_in(encoding: Encoding, points: Iterable[Any], budget: int | None) -> list[Structure]:
@@ -61,41 +64,41 @@ def earlier_search(
         raise InvalidInput(f"start_from: {dir} holds no search by minimize or maximize of this version; resume it once")
     run, old_encoding = folder.load_run(), Encoding(space_of(outline))
     stored = outcome.stored(folder)
-    elites = {each.id: each for each in (*stored.front, *stored.niches.values())}
-    results: dict[str, tuple[float, Structure, Metrics, Traits]] = {}
+    results: Results = {}
     rows: Iterable[Candidate | Evaluation] = itertools.chain(
-        stored.top, elites.values(), gathered.history_in(run, folder)
+        stored.top, stored.front, stored.niches.values(), gathered.history_in(run, folder)
     )
     for row in rows:
         if row.fitness is not None and row.id not in results:
             results[row.id] = row.fitness, row.structure, row.metrics, Traits(row.objectives, row.niche, row.violation)
     sign = search.problem.sign
-    ranked = sorted(results.items(), key=lambda item: (item[1][3].violation, item[0] not in elites, -item[1][0] * sign))
-
-    carried, guessed = dict[bytes, Any](), dict[bytes, Structure]()
-    old_ids: dict[bytes, str] = {}
-    for id, (fitness, structure, metrics, _) in ranked:
+    guessed, carried = dict[bytes, Structure](), dict[bytes, tuple[str, Structure]]()
+    for id in _ranked(results, run.problem, sign)[0]:
         with suppress(InvalidInput):  # a client may have submitted anything, and a range may be narrower now
-            value = _with_defaults(old_encoding.value(structure), defaults)
+            value = _with_defaults(old_encoding.value(results[id][1]), defaults)
             if len(guessed) < search.islands.founders:
                 guess = encoding.structure(value, spare=[random.random() for _ in encoding.axes])
                 guessed[structure_id(guess)] = guess
             same = encoding.structure(value)
-            carried.setdefault(structure_id(same), (same, fitness, metrics))
-            old_ids.setdefault(structure_id(same), id)
+            carried.setdefault(structure_id(same), (id, same))
+    structures = dict(carried.values())
+    ids, elites = _ranked(
+        {id: results[id] for id in structures}, run.problem, sign
+    )  # a narrower space has other elites
     changed = identities.changed_since(run.identity, has_defaults=defaults is not None)
-    lists = list(carried.values()), list(guessed.values())
-    traits = [None if results[id][3] == Traits() else results[id][3] for id in old_ids.values()]
-    return Earlier(
-        dir,
-        run.run_id,
-        *lists,
-        changed,
-        sorted(identities.fingerprint.using),
-        list(old_ids.values()),
-        traits,
-        len(elites),
-    )
+    lists = [(structures[id], results[id][0], results[id][2]) for id in ids], list(guessed.values())
+    traits = [None if results[id][3] == Traits() else results[id][3] for id in ids]
+    return Earlier(dir, run.run_id, *lists, changed, sorted(identities.fingerprint.using), ids, traits, elites)
+
+
+def _ranked(results: Results, problem: ProblemSettings, sign: float) -> tuple[list[str], int]:
+    """The ids, best first by that sign and with the old problem's elites before the rest, and how many those are."""
+    elites = Elites(problem.signs, problem.step_sizes)
+    for id, (fitness, _, _, traits) in results.items():
+        elites.add(fitness * problem.sign + 0.0, bytes.fromhex(id), pack(traits))
+    first = {id.hex() for id in (*elites.front, *elites.niches)}
+    ids = sorted(results, key=lambda id: (results[id][3].violation, id not in first, -results[id][0] * sign))
+    return ids, len(first)
 
 
 def _with_defaults(value: Any, defaults: Any) -> Any:

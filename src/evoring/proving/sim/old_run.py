@@ -46,7 +46,7 @@ def fork_of(new: Scenario) -> Fork:
         return Fork()
     problem = new.search.problem
     fork = Fork("old", new.fork.peers, POPULATION, problem.sign, new.fork.fitness == "declared")
-    return replace(fork, objectives=problem.objectives, niches=problem.niches)
+    return replace(fork, objectives=problem.objectives, niches=problem.niches, steps=problem.steps)
 
 
 class OldRun:

@@ -82,6 +82,7 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
             restores=restores,
             objectives=old.problem.objectives,
             niches=old.problem.niches,
+            steps=old.problem.steps,
         ),
         **{name: getattr(fresh, name) for name in ("run_id", "secret", "api_token", "certificate", "peers")},
     )

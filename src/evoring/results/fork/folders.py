@@ -50,7 +50,9 @@ def run_before(run: Run) -> Run:
     fork = run.fork
     earlier = Fork(fork.earlier_run_id, without=fork.earlier_without)
     direction = "maximize" if fork.sign > 0 else "minimize"
-    problem = replace(run.problem, direction=direction, objectives=fork.objectives, niches=fork.niches)
+    problem = replace(
+        run.problem, direction=direction, objectives=fork.objectives, niches=fork.niches, steps=fork.steps
+    )
     run = replace(run, problem=problem, islands=replace(run.islands, population=fork.population))
     return replace(run, run_id=fork.run_id, peers=fork.peers, format_at_init=fork.format_at_init, fork=earlier)
 

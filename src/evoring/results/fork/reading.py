@@ -51,7 +51,8 @@ class Reader:
         intake.note(Imports(keeps=bool(left) and self._may_keep(part)))
         if self._keeps_the_ranking(part):
             board = part.seal.board  # the old ring dropped what was below its floor, though this one may have room
-            intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])), board.lacks_elites)
+            lacks_elites = board.lacks_elites or self._run.fork.steps != self._run.problem.steps  # it thinned by those
+            intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])), lacks_elites)
             intake.expected.update(each[:2] for each in part.seal.ranking() if part.has_copies)
             has_the_same_rule = self._run.fork.objectives == self._run.problem.objectives
             elites = part.seal.elites()[1] if part.has_copies and has_the_same_rule else ()

@@ -1,0 +1,53 @@
+"""A fork whose front has another grid than that of its old run."""
+
+import pytest
+
+from tests.ring.harness import ask, evoring
+
+PROBLEM = """
+from evoring import Result
+
+class Line:
+    def random(self, rng):
+        return rng.random()
+
+    def breed(self, parents, rng):
+        return rng.random()
+
+    def evaluate(self, x, parents):
+        return Result((x, 1001 - x))
+"""
+SEARCH = """
+problem.factory = "line:Line"
+problem.directory = "project"
+problem.objectives = {{sag = "minimize", {name} = "minimize"}}
+problem.steps.{name} = {step}
+archive.size = 3
+islands.population = 8
+stop.evaluations = 60
+"""
+
+
+def run(home, dir, name, step, *words):
+    (home / "search.toml").write_text(SEARCH.format(name=name, step=step))
+    return evoring("run", home / "search.toml", "--peers", 1, "--dir", dir, *words).stdout
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory):
+    home = tmp_path_factory.mktemp("fronts")
+    (home / "project").mkdir()
+    (home / "project/line.py").write_text(PROBLEM)
+    run(home, home / "old", "mass", 0.5)
+    return home
+
+
+@pytest.mark.parametrize(("step", "is_complete"), [(0.5, True), (0.001, False)])
+def test_kept_scores_make_a_complete_front_only_on_the_old_grid(home, tmp_path, step, is_complete):
+    assert "Old scores will be kept" in run(home, tmp_path / "new", "mass", step, "--from", home / "old")
+    assert ask("front", "--dir", tmp_path / "new")["complete"] == is_complete
+
+
+def test_a_new_objective_may_have_steps(home, tmp_path):
+    run(home, tmp_path / "new", "weight", 0.001, "--from", home / "old")
+    assert len(ask("front", "--dir", tmp_path / "new")["candidates"]) > 20
