@@ -68,6 +68,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The hot path](hot-path.md) | One queue, parents by name, losers dropped; cold code is the cost |
 | | [A worker's loop](worker-loop.md) | Orders that the peer can cut, results through shared memory, and a spool without its thread |
 | | [Orders](orders.md) | Children in batches, with the peer as the islands' only writer; old bars and leaders were the next limits |
+| | [Cheap evaluations](cheap-evaluations.md) | 4.5 times the rate of 0.3.0, and it lasts; selection in the workers gained only 11% |
 | | [Batches against 0.3.0](batches-against-0.3.0.md) | Cheap evaluations are 3.3 times as fast, and dear ones gained nothing |
 | | [Where the waste goes](where-the-waste-goes.md) | Parts taken out one by one; bytes hardly matter; two designs for claims that lost |
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
