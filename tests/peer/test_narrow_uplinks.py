@@ -63,16 +63,19 @@ def test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands(
 
 
 BUSY = Shape(cost_s=0.2, fill_cost_s=0.2, weights_bytes=400_000, enter_share=1, trend=50, rediscover_share=0)
+BUNDLED = replace(BUSY, weights_bytes=40, bundle_bytes=400_000)  # as a real peer carries weights of that size
+both_ways = pytest.mark.parametrize("work", [BUSY, BUNDLED], ids=["records", "bundles"])
 
 
-def busy_ring(islands, archive, *faults, duration_s, mb_s=3.0):
+def busy_ring(islands, archive, *faults, duration_s, mb_s=3.0, work=BUSY):
     """Three copies of what a peer makes take 6 MB a second."""
-    scenario = calm(4, islands, archive, workload=BUSY, warm_up=0, duration_s=duration_s, faults=faults)
+    scenario = calm(4, islands, archive, workload=work, warm_up=0, duration_s=duration_s, faults=faults)
     return replace(scenario, machines=replace(scenario.machines, bandwidth_mb_s=mb_s))
 
 
 @pytest.mark.parametrize(("mb_s", "least_made"), [(3.0, 60), (1.5, 30)])
-def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch, mb_s, least_made):
+@both_ways
+def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch, mb_s, least_made, work):
     monkeypatch.setattr(Outbox, "post", lambda *_, **__: None)  # the link is left to the islands
 
     async def script(ask, machines):
@@ -86,13 +89,17 @@ def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch, mb_s, lea
         return max(ages), nodes[0].state.evaluations
 
     scenario = busy_ring(
-        IslandSettings(count=1, population=150, founders=150), ArchiveSettings(size=1), duration_s=52, mb_s=mb_s
+        IslandSettings(count=1, population=150, founders=150),
+        ArchiveSettings(size=1),
+        duration_s=52,
+        mb_s=mb_s,
+        work=work,
     )
     _, (age_s, made) = play(replace(scenario, settle_s=1), script, must_pass=False)
     assert age_s < 15 and made > least_made
 
 
-def greatest_age_and_evaluations(mb_s, evaluators, cost_s, duration_s):
+def greatest_age_and_evaluations(mb_s, evaluators, cost_s, duration_s, work=BUSY):
     async def script(ask, machines):
         ages = []
         await asyncio.sleep(5)
@@ -103,32 +110,36 @@ def greatest_age_and_evaluations(mb_s, evaluators, cost_s, duration_s):
             ages.append(nodes[0].ctx.wall_clock() - max(copies))
         return max(ages), nodes[0].state.evaluations
 
-    islands, workload = IslandSettings(population=2, founders=2), replace(BUSY, cost_s=cost_s, fill_cost_s=cost_s)
+    islands, workload = IslandSettings(population=2, founders=2), replace(work, cost_s=cost_s, fill_cost_s=cost_s)
     scenario = busy_ring(islands, ArchiveSettings(size=12), duration_s=duration_s, mb_s=mb_s)
     ring = replace(scenario.ring, evaluators=evaluators)
     return play(replace(scenario, ring=ring, workload=workload, settle_s=1), script, must_pass=False)[1]
 
 
-def test_the_newest_copy_stays_current_though_each_result_fills_the_link_for_a_second():
-    age_s, made = greatest_age_and_evaluations(mb_s=0.4, evaluators=3, cost_s=1, duration_s=52)
+@both_ways
+def test_the_newest_copy_stays_current_though_each_result_fills_the_link_for_a_second(work):
+    age_s, made = greatest_age_and_evaluations(mb_s=0.4, evaluators=3, cost_s=1, duration_s=52, work=work)
     assert age_s < 15 and made > 7
 
 
-def test_long_evaluations_keep_more_evaluators_busy_than_the_link_could_serve_at_once():
+@both_ways
+def test_long_evaluations_keep_more_evaluators_busy_than_the_link_could_serve_at_once(work):
     """Three copies of sixteen results take over six seconds, and are needed only twice a minute."""
-    age_s, made = greatest_age_and_evaluations(mb_s=3, evaluators=16, cost_s=30, duration_s=115)
+    age_s, made = greatest_age_and_evaluations(mb_s=3, evaluators=16, cost_s=30, duration_s=115, work=work)
     assert age_s < 15 and made > 40
 
 
-def test_a_backlog_of_large_leaders_does_not_hold_up_the_finish():
+@both_ways
+def test_a_backlog_of_large_leaders_does_not_hold_up_the_finish(work):
     islands, archive = IslandSettings(count=1, population=2, founders=2), ArchiveSettings(disk_mb=5000)
-    run = watch(busy_ring(islands, archive, Stop(at_s=40), duration_s=41), must_pass=False)
+    run = watch(busy_ring(islands, archive, Stop(at_s=40), duration_s=41, work=work), must_pass=False)
     assert events(run, "finished")[0].time - events(run, "stopping")[0].time < 30
 
 
-def test_a_peer_that_waits_for_its_copies_goes_on_soon_after_it_is_cut_off():
+@both_ways
+def test_a_peer_that_waits_for_its_copies_goes_on_soon_after_it_is_cut_off(work):
     islands, cut = IslandSettings(count=1, population=50, founders=50), Partition(at_s=9, victims=(0,))
-    scenario = busy_ring(islands, ArchiveSettings(size=1), cut, duration_s=26, mb_s=1.5)
+    scenario = busy_ring(islands, ArchiveSettings(size=1), cut, duration_s=26, mb_s=1.5, work=work)
     run = watch(replace(scenario, settle_s=1), must_pass=False)
     ends = [each.end for each in run.history.all(Evaluation) if each.peer == 0 and 9 < each.end < 26]
     assert any(end < 19 for end in ends if end > 13)

@@ -53,7 +53,7 @@ def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_ba
     monkeypatch.setattr(Register, "read_with_writeback", note_the_caller)
     monkeypatch.setattr(Register, "quorum_round", note_a_wait)
     drain_on_slow_disks_s()
-    assert len(waits) == 3  # the proposal, the joint round, and `transferred`
+    assert len(waits) == 2  # the proposal and the decision. The leaver has no vote by then, so nothing is joint
 
 
 def test_votes_wait_while_peers_with_notice_hand_over_on_slow_disks(monkeypatch):

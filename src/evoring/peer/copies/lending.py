@@ -4,7 +4,8 @@ A borrower asks for a turn, and asks again for as long as it waits or fetches. S
 dies, and can be taken away for a more urgent one: a fetch goes on later from where it stopped.
 
 The earliest deadline goes first. A deadline is the start of the wait, plus a step for each rank of priority, so nothing
-starves. Few turns run at once, since a copy counts only when it is whole.
+starves. Few turns run at once, since a copy counts only when it is whole. A late first copy (P2) does not share the
+link with further copies, for as long as it keeps the link nearly full by itself.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ STEP_S = 1.0
 LEAST_TURNS = 3  # so that a borrower whose own link or disk is slow leaves the link in use
 MOST_TURNS = 8
 TURNS_BYTES = 16_000_000  # small bundles wait mostly for syncs, so more of them go at once
+FULL_SHARE = 0.75  # of the highest speed since a first copy became late
 HALF_LIFE_S = 3.0  # of the measured speed, while the link is in use
 
 
@@ -53,6 +55,7 @@ class _Loan:
     borrower: int
     size_bytes: int
     turn: asyncio.Future[None]  # done while it has one
+    priority: Priority = Priority.BEST
     deadline: float = 0.0
     asked_at: float = 0.0
     arrived_bytes: int = 0
@@ -67,6 +70,7 @@ class Lender:
         self._loans: dict[int, _Loan] = {}
         self._asked_at: dict[int, float] = {}  # by borrower
         self._carried_bytes = self._busy_s = self._measured_at = 0.0  # the earlier parts of both sums fade
+        self._full_bytes_per_s = 0.0
         rpc.serve(Borrow, self._on_borrow)
         rpc.serve(Return, self._on_return)
 
@@ -87,7 +91,7 @@ class Lender:
         new = _Loan(borrower, request.bundle.size, asyncio.get_running_loop().create_future())
         loan = self._loans.setdefault(number, new)
         priority = self.priority_of_copy(borrower) if priority == Priority.LATE_COPIES else priority
-        loan.deadline = now() - request.waited_s + STEP_S * priority
+        loan.priority, loan.deadline = priority, now() - request.waited_s + STEP_S * priority
         loan.arrived_bytes = max(loan.arrived_bytes, request.arrived_bytes)
         self._asked_at = {peer: time for peer, time in self._asked_at.items() if self.serves(peer)}
         loan.asked_at = self._asked_at[borrower] = now()
@@ -104,10 +108,14 @@ class Lender:
 
     def _share_out(self) -> None:
         self._loans = {number: loan for number, loan in self._loans.items() if now() - loan.asked_at < LEASE_S}
+        is_late = any(loan.priority == Priority.LATE_FIRST_COPY for loan in self._loans.values())
+        self._full_bytes_per_s = max(self.bytes_per_s, self._full_bytes_per_s * is_late)
+        goes_alone = is_late and self.bytes_per_s > FULL_SHARE * self._full_bytes_per_s
         served, used_bytes = list[int](), 0
         for loan in sorted(self._loans.values(), key=lambda loan: loan.deadline):
             fits = len(served) < MOST_TURNS and used_bytes + loan.size_bytes <= TURNS_BYTES
-            if fits or (len(served) < LEAST_TURNS and loan.borrower not in served):
+            yields = goes_alone and loan.priority in (Priority.LATE_COPIES, Priority.FURTHER_COPIES)
+            if not yields and (fits or (len(served) < LEAST_TURNS and loan.borrower not in served)):
                 served.append(loan.borrower)
                 used_bytes += loan.size_bytes
                 resolve(loan.turn, None)
