@@ -129,4 +129,4 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The manual](manual.md) | By task, with its examples run; the guarantees' exceptions, counted |
 | | [The size of the protocol](size.md) | It was to shrink by a tenth and grew by a seventh; the cuts that were weighed |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |
-| | [Changed tests](changed-tests.md) | Nine places that were less strict, one of which hid the loss of a third machine |
+| | [Changed tests](changed-tests.md) | Nineteen places that were less strict. One hid the loss of a third machine, and one a breach of P2 |

@@ -59,3 +59,35 @@ A model that had made neither change ran both with their old assertions.
 - Which peers hold a set. That they span machines and zones is checked apart from that, by the scenario's own labels.
 - The config's `worn` and `lost_zone`, when it judges whether the standing order was early or late. `test_lost_zones.py` tests those.
 - How many evaluations an adoption says that it took, up to the number that were made. A restart's count is compared with its islands, and this one is not. It replaces the assumption that the last 3 s were lost, so it can add up to 3 s of goodput for each adopted peer, or take some away.
+
+## After large weights and fronts
+
+A model that had written none of it read each changed test and check since `e6852da0`.
+
+| Where | What could pass | Now |
+|---|---|---|
+| The simulator kept weights of any size in their records | [A breach of P2 on a narrow link](bugs/first-copy-shares-a-narrow-link.md) | Mended, and those tests run with bundles too |
+| P2 held no report against the islands of a run with a front or niches | A state that is reported but not loaded | The simulator records what a full island drops, and every other counted result must be there. A drop that a crash undid excuses nothing. That bug is planted |
+| P2 excused a member that any peer had ever given up | Its loss at another peer | Only at that peer, and afterwards |
+| P8 let `exact_to` stop at any result under 15 s old, with bundles | Needless doubt, long after the copies were made | Only if its copies took over 1 s, and were not made 5 s before the read |
+| A pooled island could hold `count` populations | An island that is too large | One population again |
+| `simulate --random` gave objectives to a quarter of all seeds | Recorded seeds no longer replayed | Only from seed 200,000,000 on. Four such scenarios run with the tests |
+| The test that a loser's weights stay in its worker measured the spool | A loser's bundle | It measures the whole folder |
+| `test_samples.py` marked probes by their type, which the reader no longer keeps | Two tests had lost their premise | It marks the records |
+| The outside check excused a newcomer's reads for 10 s | Refusals after it had started | Only until its first `best`, if that is sooner |
+| It excused a repeated evaluation after the loss of all first holders | One of an entry that had survived | Not once a later `get` has found it |
+
+Some tests were wrong.
+
+- The spool had to give back over 10 entries, which depended on their size and on where the last lap ended. It must now give exactly two laps, at every place in a lap.
+- A removal had to wait for exactly three rounds. A leaver has lost its vote by then, so it is two.
+- The search for former members' ids took the steps of versions for ids.
+- A test killed a peer during its import, which by now had ended 0.1 s before. It draws the import out, as its neighbours do.
+- Random scenarios with elites had light weights but heavy bundles. Elites may pass the disk's budget, as the manual says, so both are light now.
+
+Two changes were justified.
+
+- Simulated retransmissions end with the loss, as real ones do. The seed that showed it had been deleted, and runs again as an ordinary test.
+- A retirement needs no members that had notice and gave up their votes. Another check demands that notice. A new test shows that neither a finish, a drain nor a leaver that still votes gets this excuse.
+
+What is left: a drill has no record of drops, so its pooled islands are judged only while they have a free place. The test of a link that two zones share does not carry bundles. `test_claims_in_bulk.py` follows a weaker product: a flood without repeats now leaves only one id in 16 remembered.
