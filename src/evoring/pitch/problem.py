@@ -62,8 +62,6 @@ class PitchProblem:
         return _as_json(self._breeder.random(rng))
 
     def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
-        if self._breeder.seeks_every_size:  # parents come evenly from the front, but large networks need more training
-            parents = sorted(parents[:2], key=lambda each: each.fitness, reverse=not self._gives_error)
         return _as_json(self._breeder.breed(parents[0].id, parents[0].structure, parents[-1].structure, rng))
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
