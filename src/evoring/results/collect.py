@@ -127,7 +127,8 @@ def one_of_ring(client: Client, id: str) -> Collected:
 def one_of_seal(source: Sealed, id: str) -> Collected:
     seal, key = source.seal, parse_id(id)
     refs = {*seal.entries(), *(ref for each in seal.islands for ref in each.lineage_bests)}
-    if not (held := list(source.records([ref for ref in refs if ref.startswith(key)]))):
+    records = source.records([ref for ref in refs if ref.startswith(key)])
+    if not (held := [each for each in records if not each.violation]):
         raise NotFound(f"no peer's disk holds {id}")
     found = candidate_in(max(held, key=lambda each: each.fitness * seal.sign), source.folders)
     return Collected([found], [], 0, 1, settings=seal.settings, is_chosen=True)
@@ -144,6 +145,8 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     found: dict[bytes, Candidate] = {}
     best: dict[bytes, Record] = {}
     for record in source.records([ref for ref in seal.entries() if not is_repeat(seal.results[ref].traits)]):
+        if record.violation:  # an island's member that has the id and the score of an entry
+            continue
         if (bundle := record.bundle) and not on_disks(bundle, [each / BUNDLES for each in source.folders]).exist():
             continue
         if record.id not in found or record.fitness * sign > found[record.id].fitness * sign:

@@ -87,8 +87,13 @@ class Part:
         return tuple((self.id, name) for name in sorted(names.union(stamp.folder for stamp in self._stamps)))
 
     def read(self, item: Item) -> Record | None:
-        """None if it is damaged, and other parts may have it. Raises InvalidInput if none can."""
-        if (record := self._first(item.refs)) is None and not self.has_copies:
+        """None if it is damaged, and other parts may have it. Raises InvalidInput if none can.
+
+        An evaluation with a violation never stands for an entry, whatever its score.
+        """
+        is_entry = any(self.seal.results[ref].retention for ref in item.refs)
+        found = (each for ref in item.refs for each in self.source.records([ref]) if not (is_entry and each.violation))
+        if (record := next(found, None)) is None and not self.has_copies:
             raise InvalidInput("; ".join(self.source.notes))
         return record
 
@@ -102,7 +107,7 @@ class Part:
     def with_parents(self, record: Record) -> tuple[Record, ...]:
         """Those that are still here."""
         refs = [self._parents[id] for id in record.open().parents if id in self._parents]
-        return record, *filter(None, (self._first([ref]) for ref in refs))
+        return record, *(parent for ref in refs for parent in self.source.records([ref]))
 
     def probes(self, snapshot: str) -> list[tuple[Record, ...]]:
         """A few results that should come out the same under that snapshot, so with all their parents if possible."""
@@ -117,9 +122,6 @@ class Part:
             if len(complete) == PROBES:
                 break
         return complete or any_one
-
-    def _first(self, refs: Iterable[bytes]) -> Record | None:
-        return next((record for ref in refs for record in self.source.records([ref])), None)
 
 
 class Source(Protocol):
