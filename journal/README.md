@@ -98,7 +98,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Migration](migration.md) | The first policy: selection, draws and sheltered islands |
 | | [The pitch model](pitch-model.md), [overfitting](overfitting.md) | Operators, a charge for each input, and an average that is trained afresh |
 | | [Pitch's kernel](pitch-kernel.md) | One small module in C, with the same bits on every processor |
-| | [Small networks](small-networks.md) | Children are cut down to `max_weights`; a front of sizes costs its best network about 1% |
+| | [Small networks](small-networks.md) | Children are cut down to `max_weights`; a front of sizes costs its best network 1% to 3% in validation error |
 | | [Pitch's training](pitch-training.md) | Effort grows with each generation; an average whose errors cancel |
 | | [Reading logs](csv-library.md), [clocks](clocks.md) | polars; a name nominates a clock, and its values decide |
 | | [Columns that change](changing-columns.md) | A row's true width, and series that go on in another column |
