@@ -22,6 +22,9 @@ Three real peers have 6, 1 and 1 evaluators and cores. About a quarter of the re
 | `uneven`: 2 ms, log-normal, burnt | 72.9, 77.2, 73.0 | 88.5, 87.8, 87.7 | 87.8, 89.4, 88.7 | |
 | `192` evaluators of 5 ms, slept, on six cores | 7.6, 7.2, 7.8 | 26.4, 26.6, 23.8 | 34.3, 35.7, 35.3 | 90 |
 
+With 192 such evaluators, 1,000 leaders and clients, on eight cores, one run each kept 16% and 23% busy. `best` at the wide peer took up to 2.7 s before and **1.2 s** after, against a target of 50 ms.
+All ranks were exact in 48 of 97 reads before, and in 118 of 122 after.
+
 The last commit also has the hooks for objectives and large weights, and packs small messages together.
 
 ## Each change
@@ -35,7 +38,7 @@ The rates are of a like problem that meters itself, in thousands a second, from 
 | What a copy lacks is summed once for each version | `b1d02a8d` | 40.2, 37.3, 42.0 | It had taken 3.6% of the wide loop, and 5.9% of a narrow one |
 | The results of all orders are taken in together | `c08808af` | 38.5, 33.0, 40.2 | Nothing here. It is for orders of three, as in `192`, where it was not timed alone |
 | A parent's name and lineage are found without decoding | `d5c83dbb` | 36.3, 35.1, 32.7 | Under 1% of the loop |
-| A flood of ids is sampled | `9635f188` | 33.2, 44.8, 34.6 | From 20 to 60 s: 16.2 against 34.5 in one pair of runs, but **23.1 against 23.4 in another**, for no reason that we found |
+| A flood of ids is sampled | `9635f188` | 33.2, 44.8, 34.6 | After 20 s, in pairs: 16.2 to 34.5, 22.3 to 38.0, 19.8 to 25.2, and once **23.1 to 23.4**, for no reason that we found |
 | Repeats are counted in bulk, and breeding orders last 3 ms or more | `5d117330` | 40.5, 40.2, 42.0 | Within the noise |
 | A parent's structure is copied, and not decoded again | `0bbcd0b5` | 46.0, 40.4, 33.8 | With 200 floats, 15.1 against 17.5 in one pair. Small structures lost up to 10 µs, so those under 300 bytes are decoded as before |
 | The small leaders of a round share their writes | `f0fda65d` | 64.5, 33.1, 38.8 | Leaders' tasks fell from 10% of each loop's core to under 3% |
@@ -83,7 +86,7 @@ That would allow 80,000. We reach 44,000, since the widest loop is 83% busy and 
 | Verdicts, settling, and answering claims | 7 |
 | Other messages, commits, copies, leaders | 21 |
 
-No part is large, so no one change doubles it. Ten times needs the claims, the islands and the queue in native code, or several loops for one machine. The second is there already: run several peers on it.
+No part is large, so no one change doubles it. Ten times probably needs the claims, the islands and the queue in native code, or several peers on one machine. Neither was timed.
 
 ## Quality and faults
 
