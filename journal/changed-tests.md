@@ -83,6 +83,7 @@ Some tests were wrong.
 - A removal had to wait for exactly three rounds. A leaver has lost its vote by then, so it is two.
 - The search for former members' ids took the steps of versions for ids.
 - A test killed a peer during its import, which by now had ended 0.1 s before. It draws the import out, as its neighbours do.
+- The dashboard's test could submit the optimum before the ring's first sample of the best. It waits for that sample.
 - Random scenarios with elites had light weights but heavy bundles. Elites may pass the disk's budget, as the manual says, so both are light now.
 
 Two changes were justified.
@@ -91,3 +92,8 @@ Two changes were justified.
 - A retirement needs no members that had notice and gave up their votes. Another check demands that notice. A new test shows that neither a finish, a drain nor a leaver that still votes gets this excuse.
 
 What is left: a drill has no record of drops, so its pooled islands are judged only while they have a free place. The test of a link that two zones share does not carry bundles. `test_claims_in_bulk.py` follows a weaker product: a flood without repeats now leaves only one id in 16 remembered.
+
+### A test that passes by its seed
+
+`test_the_last_holder_gives_every_entry_a_second_copy_before_a_third` failed on `eebe99da`, and passed again after changes to the beat. Of eight other seeds it fails two, and on `e6852da0` it failed one of seven, so the fault is older.
+With seed 4, 17 of 39 entries still have one copy after 30 s. Their priority is right, but 50 copies of other entries have been made by then, and 20 further copies of these. We suspect that a path is not seen as full while its small batches are quick; that was not tested. It is a known issue.

@@ -4,7 +4,7 @@ Likewise it goes on for about 2 s before it knows that a link has narrowed.
 """
 
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_narrow_uplinks import greatest_age_and_evaluations
+from tests.peer.test_narrow_uplinks import greatest_age_and_evaluations, still_on_the_last_holder_alone
 from tests.peer.test_shared_link import ages_and_evaluations
 
 
@@ -18,3 +18,9 @@ def test_the_newest_copy_stays_current_though_the_first_results_fill_the_link_fo
 def test_the_other_zone_stays_current_though_the_link_narrows_to_a_third_of_the_new_results(monkeypatch):
     ages, _ = ages_and_evaluations(monkeypatch, 0.35, 100_000)
     demand(max(ages) < 15, ages)
+
+
+@known("other segments' third copies take too much of the link", strict=False)
+def test_the_last_holder_gives_every_entry_a_second_copy_within_30_seconds():
+    alone = still_on_the_last_holder_alone(seed=4)
+    demand(not alone, len(alone))

@@ -23,7 +23,7 @@ def narrow(machines, mb_s):
     network.machines = replace(network.machines, bandwidth_mb_s=mb_s)
 
 
-def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third():
+def still_on_the_last_holder_alone(seed=0):
     *dying, last = ring_order(7)[:3]
 
     async def script(stage, machines):
@@ -40,7 +40,11 @@ def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third():
 
     faults = (Leave(at_s=45, victims=tuple(dying)),)
     scenario = calm(7, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=78, faults=faults)
-    assert not follow(scenario, script, Inheriting())[1]
+    return follow(replace(scenario, seed=seed), script, Inheriting())[1]
+
+
+def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third():
+    assert not still_on_the_last_holder_alone()
 
 
 def test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands():

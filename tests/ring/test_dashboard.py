@@ -79,6 +79,7 @@ def test_a_stall_a_partition_and_a_blocked_finish(ring, page):
     expect_agreement(page, ring, "healthy")
     expect(page.locator("#top-note")).to_contain_text("exact")
     expect(page.locator("#peers tbody td:last-child")).to_have_text([re.compile("^[1-9]")] * 4)  # each has a rate
+    until(lambda: any(sample.best is not None for sample in ring.clients[0].ring().history), "a sample of the best")
 
     ring.processes[0].send_signal(signal.SIGSTOP)
     expect_badge(page, "stale")
