@@ -7,6 +7,7 @@ import subprocess
 import sys
 from functools import partial
 from pathlib import Path
+from random import SystemRandom
 
 import numpy as np
 import pytest
@@ -97,3 +98,12 @@ def test_a_narrower_space_keeps_its_own_elites_whatever_their_rank(monkeypatch):
     evoring.minimize(cost, space, evaluations=40, dir="a", points=points, **options)
     later = evoring.minimize(cost, space | {"b": Int(1, 3)}, evaluations=1, dir="b", start_from="a", **options)
     assert [each.fitness for each in later.niches.values()] == [100 * a + 1 for a in range(10)]
+
+
+def test_a_change_to_a_later_objective_is_seen_but_its_noise_is_not_taken_for_one():
+    options = {"objectives": ["a", "b"], "workers": 1, "version": "1", "dir": "a"}
+    evoring.minimize(lambda x: (x, 2 - x), Float(0, 1), evaluations=4, **options)
+    with pytest.raises(InvalidInput, match="other objectives"):
+        evoring.minimize(lambda x: (x, 3 - x), Float(0, 1), evaluations=5, **options)
+    timed = evoring.minimize(lambda x: (x, SystemRandom().gauss()), Float(0, 1), evaluations=6, **options)
+    assert timed.evaluations == 6

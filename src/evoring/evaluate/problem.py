@@ -253,6 +253,12 @@ def is_close(one: float, other: float, tolerance: float, scale: float = 0.0) -> 
     return math.isclose(one, other, rel_tol=tolerance, abs_tol=tolerance * max(scale, NEAR_ZERO))
 
 
+def are_alike(one: Traits | None, other: Traits | None, tolerance: float) -> bool:
+    one, other = one or Traits(), other or Traits()
+    pairs = zip((one.violation, *one.objectives), (other.violation, *other.objectives), strict=False)
+    return one.niche == other.niche and all(is_close(*pair, tolerance) for pair in pairs)
+
+
 def describe(error: BaseException) -> tuple[str, str]:
     """One line, and a traceback of the user's frames if there are any. Both are bounded."""
     described = traceback.TracebackException.from_exception(error)

@@ -94,7 +94,8 @@ def _why_not_kept(earlier: Earlier, run: Run, request: Request) -> str | None:
         return "it had other objectives or niches"
     if changed := sameness.in_words(earlier.changed) or sameness.changed_inputs(folder, request, earlier.excused):
         return changed
-    samples = random.sample(earlier.results, min(sameness.SAMPLES, len(earlier.results)))
+    places = random.sample(range(len(earlier.results)), min(sameness.SAMPLES, len(earlier.results)))
     if not run.problem.noisy:  # a noisy best is a lucky draw
-        samples = [earlier.results[0], *samples[1:]]
-    return sameness.other_scores(run, request, [(structure, fitness) for structure, fitness, _ in samples])
+        places = [0, *places[1:]]
+    samples, traits = [earlier.results[at][:2] for at in places], [earlier.traits[at] for at in places]
+    return sameness.other_scores(run, request, samples, traits)

@@ -14,12 +14,13 @@ from msgspec.structs import replace
 
 from evoring.evaluate.check import AFFORDABLE_S, VARYING_ADVICE
 from evoring.evaluate.contents import differing, some_of
-from evoring.evaluate.problem import is_close
+from evoring.evaluate.problem import are_alike, is_close
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
-from evoring.model.candidate import Structure, structure_id
+from evoring.model.candidate import Candidate, Structure, structure_id
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
+from evoring.model.record import Record, Traits
 from evoring.model.rows import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.optimize import inputs, outcome
@@ -47,9 +48,10 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
             return None
         note("evaluating some old results again, to see that the function is the same")
     rows = _rows(folder, run)
-    if not (samples := _samples(folder, run, rows)):
+    samples, traits = _samples(folder, run, rows)
+    if not samples:
         return _mended(run, rows[0]) if rows and _has_ended(folder, request) else None
-    return other_scores(run, request, samples)
+    return other_scores(run, request, samples, traits)
 
 
 def last_relative(folder: RingFolder, request: Request) -> str | None:
@@ -83,10 +85,11 @@ def changed_inputs(folder: RingFolder, request: Request, excused: Container[str]
     return in_words([name for name in code if name not in excused] + declared + inputs.changed(known.read, known.home))
 
 
-def other_scores(run: Run, request: Request, samples: list[Sample]) -> str | None:
+def other_scores(run: Run, request: Request, samples: list[Sample], traits: Sequence[Traits | None] = ()) -> str | None:
+    """`traits` are those of the samples, if they are known."""
     with evaluators(run, min(request.workers, len(samples) * (NOISY_REPEATS[0] if run.problem.noisy else 1))) as again:
         if not run.problem.noisy:
-            return _exact_difference(again, samples, run.problem.tolerance)
+            return _exact_difference(again, samples, traits, run.problem.tolerance)
         return _noisy_difference(again, samples, run.problem.tolerance)
 
 
@@ -106,15 +109,16 @@ def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:
     return []
 
 
-def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> list[Sample]:
+def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> tuple[list[Sample], list[Traits]]:
     """The best and random others. A noisy best is a lucky draw, which would not be repeated."""
-    scored = [(row, row.fitness) for row in rows if row.fitness is not None]
-    samples = [(row.structure, fitness) for row, fitness in random.sample(scored, min(SAMPLES, len(scored)))]
+    scored: list[tuple[Candidate | Evaluation, float]] = [(row, row.fitness) for row in rows if row.fitness is not None]
+    scored = random.sample(scored, min(SAMPLES, len(scored)))
     if not run.problem.noisy:
         with suppress(InvalidInput, NotFound):  # no peer has run, or nothing has succeeded
             best = outcome.stored(folder).best
-            samples[:1] = [(best.structure, best.fitness)]
-    return samples
+            scored[:1] = [(best, best.fitness)]
+    traits = [Traits(each.objectives, each.niche, each.violation) for each, _ in scored]
+    return [(each.structure, fitness) for each, fitness in scored], traits
 
 
 def _has_ended(folder: RingFolder, request: Request) -> bool:
@@ -129,14 +133,22 @@ def _mended(run: Run, failed: Evaluation) -> str | None:
     return "it now gives a fitness where it gave none" if isinstance(output, Evaluated) else None
 
 
-def _exact_difference(again: Evaluator, samples: list[Sample], tolerance: float) -> str | None:
-    for (structure, fitness), draws in zip(samples, _draws(again, samples, 1), strict=True):
-        if not draws:
+def _exact_difference(
+    again: Evaluator, samples: list[Sample], traits: Sequence[Traits | None], tolerance: float
+) -> str | None:
+    found = _results(again, samples, 1)
+    for (structure, fitness), results in zip(samples, found, strict=True):
+        if not results:
             return f"it now finds a structure infeasible that scored {fitness:.6g}"
-        if not is_close(fitness, draws[0], tolerance):
-            if not all(is_close(draws[0], each, tolerance) for each in _draws(again, [(structure, fitness)], 2)[0]):
+        if not is_close(fitness, now := results[0].fitness, tolerance):
+            if not all(is_close(now, each, tolerance) for each in _draws(again, [(structure, fitness)], 2)[0]):
                 raise InvalidInput(f"the function scores one structure differently each time. {VARYING_ADVICE}")
-            return f"it now gives {draws[0]:.6g} where it gave {fitness:.6g}"
+            return f"it now gives {now:.6g} where it gave {fitness:.6g}"
+    for sample, old, (new,) in zip(samples, traits, found, strict=False):
+        # Only the fitness has to repeat, so a later objective may be a measured time.
+        repeats = [] if are_alike(old, new.traits, tolerance) else _results(again, [sample], 2)[0]
+        if repeats and all(are_alike(new.traits, each.traits, tolerance) for each in repeats):
+            return "it now gives a structure other objectives, another niche or another violation"
     return None
 
 
@@ -157,6 +169,10 @@ def _noisy_difference(again: Evaluator, samples: list[Sample], tolerance: float)
 
 
 def _draws(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[list[float]]:
+    return [[each.fitness for each in results] for results in _results(again, samples, repeats)]
+
+
+def _results(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[list[Record]]:
     """Of each sample; none if it is infeasible. A failure is tried once more, and then nothing can be told."""
     structures = [(structure_id(structure), structure) for structure, _ in samples for _ in range(repeats)]
     outputs = again(structures)
@@ -167,7 +183,7 @@ def _draws(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[li
     for group in groups:
         if isinstance(last := group[-1], Failed) and all(map(_is_failure, group)):
             raise EvaluationFailed(f"the function now fails on a structure that the folder has scored: {last.error}")
-    return [[each.record.fitness for each in group if isinstance(each, Evaluated)] for group in groups]
+    return [[each.record for each in group if isinstance(each, Evaluated)] for group in groups]
 
 
 def _is_failure(output: object) -> bool:

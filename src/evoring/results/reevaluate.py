@@ -208,7 +208,8 @@ async def _evaluate(pool: WorkerPool, jobs: list[Evaluate], spool: Path) -> list
             if isinstance(each, Evaluated):
                 if bundle := each.record.bundle:
                     path_of(spool / BUNDLES, bundle.name, DRAFT).unlink()
-                each = replace(each, kept={0: replace(each.record, body=b"")})
+                bare = seal(each.record.id, b"null", (), Result(each.record.fitness), traits=each.record.traits)
+                each = replace(each, kept={0: bare})
             if each.job != COMPLAINT:
                 outputs[each.job] = each
     return [outputs[job.job] for job in jobs]

@@ -11,7 +11,7 @@ from collections import Counter, deque
 from collections.abc import Sequence
 from contextlib import AbstractAsyncContextManager
 
-from evoring.evaluate.problem import is_close
+from evoring.evaluate.problem import are_alike, is_close
 from evoring.model.elites import original_of
 from evoring.model.errors import InvalidInput
 from evoring.model.history import WITH_ROWS, catalogue, inherited
@@ -90,7 +90,7 @@ class Reader:
                     continue
                 found = await self._scoring.score(probe, is_probe=True)
             code = _code(found or probe[0])
-            if found is None or not (problem.noisy or is_close(found.fitness, probe[0].fitness, problem.tolerance)):
+            if found is None or not (problem.noisy or _agree(found, probe[0], problem.tolerance)):
                 should_repeat = len(probe) > len(probe[0].open().parents) and code == _code(probe[0])
                 self._intake.note(Imports(differs=should_repeat and not problem.noisy))
                 return None
@@ -152,6 +152,10 @@ class Reader:
             for name in filter(found.holders.__contains__, names):
                 if content := await self._source.call(functools.partial(read, name)):
                     await self._intake.add_history(name, content)
+
+
+def _agree(one: Record, other: Record, tolerance: float) -> bool:
+    return is_close(one.fitness, other.fitness, tolerance) and are_alike(one.traits, other.traits, tolerance)
 
 
 def _code(record: Record) -> str | None:
