@@ -119,6 +119,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A newcomer said that the run had finished, with 0 evaluations](applicant-says-finished-with-no-evaluations.md)
 - [The best fell without `recover` when one of a lost majority was retired](best-falls-without-recover-when-a-lost-disk-is-retired.md)
 - [best.weights was empty after start_from, and for a noisy winner](best-has-no-weights.md)
+- [A result whose files were empty lost them at a restart](empty-files-are-collected.md)
+- [With large weights and a peer down, no backup was whole](backup-demands-migrants-weights.md)
+- [A download that went on at another peer got 404 for an acknowledged entry](download-denies-a-result-evaluated-twice.md)
+- [`start_from` kept scores without their files](start-from-drops-files.md)
 - [The check's evaluations were in the fitness function's log, but not in `history` or `top`](checks-are-missing-from-history-and-top.md)
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
 - [A noisy run without hashes checked no machine](noisy-run-without-hashes-checks-nothing.md)

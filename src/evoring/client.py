@@ -32,7 +32,7 @@ from evoring.model.record import Bundle, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.copies import Copies
-from evoring.system.bundles.unread import candidate_of, save_files, save_weights
+from evoring.system.bundles.unread import candidate_of, save_current, save_files, save_weights
 from evoring.web.access import viewing_key
 from evoring.web.link import Dropped, Endpoint, Link, Request
 
@@ -240,11 +240,11 @@ class Client:
 
     def save_weights(self, id: str, path: str | os.PathLike[str]) -> None:
         """To a file, without holding them in memory."""
-        save_weights(self.candidate(id), Path(path))
+        save_current(save_weights, lambda: self.candidate(id), Path(path))
 
     def save_files(self, id: str, path: str | os.PathLike[str]) -> None:
         """To a new or empty folder."""
-        save_files(self.candidate(id), Path(path))
+        save_current(save_files, lambda: self.candidate(id), Path(path))
 
     def _copies_of(self, record: Record, bundle: Bundle, query: str = "") -> Copies:
         """Each chunk is a call of its own, so a download goes on at another peer if one fails."""

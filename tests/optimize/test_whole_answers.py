@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -21,6 +22,7 @@ from evoring.model.search import Reference, Search
 from evoring.optimize import sameness
 from evoring.optimize.reports import Request
 from tests.host.support import is_alive, wait_for
+from tests.ring import harness
 
 
 def search(function, space, **options):
@@ -35,6 +37,18 @@ def test_kept_results_keep_their_weights():
     first = search(trained, Int(0, 9), evaluations=200)
     assert search(trained, Int(0, 99), start_from=first.dir).best.weights == b"model 7"
     assert search(trained, Int(8, 99), start_from=first.dir).best.weights == b"model 8"
+
+
+def test_kept_results_keep_their_files_after_the_earlier_folder_is_gone():
+    def loss(n):
+        (evoring.trial().dir / "model").write_text(str(n))
+        return Result(n, files=evoring.trial().dir)
+
+    first = search(loss, Int(0, 2), evaluations=3)
+    second = search(loss, Int(0, 3), evaluations=1, start_from=first.dir)
+    shutil.rmtree(first.dir)
+    harness.evoring("export", "--dir", second.dir, "--out", "out", "--top", 3, "--no-verify", cwd=Path.cwd())
+    assert [each.read_text() for each in sorted(Path("out").glob("*/files/model"))] == ["0", "1", "2"]
 
 
 def test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights():

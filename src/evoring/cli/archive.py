@@ -16,7 +16,7 @@ from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.files import FILE_BYTES, read_text
 from evoring.model.views import Entry, Lineages, Top
-from evoring.system.bundles.unread import save_files, save_weights
+from evoring.system.bundles.unread import save_current, save_files, save_weights
 from evoring.system.terminal import print_json, say, warn
 
 
@@ -95,9 +95,9 @@ def get(
     with (target.connect if local else target.read)(run_file) as ring:
         entry = ring.get(id, local)
         if weights:
-            save_weights(ring.candidate(id, local), weights)
+            save_current(save_weights, lambda: ring.candidate(id, local), weights)
         if files:
-            save_files(ring.candidate(id, local), files)
+            save_current(save_files, lambda: ring.candidate(id, local), files)
     print_json(entry) if json else say(candidate(entry))
 
 

@@ -110,8 +110,8 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     @property
     def size(self) -> int:
-        """In bytes, with its bundle."""
-        return len(self.body) + (bundle.size if (bundle := self.bundle) else 0)
+        """In bytes. Even an empty folder adds one, since the archive finds its bundles by their sizes."""
+        return len(self.body) + (max(bundle.size, 1) if (bundle := self.bundle) else 0)
 
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self.id, self.fitness, self.body, self.digest)

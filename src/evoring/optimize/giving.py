@@ -17,8 +17,7 @@ from evoring.results.fork.given import Batch, Batches, Given
 from evoring.system.bundles.unread import copies_of
 
 SHARE_OF_THE_BUDGET = 4  # at most one in so many evaluations goes to earlier leaders
-LARGEST_BYTES = 16 * 1024 * 1024  # of one kept result; larger weights count as lost, and so do files
-WEIGHTS_BYTES = 64_000_000  # of kept results, the best first; every peer holds them in memory
+WEIGHTS_BYTES = 64_000_000  # of kept results without bundles, the best first; every peer holds them in memory
 
 
 def give(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> None:
@@ -56,8 +55,10 @@ def _kept(earlier: Earlier, count: int) -> list[Given]:
     if copies_of(best := outcome.stored(folder).best) or best.weights:
         wanted = ((id, fitness) for id, (_, fitness, _) in zip(earlier.ids, earlier.results[:count], strict=False))
         for at, found in enumerate(gathered.candidates_in(folder, wanted)):
-            is_too_large = found and (copies := copies_of(found)) and copies.bundle.size > LARGEST_BYTES
-            weights = found.weights if found and not is_too_large else b""
+            if found and (copies := copies_of(found)):
+                kept[at] = replace(kept[at], bundle=copies.bundle)
+                continue
+            weights = found.weights if found else b""
             kept[at] = replace(kept[at], weights=weights) if weights or at else Given(kept[at].structure)
             if (size := size + len(weights)) > WEIGHTS_BYTES:
                 break
@@ -76,9 +77,10 @@ def _from_earlier(
     if (reason := _why_not_kept(earlier, run, request)) is None:
         count = run.archive.size + earlier.elites
         kept, rest = _kept(earlier, count), earlier.results[count:]
-        _inherit_files(folder, RingFolder(Path(earlier.dir)))
+        _inherit_files(folder, old := RingFolder(Path(earlier.dir).absolute()))
         note(f"keeping {len(earlier.results):,} results of {earlier.dir}")
-        return Batch(kept, [structure_id(structure) for structure, _, _ in rest])
+        sources = [str(each) for each in (gathered.backup_in(old), *old.all_data()) if each]
+        return Batch(kept, [structure_id(structure) for structure, _, _ in rest], sources)
     budget = request.search.stop.evaluations
     leaders = earlier.leaders[: max(1, budget // SHARE_OF_THE_BUDGET) if budget else None]
     note(f"the scores in {earlier.dir} do not hold, as {reason}. Evaluating its best {len(leaders)} again")

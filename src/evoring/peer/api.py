@@ -309,14 +309,15 @@ class PeerApi:
         """An entry, or else any record on that peer's disk. A client's word for what a bundle is would not do."""
         if record := self._loans.record_of(name):
             return record
-        if peer is None:
-            records = [await self.record(ref[:ID_BYTES].hex())]
-        else:
-            records = msgspec.msgpack.decode(await self.holdings(peer, [ref]), type=list[Record])
-        for record in records:
-            if record.is_intact() and record.bundle and record.bundle.name == name:
-                return record
-        raise NotFound(f"the ring no longer has those weights of {ref[:ID_BYTES].hex()}")
+        id = ref[:ID_BYTES]
+        if peer is None and _names(usual := await self.record(id.hex()), name):
+            return usual
+        # If it was evaluated twice with one fitness, each holder keeps the result that it got first.
+        for holder in (await self._find(id, False)).holders if peer is None else [peer]:
+            for record in msgspec.msgpack.decode(await self.holdings(holder, [ref]), type=list[Record]):
+                if _names(record, name):
+                    return record
+        raise NotFound(f"the ring no longer has those weights of {id.hex()}")
 
     @_in_the_node
     async def part_of(self, record: Record, offset: int, size: int) -> bytes:
@@ -443,3 +444,7 @@ def _fields(
         parents,
         summary.origin,
     )
+
+
+def _names(record: Record, name: bytes) -> bool:
+    return record.is_intact() and record.bundle is not None and record.bundle.name == name

@@ -182,6 +182,7 @@ class Head(Message, frozen=True):
     bundles: tuple[Bundle, ...] = ()  # that a copy must have. Migrants' are not among them
     lacking: tuple[Bundle, ...] = ()  # that the peer has yet to get back, and that a holder keeps if it has them
     clock: tuple[int, int] = (0, 0)  # whole seconds of the run, at its latest finish and now; see `termination.clock`
+    borrowed: tuple[bytes, ...] = ()  # refs of the members whose bundles other peers answer for
 
 
 class Manifest(Message, frozen=True):

@@ -173,6 +173,7 @@ class State:
         other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
         stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
+        bundled = _by_bundle(members.values()) if self.borrowed else {}
         head = Head(
             stamp,
             self.failures,
@@ -197,6 +198,7 @@ class State:
             bundles=tuple([each for each in owed if has(each.name)]),
             lacking=tuple([each for each in owed if not has(each.name)]),
             clock=self.clock(),
+            borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(

@@ -189,7 +189,8 @@ class _Fetch:
 
     def __init__(self, seal: Seal, writer: Writer) -> None:
         self._writer = writer
-        self._wanted = {ref: each.size_bytes for ref, each in seal.results.items() if ref not in writer}
+        refs = seal.results.keys() - seal.only_borrowed()
+        self._wanted = {ref: seal.results[ref].size_bytes for ref in refs if ref not in writer}
         self._lock = threading.Lock()
 
     def all_from(self, peer: _Peer, offered: list[bytes]) -> None:
@@ -253,7 +254,8 @@ def _lacks(seal: Seal, writer: Writer, due: set[bytes] | None, files: list[str])
         yield f"the disks of peers {_some(seal.unread)} were not read whole, {doubt}"
     if absent := sorted(set(seal.unread) - {each.owner for each in seal.islands}):
         yield f"no copy of the islands of peers {_some(absent)} was found"
-    if count := sum(ref not in writer and (due is None or ref in due) for ref in seal.members_of_islands()):
+    members = seal.members_of_islands() - seal.only_borrowed()
+    if count := sum(ref not in writer and (due is None or ref in due) for ref in members):
         yield f"{count:,} members of islands have no intact copy in reach"
     if files:
         yield f"some of the history could not be read: {_some(files)}"

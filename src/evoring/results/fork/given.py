@@ -4,6 +4,7 @@ They lie in one file in the ring's folder, in batches that never change, and eac
 """
 
 import asyncio
+import contextlib
 import dataclasses
 from collections.abc import Callable
 from pathlib import Path
@@ -12,11 +13,12 @@ import msgspec
 
 from evoring.host.folder import GIVEN
 from evoring.model.candidate import Metrics, Result, Structure, structure_id
+from evoring.model.errors import Unsure
 from evoring.model.files import write_private
-from evoring.model.record import Record, Traits, seal
+from evoring.model.record import Bundle, Record, Traits, seal
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
-from evoring.results.fork.intake import Intake
+from evoring.results.fork.intake import RETRY_S, Intake
 
 
 class Given(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -25,11 +27,13 @@ class Given(msgspec.Struct, frozen=True, omit_defaults=True):
     metrics: Metrics = {}
     weights: bytes = b""
     traits: Traits | None = None
+    bundle: Bundle | None = None
 
 
 class Batch(msgspec.Struct, frozen=True):
     given: list[Given]
     known: list[bytes] = []  # ids of other results, which are too poor to keep and need no evaluation
+    folders: list[str] = []  # of the earlier search, which have the bundles
 
 
 Batches = dict[str, Batch]  # by a name that no old peer's folder has
@@ -48,7 +52,7 @@ def taking(batches: Batches) -> Callable[[Ports], Ports]:
 
     def begin(node: Node) -> None:
         intake = Intake(node)
-        left = [(name, _left(intake, name, batch), batch.known) for name, batch in batches.items()]
+        left = [(name, _left(intake, name, batch), batch) for name, batch in batches.items()]
         intake.reserve(sum(given.fitness is None for _, share, _ in left for given in share))
         intake.begin(lambda: asyncio.wait([intake.spawn(_take(intake, *each)) for each in left]))
 
@@ -62,22 +66,32 @@ def _left(intake: Intake, name: str, batch: Batch) -> list[Given]:
     return share[len(share) - left :]
 
 
-async def _take(intake: Intake, name: str, share: list[Given], known: list[bytes]) -> None:
+async def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> None:
+    async def keep(record: Record) -> bool:
+        """False if its bundle is gone."""
+        while True:
+            with contextlib.suppress(Unsure):
+                async with intake.with_bundles([record], batch.folders) as found:
+                    if found:
+                        await intake.add(record, [(None, 0)], False, None)
+                    return bool(found)
+            await asyncio.sleep(RETRY_S)
+
     async def take(given: Given) -> None:
         id, structure = structure_id(given.structure), msgspec.json.encode(given.structure)
         intake.note_known([id])
         if given.fitness is not None:
-            await intake.add(
-                seal(id, structure, (), Result(given.fitness, given.weights, given.metrics), traits=given.traits),
-                [(None, 0)],
-                False,
-                None,
-            )
-        elif isinstance(record := await intake.evaluate(id, structure, reserved=True), Record):
+            result = Result(given.fitness, given.weights, given.metrics)
+            if await keep(seal(id, structure, (), result, traits=given.traits, bundle=given.bundle)):
+                return
+            if given is not batch.given[0]:  # only the best is worth an evaluation beyond the budget
+                await keep(seal(id, structure, (), result, traits=given.traits))
+                return
+        if isinstance(record := await intake.evaluate(id, structure, reserved=given.fitness is None), Record):
             await intake.add(record, [(None, 0)], False, None)
 
     if left := len(share):
-        intake.note_known(known)
+        intake.note_known(batch.known)
         for task in [intake.spawn(take(given)) for given in share]:
             await task
             intake.progress[name] = (left := left - 1), b""

@@ -239,4 +239,4 @@ def _islands(owner: int, manifest: Manifest, usual_population: int) -> Islands:
         [ref for ref in refs[start : start + population] if ref != EMPTY_SLOT]
         for start in range(0, len(refs), population)
     ]
-    return Islands(owner, members, list(manifest.head.lineage_bests))
+    return Islands(owner, members, list(manifest.head.lineage_bests), list(manifest.head.borrowed))

@@ -46,6 +46,7 @@ class Islands(msgspec.Struct, frozen=True):
     owner: int
     members: list[list[bytes]]  # refs, by island
     lineage_bests: list[bytes]
+    borrowed: list[bytes] = []  # migrants whose large weights are not copied with these islands
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -102,6 +103,14 @@ class Seal(msgspec.Struct, frozen=True):
 
     def members_of_islands(self) -> set[bytes]:
         return {ref for each in self.islands for island in each.members for ref in island}
+
+    def only_borrowed(self) -> set[bytes]:
+        """The refs of migrants that the archive and their makers have let go, so that nobody keeps their weights."""
+        borrowed, kept = set[bytes](), set(self.entries())
+        for each in self.islands:
+            borrowed.update(each.borrowed)
+            kept.update(set[bytes]().union(*each.members).difference(each.borrowed), each.lineage_bests)
+        return borrowed - kept
 
     def elites(self) -> tuple[Elites, dict[Label, bytes]]:
         """Also gives each one's label with its ref, which is empty if no disk holds it."""

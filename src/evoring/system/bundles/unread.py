@@ -12,7 +12,7 @@ from typing import Any
 from msgspec.structs import astuple, force_setattr
 
 from evoring.model.candidate import Candidate
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Bundle, Record
 from evoring.model.syncing import put_in_place, sync_written
 from evoring.system.bundles.copies import Copies, on_disks
@@ -83,6 +83,16 @@ def without_bundle(candidate: Candidate) -> Candidate:
 
 def loaded(candidate: Candidate) -> Candidate:
     return Candidate(*(getattr(candidate, name) for name in Candidate.__struct_fields__))
+
+
+def save_current(save: Callable[[Candidate, Path], object], find: Callable[[], Candidate], path: Path) -> None:
+    """It begins again if the ring has meanwhile kept another evaluation of that structure, unless it feeds a pipe."""
+    try:
+        save(find(), path)
+    except NotFound:
+        if path.is_fifo() or path.is_char_device() or path.is_socket():
+            raise
+        save(find(), path)
 
 
 def save_weights(candidate: Candidate, path: Path) -> str:
