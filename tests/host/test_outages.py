@@ -7,6 +7,7 @@ import pytest
 
 from evoring.evaluate import blame, verdicts
 from evoring.evaluate.protocol import Raised
+from evoring.evaluate.slot import Slot
 from evoring.evaluate.spool import Spool
 from evoring.peer.orders import COMPLAINT, Evaluated
 from tests.host import test_evaluator
@@ -75,6 +76,20 @@ async def test_a_structures_own_failure_counts_and_costs_a_control_only_if_no_sc
     with a_pool(home, is_checked=True) as pool:
         assert await outcomes(pool, *codes) == [code == WORKS or "counts" for code in codes]
     assert (home / "calls").read_text() == calls
+
+
+@on_uvloop
+async def test_a_slow_replacement_has_time_to_take_its_job_before_a_control_is_due(home, monkeypatch):
+    async def admit_late_and_look(slot, admit=Slot._admit):
+        await asyncio.sleep(0.3)
+        await admit(slot)
+        slot.look(0.0, 60.0)
+
+    monkeypatch.setattr(Slot, "_admit", admit_late_and_look)
+    with a_pool(home, is_checked=True) as pool:
+        assert await outcomes(pool, FAILS, WORKS) == ["counts", True]
+        assert await outcomes(pool, WORKS) == [True]
+    assert (home / "calls").read_text() == "rsss"
 
 
 @on_uvloop

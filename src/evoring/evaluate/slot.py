@@ -103,7 +103,7 @@ class Slot:
             self._leaving = protocol.Leaving()
             self._replace()
         elif self._verdicts and (running == protocol.NO_JOB or isinstance(self._queue.order_of(running), Breed)):
-            if self._verdicts.held_s > protocol.BATCH_S and (self.is_ready or self.outcomes.barren_starts > 1):
+            if self._verdicts.waited_s > protocol.BATCH_S and (self.is_ready or self.outcomes.barren_starts > 1):
                 self._run_control()
         elif self._verdicts and self._running_s > self._verdicts.proof_s:
             self._verdicts.convict()
@@ -299,6 +299,7 @@ class Slot:
             if self.outcomes.accused:
                 self.outcomes.sentence(is_guilty=not self._check or await self._check.works(self.requests))
         self._has_passed, self._admitting = True, None
+        self._verdicts.note_worker()
         self._process.lend(self._queue.readers)
         self._process.share(self._queue.arena.segments.view(self._rows))
         start = protocol.Start(os.fsencode(self._stem), self._queue.board, self._rows, self._pool.workers, self._after)

@@ -27,7 +27,7 @@ class Verdicts:
         self.pause_s = 0.0  # not 0 while the last control has failed and nothing has had a score since
         self._deliver = deliver
         self._held: list[tuple[Evaluate, Failed]] = []
-        self._held_at = 0.0
+        self._held_at = self._ready_at = 0.0
 
     def __len__(self) -> int:
         return len(self._held)
@@ -43,8 +43,14 @@ class Verdicts:
         return MARGIN_S + 2 * max(failure.seconds for _, failure in self._held)
 
     @property
-    def held_s(self) -> float:
-        return time.monotonic() - self._held_at
+    def waited_s(self) -> float:
+        """For the next job, since the failure or since there has been a worker to take one."""
+        return time.monotonic() - max(self._held_at, self._ready_at)
+
+    def note_worker(self) -> None:
+        """Only the first after a failure counts, or workers that keep ending would put the control off for ever."""
+        if self._ready_at < self._held_at:
+            self._ready_at = time.monotonic()
 
     def hold(self, job: Evaluate, failure: Failed) -> None:
         self._held.append((job, failure))
