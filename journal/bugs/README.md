@@ -407,6 +407,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Each `continue` grew the archive by a whole leaderboard](each-continue-grows-the-archive.md)
 - [Peers that waited for a first result bred and claimed 2,000 repeats at a time](empty-islands-spin-on-claims.md)
 - [A peer that stopped could print that a coroutine was never awaited](handler-that-never-began-prints-a-warning.md)
+- [An async function lost its client's task, and every other evaluation timed out](async-function-loses-its-clients-task.md)
 - [`init` left a folder of checkpoints behind when it gave up on a slow evaluation](init-leaves-checkpoints-behind.md)
 - [Rounds slowed down with every id ever given, and the event log blocked the loop](old-ids-and-the-event-log-slow-the-loop.md)
 - [A peer kept its islands in memory once more each time that it joined anew](peer-keeps-the-nodes-that-it-has-left-behind.md)

@@ -56,7 +56,7 @@ class FunctionProblem:
         self._points: dict[str, bytes] = {}  # of recent parents, by id
         self._children = sharing.common_memory(SLOTS)  # by slot, or a replaced evaluator would be early again
         self._mutations = Mutations()
-        self.is_spent = False  # an evaluation has changed an object of the space, so this worker must be replaced
+        self.is_spent = False  # an evaluation has changed the space or left a task, so this worker must be replaced
         self.identity = {"version": str(version), **self._encoding.description}
 
     def use_settings(self, settings: ProblemSettings) -> None:
@@ -111,12 +111,15 @@ class FunctionProblem:
     def _call(self, structure: Structure) -> Result:
         self._encoding.encode(structure)  # a client may submit anything
         if not (objects := self._encoding.mutable_objects(structure)):
-            return result_of(self._function(self._encoding.value(structure)))
+            return result_of(self._function(self._encoding.value(structure)), self._spend)
         self._mutations.watch(objects)
         try:
-            return result_of(self._function(self._encoding.value(structure)))
+            return result_of(self._function(self._encoding.value(structure)), self._spend)
         finally:
-            self.is_spent = self._mutations.has_changed(objects)
+            self.is_spent |= self._mutations.has_changed(objects)
+
+    def _spend(self) -> None:
+        self.is_spent = True
 
     def _trade_off(self, parents: Sequence[Candidate], rng: np.random.Generator) -> Array:
         """A search with both a front and niches breeds for each in turn."""
@@ -147,12 +150,12 @@ class FunctionProblem:
         return point
 
 
-def result_of(outcome: Any) -> Result:
+def result_of(outcome: Any, spend: Callable[[], None] = lambda: None) -> Result:
     """A loss is often an array or a tensor of no dimensions."""
     if isinstance(outcome, Coroutine):
         from evoring.optimize import coroutines  # asyncio would cost every other worker memory
 
-        outcome = coroutines.run(outcome)
+        outcome = coroutines.run(outcome, spend)
     result = outcome if isinstance(outcome, Result) else Result(outcome)
     fitness: Any = result.fitness
     return replace(result, fitness=fitness.item()) if getattr(fitness, "ndim", None) == 0 else result
