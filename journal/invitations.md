@@ -30,7 +30,7 @@ Packages are compared before anything is fetched, by importing them in a subproc
 ## A function
 
 The caller's evaluators stay forks. Joiners get a snapshot of the working folder with the pickle as one more file, so the invitation pins it too. Its name is among the ring's terms, and a pickle differs from one process to the next, so later calls keep the first.
-Before anybody is invited, the copy makes a reference in new processes, and a fork must reproduce it. That catches state which a pickle misses, but not in a noisy or slow function.
+Before anybody is invited, the copy must have the caller's hashes of all that its modules make anew. It also makes a reference in new processes, and a fork must reproduce it. State in an installed package is caught only by that one score, and so not in a noisy or slow function.
 
 Sending only the files that a trial evaluation reads would send less. It would miss those that only some structures read, and those that a slow function reads late.
 
@@ -69,4 +69,5 @@ The hosts were network and mount namespaces that shared no folder but the instal
 - **That a ring says when a stop rule is met.** Rules about the best wait for a majority, so with `evaluations_without_improvement` a lone caller searched on without end. The launcher now also judges those rules by what its own peer knows.
 - **That the caller's peer notes only what the caller reads.** Peers pool those notes, so a joiner's value of a variable ended up in the caller's folder, and the next call took the search for another function's. A caller now takes on only files that it has itself.
 - **That the fingerprint covers the kept snapshot.** It covers files that the caller has read. One that only joiners had read could be edited between calls, and then be read in both states. The caller is now refused if it reads data that differs from the snapshot's. If it never reads that file, the search stays that of the old data, and the call names the file.
+- **That one score vouches for the copy.** A script set a class's attribute that mattered for one choice in seven, and 124 of 700 scores were wrong, the best too. So it went with a global of the function's own module, an object with a lock, and a variable. The first two are now sent, the third is refused by its hash, and the variable is pinned.
 - **That the snapshot's list of exclusions would do.** A notebook in a home folder sent IPython's history. Histories and the usual logins are now left out.

@@ -12,14 +12,29 @@ import pytest
 
 from evoring.client import Client
 from evoring.launch.addresses import reserve
+from evoring.model.files import load_run
 from tests.ring.harness import PATIENCE_S, Launchers, ask, until
 
 HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1
+HELPER = """
+import os, threading, types
+scale, user = 1, os.environ.get("WHO")
+live = types.SimpleNamespace(lock=threading.Lock(), penalty=0)
+
+class Config:
+    floor = 0
+
+    def rare(self):
+        return 0
+
+def loss(p):
+    return scale + Config.floor + (p["x"] == 7 and int(os.environ["RARE"]))
+"""
 SCRIPT = """
 import json, sys, threading, time
 sys.path.append("../library")
 import evoring, helper
-helper.scale = 3
+helper.scale, helper.Config.floor = 3, 1
 {setup}
 
 def loss(p):
@@ -32,9 +47,9 @@ print(json.dumps([search.evaluations, [each.id for each in search.top], list(his
 """
 
 
-def command(folder, setup="", term="1", **options):
+def command(folder, setup="", term="helper.Config.floor", **options):
     for name, text in {
-        "library/helper.py": 'import os; scale, user = 1, os.environ.get("WHO")',
+        "library/helper.py": HELPER,
         "library/late.py": "one = 1",
         "project/peak": "2",
         "project/search.py": SCRIPT.format(setup=setup, term=term),
@@ -75,6 +90,16 @@ def test_a_resumed_search_is_joined_outlives_its_caller_and_returns_the_whole_re
     assert [each["id"] for each in ask("top", "--dir", tmp_path / "project/ring")["candidates"]] == top[:10]
 
 
+def test_what_the_program_sets_in_the_functions_own_module_is_sent_and_its_variables_are_pinned(tmp_path):
+    with ExitStack() as held:
+        port = reserve("127.0.0.1", 0, held)
+        program = command(tmp_path, 'helper.os.environ["RARE"] = "5"', evaluations=2, listen=f"127.0.0.1:{port}")
+        (script := tmp_path / "project/search.py").write_text(script.read_text().replace("(loss,", "(helper.loss,"))
+        subprocess.run(**program, check=True, timeout=PATIENCE_S)
+    invitation = load_run(tmp_path / "project/ring/invitation.toml")
+    assert invitation.reference.fitness == 4 and list(invitation.project.environment) == ["RARE"]
+
+
 def test_the_caller_may_not_read_other_data_than_joiners_are_sent(tmp_path):
     """The first call ships the file, and does not read it."""
     (tmp_path / "project").mkdir()
@@ -93,6 +118,8 @@ def test_the_caller_may_not_read_other_data_than_joiners_are_sent(tmp_path):
     [
         ("lock = threading.Lock()", "lock.locked()", "_thread.lock"),
         ("", '__import__("late").one', "No module named 'late'"),
+        ("helper.live.penalty = 5", '(p["x"] == 7) * helper.live.penalty', "helper.live.penalty"),
+        ("helper.Config.rare = lambda self: 5", '(p["x"] == 7) * helper.Config().rare()', "helper.Config"),
         ("sys.setrecursionlimit(5000)", "sys.getrecursionlimit()", "scores otherwise"),
     ],
 )

@@ -23,7 +23,7 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import JOINING
 from evoring.launch.invitation import MOST_CONTACTS, contacts_in, contacts_of, for_joiners, merged, write_invitation
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
-from evoring.model.files import load_run
+from evoring.model.files import is_run_file, load_run
 from evoring.model.search import Contacts, Run
 from evoring.system.terminal import say, warn
 from evoring.web.access import is_loopback
@@ -60,6 +60,8 @@ def join(invitation: Path, /, *, given: Launching, at: tuple[str, ...] = (), exi
     at
         HOST:PORT at which a member serves clients, if all that the invitation names have gone.
     """
+    if invitation.is_file() and not is_run_file(invitation):
+        raise InvalidInput(f"{invitation} is no invitation; copy it again, or write one with `evoring invite`")
     offset = given.http_port - given.port  # a member of --join is taken to have its two ports as far apart as ours
     beside = (each._replace(port=each.port + offset).address for each in map(Endpoint.parse, given.join) if offset)
     named = Contacts(http=(*(Endpoint.parse(each).address for each in at), *beside))

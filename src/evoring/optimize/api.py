@@ -25,7 +25,7 @@ from evoring.optimize.encoding import Encoding
 from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.identities import Identities
 from evoring.optimize.progress import ProgressBar
-from evoring.optimize.reports import Progress, Request, aims_of
+from evoring.optimize.reports import Progress, Request, Shipment, aims_of
 from evoring.optimize.running import Running
 from evoring.optimize.space import Space
 from evoring.optimize.task import Task
@@ -71,6 +71,7 @@ class Options(TypedDict, total=False):
     listen: str | None
     invitation: str | None
     ignore: list[str]
+    environment: list[str]
     port: Port
     http_port: Port
 
@@ -129,8 +130,8 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     listen, invitation
         The HOST:PORT at which other machines reach this one, and where to keep the file with which they `evoring join`
         the search. They are sent the function and the working folder.
-    ignore
-        Names or patterns of what they are not sent.
+    ignore, environment
+        Names or patterns of what they are not sent, and variables that must have this machine's values there.
     port, http_port
         For peers, without `listen`; and for clients, the dashboard and machines that join. Default: free ports.
     """
@@ -150,6 +151,7 @@ def _optimize(
         raise InvalidInput(f"{direction} takes a function and then a space, not a {type(function).__name__} first")
     points, defaults = options.pop("points", None), options.pop("defaults", None)  # they may hold any object
     options, encoding = _checked(options, direction), Encoding(space)
+    variables = options.pop("environment", [])
     search, listening = _search(direction, options), _listening(options)
     words = re.findall(r"\w+", repr(encoding.outline()))
     fingerprint = Fingerprint(function, encoding.objects_by_label(), words, search.problem.noisy, _keys(defaults))
@@ -173,7 +175,7 @@ def _optimize(
             workers=options.get("workers") or _default_workers(search),
             reevaluations=options.get("reevaluations", None if search.problem.noisy else 0),
             listening=listening,
-            shipment=shipping.shipment(task, fingerprint.settings) if listening.is_open else {},
+            shipment=shipping.shipment(task, variables) if listening.is_open else Shipment(),
             **starts,
         )
         environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs

@@ -10,9 +10,11 @@ together from the space's words, numbers and such strings.
 
 import copyreg
 import dis
+import enum
 import functools
 import hashlib
 import itertools
+import operator
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -40,9 +42,13 @@ class Fingerprint:
         words: Iterable[str] = (),
         noisy: bool = False,
         new: Iterable[str] = (),
+        is_shipped: bool = False,
     ) -> None:
-        """`objects` and `words` are the space's, and so are the `new` parameters."""
-        modules = {"__main__", getattr(function, "__module__", "")}
+        """`objects` and `words` are the space's, and so are the `new` parameters.
+
+        The module of a function that `is_shipped` is imported afresh, and so counts as any other.
+        """
+        modules = {"__main__"} if is_shipped else {"__main__", getattr(function, "__module__", "")}
         hasher = _Hasher(modules, set(words), functools.partial(states.state_of, noisy=noisy), set(new))
         parts: dict[str, object] = {"function": function}
         if isinstance(function, FunctionType):
@@ -62,6 +68,8 @@ class Fingerprint:
             self.imported |= {
                 key: hash for key, hash in lasting.each(parts).items() if id(parts[key]) not in lasting.live
             }
+        self.settings |= hasher.values_in_definitions()
+        self.strings = hasher._strings | hasher._held  # any may name a variable
         self.using = hasher.using | lasting.using  # the parts whose code names a new parameter
 
     @functools.cached_property
@@ -80,6 +88,12 @@ class Fingerprint:
                 return found
             self.imported |= hasher.each(new)
             self.settings = settings
+
+
+def _has_its_name(owner: type | FunctionType) -> bool:
+    with suppress(AttributeError, KeyError):
+        return operator.attrgetter(owner.__qualname__)(sys.modules[owner.__module__]) is owner
+    return False
 
 
 class _Hasher:
@@ -125,6 +139,18 @@ class _Hasher:
             for function in self._functions
             for name, value in vars(function).items()
             if name in self._names and not name.startswith("__")
+        }
+
+    def values_in_definitions(self) -> dict[tuple[str, str], object]:
+        """The data that the code names in classes and functions of the user's other modules, by dotted name."""
+        met = [each for each, _ in self._seen.values() if issubclass(type(each), type | FunctionType)]
+        return {
+            (str(owner.__module__), f"{owner.__qualname__}.{name}"): value
+            for owner in met
+            if isinstance(owner, type | FunctionType) and self._is_imported(owner.__module__)
+            if not isinstance(owner, enum.EnumType) and _has_its_name(owner)
+            for name, value in vars(owner).items()
+            if name in self._names and not (name.startswith("__") or hasattr(type(value), "__get__"))
         }
 
     def subclasses(self) -> dict[str, object]:

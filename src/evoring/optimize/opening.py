@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
-from evoring.evaluate.contents import some_of
+from evoring.evaluate.contents import some_of, variable_digest
 from evoring.evaluate.spawn import FORK_SERVER
 from evoring.host.network.terms import differences, terms_of
 from evoring.launch.folder import RingFolder
@@ -23,8 +23,8 @@ from evoring.model.files import load_run, with_directory, write_run
 from evoring.model.search import Run
 from evoring.optimize import sameness
 from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.reports import Request
-from evoring.optimize.shipping import CANNOT_SHIP, FUNCTION, MODULES
+from evoring.optimize.reports import Request, Shipment
+from evoring.optimize.shipping import CANNOT_SHIP, FUNCTION, MODULES, ON_TRIAL
 from evoring.peer.orders import Evaluated, Failed, Output
 from evoring.results.reevaluate import evaluators
 from evoring.results.reference import with_reference
@@ -33,7 +33,7 @@ from evoring.results.trial import undeclared_files
 
 def with_shipment(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:
     """`run` has the request's settings, and the digests of its inputs. Raises InvalidInput."""
-    if shipped := _kept(folder, run):
+    if shipped := _kept(folder, run, request.shipment):
         if edited := [name for name in snapshot.edited_files(shipped) if not name.endswith((".py", ".ipynb"))]:
             note(f"joiners keep their copy of {some_of(edited)}. If your edit changes scores, give a new dir")
     elif not request.listening.is_open:
@@ -46,15 +46,16 @@ def with_shipment(folder: RingFolder, run: Run, request: Request, note: Callable
     return replace(run, snapshot=shipped.snapshot, project=shipped.project, folder=os.path.abspath(folder.path))
 
 
-def _kept(folder: RingFolder, run: Run) -> Run | None:
+def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
     if not folder.shipped.exists():
         return None
     ours = replace(run, snapshot=(shipped := load_run(folder.shipped)).snapshot)
-    is_alike = terms_of(ours) == terms_of(shipped)
+    unpinned = sorted(shipment.variables - shipped.project.environment.keys())
+    is_alike = terms_of(ours) == terms_of(shipped) and not unpinned
     if folder.contacts().peers:
         if is_alike:
             return shipped
-        change = differences(ours, terms_of(shipped))
+        change = f"were not held to {some_of(unpinned)}" if unpinned else differences(ours, terms_of(shipped))
         raise InvalidInput(f"other machines have joined this search, and {change}. Undo that, or use start_from")
     lists = [(each.problem.ignore, each.problem.outputs, each.problem.noisy) for each in (ours, shipped)]
     with suppress(InvalidInput):  # its copy is damaged
@@ -65,10 +66,10 @@ def _kept(folder: RingFolder, run: Run) -> Run | None:
 
 
 def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:
-    added = {name: Path(path) for name, path in request.shipment.items()}
+    added = {name: Path(path) for name, path in request.shipment.files.items()}
     shipped = snapshot.with_snapshot(with_directory(run, os.getcwd()), added)
     with _in_new_processes():
-        shipped = with_reference(shipped)
+        shipped = _with_variables(with_reference(shipped), request.shipment, note)
     if reference := shipped.reference.record():
         sample = reference.without_weights().structure, reference.fitness
         if difference := sameness.other_scores(run, request, [sample]):
@@ -87,6 +88,16 @@ def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], 
     return shipped
 
 
+def _with_variables(shipped: Run, shipment: Shipment, note: Callable[[str], None]) -> Run:
+    """Only their digests are sent, as any may be a password."""
+    read = {name[1:] for name in shipped.reference.files if name.startswith("$")}
+    names = shipment.variables | read & shipment.assigned
+    if loose := sorted(read - names):
+        note(f"joiners have their own {some_of(loose)}. If scores depend on one, name it in `environment`")
+    digests = {name: variable_digest(name, os.environ.get(name)) for name in sorted(names)}
+    return replace(shipped, project=replace(shipped.project, environment=digests))
+
+
 def _refuse_if_only_the_copy_fails(run: Run, shipped: Run, encoding: Encoding) -> None:
     structure = encoding.decode([random.random() for _ in encoding.axes])
 
@@ -103,7 +114,9 @@ def _refuse_if_only_the_copy_fails(run: Run, shipped: Run, encoding: Encoding) -
 @contextmanager
 def _in_new_processes() -> Iterator[None]:
     held = {name: os.environ.pop(name) for name in [FORK_SERVER] if name in os.environ}
+    os.environ[ON_TRIAL] = "1"
     try:
         yield
     finally:
+        del os.environ[ON_TRIAL]
         os.environ.update(held)

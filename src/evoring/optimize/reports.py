@@ -36,6 +36,14 @@ class Earlier(msgspec.Struct, frozen=True):
     elites: int = 0  # so many of the first `results` hold all that were on its front or best in a niche
 
 
+class Shipment(msgspec.Struct, frozen=True):
+    """What a snapshot for other machines needs beside the working folder."""
+
+    files: dict[str, str] = {}  # paths by name
+    variables: set[str] = set()  # that must have the same value there
+    assigned: set[str] = set()  # variables that the calling program has set. So must these, if the function reads them
+
+
 class Request(msgspec.Struct, frozen=True):
     dir: str
     is_named: bool  # by the user; otherwise a folder of another function is passed over
@@ -51,7 +59,7 @@ class Request(msgspec.Struct, frozen=True):
     earlier: Earlier | None = None
     trial: Trial | None = None  # instead of the search
     listening: Listening = CLOSED
-    shipment: dict[str, str] = {}  # the paths of the files that a snapshot needs beside the working folder's, by name
+    shipment: Shipment = msgspec.field(default_factory=Shipment)
 
 
 class Opened(msgspec.Struct, frozen=True, tag=True):

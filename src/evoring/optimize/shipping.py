@@ -11,8 +11,9 @@ import importlib
 import linecache
 import marshal
 import os
+import re
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -24,11 +25,17 @@ import msgspec
 
 from evoring.evaluate import generators, workspace
 from evoring.evaluate.audit import is_installed
+from evoring.evaluate.contents import some_of
+from evoring.evaluate.fingerprints import VOLATILE
 from evoring.model.errors import InvalidInput
+from evoring.optimize.encoding import Encoding
+from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.reports import Shipment
 from evoring.optimize.task import Task
 
 DESCRIPTOR = "EVORING_FUNCTION_DESCRIPTOR"  # of that file, in the environment of the launcher
 VARIABLE = "EVORING_FUNCTION"  # the path of that file, in the environment of a local ring
+ON_TRIAL = "EVORING_FUNCTION_ON_TRIAL"  # set while the caller's machine tries the copy
 FUNCTION, MODULES = ".evoring-function", ".evoring-modules"  # in a snapshot
 CANNOT_SHIP = "the function cannot be sent to other machines"
 PYTHON = "{}.{}".format(*sys.version_info)
@@ -42,6 +49,7 @@ class _Header(msgspec.Struct):
 
     path: list[str]
     cells: dict[str, list[str]]  # source that is in no file, for tracebacks
+    afresh: dict[str, str] = {}  # the caller's hashes of what is not sent, as a module makes it anew
     python: str = PYTHON
 
 
@@ -63,18 +71,40 @@ def pack(task: Task, settings: Settings, file: BinaryIO) -> None:
     _pack(_Header(list(map(os.path.abspath, sys.path)), cells), task, settings, file)
 
 
-def shipment(task: Task, settings: Settings) -> dict[str, str]:
-    """Packs the function for other machines. Gives what a snapshot of the working folder must add, as paths by name.
+def shipment(task: Task, declared: Iterable[str]) -> Shipment:
+    """Packs the function for other machines.
 
     A notebook's cells stay here, as any of them may hold a password.
     """
     inside = (os.path.relpath(each or ".") for each in sys.path if _is_in_the_project(each))
+    settings = (fingerprint := fingerprint_of(task)).settings
+    sent = {".".join(key) for key, value in settings.items() if not callable(value) and _can_pack(value)}
+    sent.update(Encoding(task.space).objects_by_label())
+    afresh = {name: each for name, each in fingerprint.imported.items() if name not in sent and "__main__" not in name}
     try:
         with (task.scratch / FUNCTION).open("wb") as file:
-            _pack(_Header([*inside, MODULES], {}), replace(task, has_joined=True), settings, file)
+            _pack(_Header([*inside, MODULES], {}, afresh), replace(task, has_joined=True), settings, file)
     except Exception as error:  # any object may refuse, with any error
         raise InvalidInput(f"{CANNOT_SHIP}: {error}. Make that object inside the function, or in a module") from None
-    return {FUNCTION: file.name, **dict(_modules_elsewhere())}
+    at_start = Path("/proc/self/environ").read_bytes().split(b"\0")
+    assigned = {name for name, each in os.environ.items() if os.fsencode(f"{name}={each}") not in at_start} - VOLATILE
+    files = {FUNCTION: file.name, **dict(_modules_elsewhere())}
+    return Shipment(files, {*declared, *(assigned & fingerprint.strings)}, assigned)
+
+
+def fingerprint_of(task: Task) -> Fingerprint:
+    encoding = Encoding(task.space)
+    words = re.findall(r"\w+", repr(encoding.outline()))
+    return Fingerprint(task.function, encoding.objects_by_label(), words, task.noisy, is_shipped=True)
+
+
+def _require_the_same(callers: Mapping[str, str], copy: Fingerprint) -> None:
+    """A score can show a difference only at its own structure."""
+    if names := [name for name, each in copy.imported.items() if callers.get(name, each) != each]:
+        raise InvalidInput(
+            f"{some_of(names)} is otherwise in this program than after a new import, and cannot be sent. "
+            "Set it up in its module, or pass the value to the function"
+        )
 
 
 def _is_in_the_project(path: str) -> bool:
@@ -123,7 +153,10 @@ def unpack() -> Task:
         task, settings = cloudpickle.load(file)
     del os.environ[VARIABLE]
     for (module, name), value in settings.items():
-        setattr(importlib.import_module(module), name, value)
+        *owners, name = name.split(".")
+        setattr(functools.reduce(getattr, owners, importlib.import_module(module)), name, value)
+    if ON_TRIAL in os.environ:
+        _require_the_same(header.afresh, fingerprint_of(task))
     task.generators = generators.find()
     return task
 
