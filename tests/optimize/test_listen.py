@@ -35,11 +35,12 @@ import json, sys, threading, time
 sys.path.append("../library")
 import evoring, helper
 helper.scale, helper.Config.floor = 3, 1
+PEAK = __file__.replace("search.py", "peak")
 {setup}
 
 def loss(p):
     time.sleep(0.05)
-    return helper.scale * abs(p["x"] - float(open("peak").read())) + {term}
+    return helper.scale * abs(p["x"] - float(open(PEAK).read())) + {term}
 
 search = evoring.minimize(loss, {{"x": evoring.Float(-9, 9)}}, workers=1, dir="ring", **json.loads(sys.argv[1]))
 history = search.history()
@@ -71,6 +72,7 @@ def test_a_resumed_search_is_joined_outlives_its_caller_and_returns_the_whole_re
         caller = held.enter_context(subprocess.Popen(**command(tmp_path, **opened)))
         held.callback(caller.kill)
         until((tmp_path / "project/invitation").exists, "the invitation")
+        assert "peak" not in load_run(tmp_path / "project/invitation").reference.files  # it reads the snapshot's
         (other := tmp_path / "far/away").mkdir(parents=True)
         with patch.dict(os.environ, WHO="another"):
             joiner = launchers("join", shutil.copy(tmp_path / "project/invitation", other), *HERE, dir=other / "ring")

@@ -115,9 +115,13 @@ class Target:
         """The ring, or its disks if it has finished and its peers have exited."""
         if folder := self.folder_to_read():
             from evoring.results.finished import FinishedRing  # slow to import
-            from evoring.results.gathered import GatheredRing, is_whole
 
-            if finished := (GatheredRing if is_whole(folder) else FinishedRing.open)(self.load_run(run_file), folder):
+            opener: Callable[[Run, RingFolder], FinishedRing | None] = FinishedRing.open
+            if folder.contacts().peers:
+                from evoring.results.gathered import GatheredRing, is_whole  # slower still
+
+                opener = GatheredRing if is_whole(folder) else opener
+            if finished := opener(self.load_run(run_file), folder):
                 yield finished
                 return
         with self.connect(run_file) as client:

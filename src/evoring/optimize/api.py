@@ -179,7 +179,7 @@ def _optimize(
             **starts,
         )
         environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs
-        running = Running(task, request, fingerprint.settings, bar)
+        running = Running(task, request, bar)
         try:
             running.run()
         except KeyboardInterrupt:

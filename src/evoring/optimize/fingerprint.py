@@ -15,10 +15,12 @@ import functools
 import hashlib
 import itertools
 import operator
+import os
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
+from pathlib import PosixPath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -50,6 +52,7 @@ class Fingerprint:
         """
         modules = {"__main__"} if is_shipped else {"__main__", getattr(function, "__module__", "")}
         hasher = _Hasher(modules, set(words), functools.partial(states.state_of, noisy=noisy), set(new))
+        hasher.home = os.getcwd() if is_shipped else ""
         parts: dict[str, object] = {"function": function}
         if isinstance(function, FunctionType):
             hasher.meets(function)
@@ -62,6 +65,7 @@ class Fingerprint:
         found = self._follow(hasher, by_name=False)  # first, as a hash within a cycle depends on the order
         found |= self._follow(hasher, by_name=True)
         lasting = _Hasher(modules, set(), functools.partial(states.state_of, noisy=True), set(new), False)
+        lasting.home = hasher.home
         for name in [name for name, value in found.items() if id(value) in hasher.live]:
             del self.imported[name]
             parts = dict(hasher.parts_of_live(name, found[name], set()))
@@ -90,6 +94,12 @@ class Fingerprint:
             self.settings = settings
 
 
+def name_in(home: str, value: object) -> str | None:
+    """What follows the folder, if the value is a path into it."""
+    is_inside = type(value) in (str, PosixPath) and f"{value}/".startswith(f"{home}/")
+    return str(value).removeprefix(home) if is_inside else None
+
+
 def _has_its_name(owner: type | FunctionType) -> bool:
     with suppress(AttributeError, KeyError):
         return operator.attrgetter(owner.__qualname__)(sys.modules[owner.__module__]) is owner
@@ -106,6 +116,7 @@ class _Hasher:
         minds_generators: bool = True,
     ) -> None:
         self.own = own_modules
+        self.home = ""  # if set, a path into this folder counts by the rest
         self._state_of, self.has_used_a_state = state_of, False
         self._new, self._users = new, set[int]()  # parameters, and the ids of what holds code that names one
         self.using: set[str] = set()  # the names of those
@@ -211,6 +222,8 @@ class _Hasher:
                 yield from self.parts_of_live(f"{name}.{key}", part, seen) if isinstance(key, str | int) else ()
 
     def digest(self, value: object) -> bytes:
+        if self.home and (name := name_in(self.home, value)) is not None:
+            value = f".{name}"
         if value is None or type(value) in (bool, int, float, complex, str):
             return hashlib.sha256(ascii(value).encode()).digest()
         if _is_opaque(value):

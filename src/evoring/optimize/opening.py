@@ -83,7 +83,7 @@ def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], 
         name.removeprefix(f"{MODULES}/") for name, each in shipped.project.files.items() if each and name != FUNCTION
     ]
     note(f"machines that join are sent {some_of(['the function', *files])}")
-    if outside := undeclared_files(shipped):
+    if outside := [name for name in undeclared_files(shipped) if "*" not in name]:
         note(f"they are not sent {some_of(outside)}, which it reads. If scores depend on that, name it in `inputs`")
     return shipped
 

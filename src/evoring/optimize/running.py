@@ -31,9 +31,9 @@ _ADVICE = "Start threads and open connections inside the function, and set up th
 
 
 class Running:
-    def __init__(self, task: Task, request: Request, settings: shipping.Settings, bar: ProgressBar) -> None:
+    def __init__(self, task: Task, request: Request, bar: ProgressBar) -> None:
         self.opened: Opened | None = None
-        self._task, self._request, self._settings, self._bar = task, request, settings, bar
+        self._task, self._request, self._bar = task, request, bar
         self._doubts = Doubts(task.scratch)
         self._is_whole = True
         self._plain: float | None = None  # what a plain call gave for the structure in doubt
@@ -89,7 +89,7 @@ class Running:
         trouble = f"the function {doubt.kind} {_IN_A_FORK}"
         with tempfile.TemporaryFile() as file:
             try:
-                shipping.pack(self._task, self._settings, file)
+                shipping.pack(self._task, file)
             except Exception as error:  # any object may refuse, with any error
                 if doubt.kind == "crashes":
                     return False

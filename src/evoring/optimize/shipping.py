@@ -11,6 +11,7 @@ import importlib
 import linecache
 import marshal
 import os
+import pickle
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -29,7 +30,7 @@ from evoring.evaluate.contents import some_of
 from evoring.evaluate.fingerprints import VOLATILE
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.fingerprint import Fingerprint, name_in
 from evoring.optimize.reports import Shipment
 from evoring.optimize.task import Task
 
@@ -62,13 +63,30 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return super().reducer_override(value)
 
 
+class _MovingPickler(_Pickler):
+    """Paths into the working folder, as those made from `__file__`, come to lead into each evaluator's own copy."""
+
+    def __init__(self, file: BinaryIO, task: Task) -> None:
+        super().__init__(file)
+        self._home, self._space = os.getcwd(), repr(Encoding(task.space).outline())
+
+    def persistent_id(self, value: object) -> tuple[type, bytes] | None:
+        name = name_in(self._home, value)
+        return None if name is None or repr(value) in self._space else (type(value), os.fsencode(name))
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, moved: tuple[type, bytes]) -> object:
+        return moved[0](os.getcwd() + os.fsdecode(moved[1]))
+
+
 def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> object:
     return functools.lru_cache(**parameters)(function)
 
 
-def pack(task: Task, settings: Settings, file: BinaryIO) -> None:
+def pack(task: Task, file: BinaryIO) -> None:
     cells = {name: entry[2] for name, entry in list(linecache.cache.items()) if len(entry) == 4 and entry[1] is None}
-    _pack(_Header(list(map(os.path.abspath, sys.path)), cells), task, settings, file)
+    _pack(_Header(list(map(os.path.abspath, sys.path)), cells), task, fingerprint_of(task).settings, file)
 
 
 def shipment(task: Task, declared: Iterable[str]) -> Shipment:
@@ -126,7 +144,8 @@ def _modules_elsewhere() -> Iterator[tuple[str, str]]:
 
 def _pack(header: _Header, task: Task, settings: Settings, file: BinaryIO) -> None:
     file.write(msgspec.json.encode(header) + b"\n")
-    _Pickler(file).dump((task, {name: value for name, value in settings.items() if _can_pack(value)}))
+    pickler = _MovingPickler(file, task) if task.has_joined else _Pickler(file)
+    pickler.dump((task, {name: value for name, value in settings.items() if _can_pack(value)}))
     file.flush()
 
 
@@ -149,8 +168,8 @@ def unpack() -> Task:
             raise InvalidInput(f"the function needs Python {header.python}, not {PYTHON}; install evoring in that one")
         sys.path[:] = [*map(os.path.abspath, header.path), *(sys.path if is_in_a_snapshot else ())]
         linecache.cache.update({name: (0, None, lines, name) for name, lines in header.cells.items()})
-        task: Task
-        task, settings = cloudpickle.load(file)
+        loaded: tuple[Task, Settings] = _Unpickler(file).load()
+    task, settings = loaded
     del os.environ[VARIABLE]
     for (module, name), value in settings.items():
         *owners, name = name.split(".")
