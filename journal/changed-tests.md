@@ -91,7 +91,7 @@ Two changes were justified.
 - Simulated retransmissions end with the loss, as real ones do. The seed that showed it had been deleted, and runs again as an ordinary test.
 - A retirement needs no members that had notice and gave up their votes. Another check demands that notice. A new test shows that neither a finish, a drain nor a leaver that still votes gets this excuse.
 
-What is left: a drill has no record of drops, so its pooled islands are judged only while they have a free place. The test of a link that two zones share does not carry bundles. `test_claims_in_bulk.py` follows a weaker product: a flood without repeats now leaves only one id in 16 remembered.
+What is left: a drill has no record of drops, so its pooled islands are judged only while they have a free place. The test of a link that two zones share does not carry bundles. `test_claims_in_bulk.py` follows a weaker product: a flood without repeats now leaves only one id in 16 remembered. Its bounds are a factor of two apart again.
 
 ### A test that passes by its seed
 

@@ -69,4 +69,16 @@ Commit `e5f3933b` kept to one remote holder while the link is congested, and hel
 | The same, but a quick payload ends the pause | 20 | 16 | 16 | 12 | 12 |
 
 On slightly older code it had seemed to bring 26 s down to 19, and 19 to 14. But unrelated changes moved the figures about as much, so it was removed.
-At 0.5 MB/s, half of the new results, the age is now over 15 s too, and `test_shared_link.py` fails for it. The trace suggests that the 2 s before the congestion shows must shrink. That was not tried.
+At 0.5 MB/s, half of the new results, the age is now over 15 s too, and `test_shared_link.py` fails for it.
+
+### Noticing sooner
+
+One run of each was too little. On `e6852da0` that test passed with its own seed, and failed with all of eight others. So we compared at 0.5 MB/s, choosing on seeds 0 to 8 and measuring on 10 to 27.
+
+| Design | Mean of the greatest ages | Worst | Seeds with 15 s or more |
+|---|---|---|---|
+| As it was | 16.7 s | 23 s | 14 of 18 |
+| A payload is overdue after 0.4 s, not 1 s | 14.7 s | 23 s | 8 of 18 |
+| `e5f3933b`, overdue after 0.5 s, and evaluation waits after 1 s, not 2 s | 13.0 s | 18 s | 3 of 18 |
+
+The last is now in. With the second, the small `falcon` of `test_outage.py` missed a target; with the last it met them with nine seeds. The full `falcon` was not run again. It is no cure: the test's own seed gave 15 s, and so still failed.

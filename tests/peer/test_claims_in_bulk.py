@@ -144,7 +144,7 @@ def test_a_flood_is_looked_up_and_remembered_only_while_that_prevents_repeats(mo
         for table in (node.claims.known for node in nodes.values()):
             assert table.forgetting != bool(again) and table._recent_ids < 3000
             taken = sum(table.counts_from(0, known.BUCKETS))
-            assert taken > 30_000 if again else 32_000 / known.SAMPLED < taken < 10_000
+            assert taken > 30_000 if again else 4000 < taken < 8000
         assert len(looked_up) > 20_000 if again else len(looked_up) < 8000
 
     play(story, duration_s=25)

@@ -16,9 +16,10 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from evoring.peer.context import Context
 from evoring.peer.waiting import now
 
-OVERDUE_S = 1.0
+OVERDUE_S = 0.5
 STILL_FULL_S = 0.3  # a payload that takes longer shows that the congestion is not over
 CONGESTED_FOR_S = 10.0
+CATCH_UP_S = 12.0  # from its start, the link is left to the first copies of the whole zone
 LONGEST_WAIT_S = 2.0  # of one batch, so that nothing starves or times out
 LOOK_S = 0.1
 
@@ -29,11 +30,16 @@ class Crossing:
         self._members = ctx.members
         self._sent_at: list[float] = []  # of the payloads that are on the link, oldest first
         self._turns = 0  # batches under way that are not urgent
-        self._congested_until = -math.inf
+        self._congested_since = self._congested_until = -math.inf
 
     @property
     def is_congested(self) -> bool:
         return now() < self._congested_until or bool(self._sent_at and now() - self._sent_at[0] > OVERDUE_S)
+
+    @property
+    def _is_catching_up(self) -> bool:
+        """With what was made before the congestion showed. A peer cannot see whether its neighbours still are."""
+        return now() < self._congested_since + CATCH_UP_S
 
     @contextlib.contextmanager
     def carrying(self, receiver: int) -> Iterator[None]:
@@ -41,6 +47,8 @@ class Crossing:
         if not self.is_remote(receiver):
             yield
             return
+        if not self.is_congested:
+            self._congested_since = now()  # if it turns out to be
         self._sent_at.append(sent_at := now())
         yield
         if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
@@ -54,7 +62,7 @@ class Crossing:
 
         def may_go() -> bool:
             is_contested = self.is_congested and self.is_remote(receiver)
-            return not is_contested or not (must_yield() or (one_at_a_time and self._turns))
+            return not is_contested or not (must_yield() or (one_at_a_time and (self._turns or self._is_catching_up)))
 
         while not may_go() and now() < ends:
             await asyncio.sleep(LOOK_S)

@@ -70,7 +70,7 @@ UNSAVED_S = 10.0
 FALLING_BEHIND_S = 10.0
 OUTDATED_S = 5.0
 FIRST_COPY_S = 3.5
-CROSSING_S = 2.0
+CROSSING_S = 1.0
 
 
 class _Taken(NamedTuple):
@@ -128,6 +128,7 @@ class Replicator:
         self._overdue: dict[int, None] = ctx.members.by_peer()  # a delta may be on its way, so they pull what they lack
         self._away: dict[int, float] = {}  # holders that are down, and since when
         self._wait_s = 0.0
+        self._first = ctx.me  # the last holder to get a first copy
         self._ailing: dict[int, Stored | None] = ctx.members.by_peer()  # holders that are silent or slow, or refuse
         self._redirected: dict[int, None] = ctx.members.by_peer()  # to a newer version, since they last confirmed one
         self._keeps_holders_until = float("-inf")
@@ -261,9 +262,19 @@ class Replicator:
         first = max(
             healthy, key=lambda peer: (self._ctx.is_remote(peer), taken_at.get(peer, float("-inf"))), default=None
         )
+        if (kept := self._kept_first()) is not None:
+            first = kept
+        elif holder == first:
+            self._first = holder
         if holder == first:
             return Priority.LATE_FIRST_COPY if taken_at and now() - newest > FIRST_COPY_S else Priority.FIRST_COPY
         return Priority.LATE_COPIES if now() - taken_at.get(holder, now()) > OUTDATED_S else Priority.FURTHER_COPIES
+
+    def _kept_first(self) -> int | None:
+        """On a congested link one holder gets every first copy, since another would need the same results again."""
+        first = self._first
+        is_kept = first in self._confirmed and self._uplink.crossing.is_congested and self._ctx.is_remote(first)
+        return first if is_kept and self._is_healthy(first) else None
 
     async def run(self) -> None:
         self.is_running = True
@@ -429,7 +440,8 @@ class Replicator:
         for peer in itertools.filterfalse(self._sending.__contains__, holders):
             age_s = now() - self._confirmed[peer].sent_at if peer in self._confirmed else math.inf
             is_late = age_s > (turns - 1) * (every_s or 0) + 1.5 * DELTA_S
-            if is_late or peer in due or (every_s == BEAT_S and not self._push(peer, taken.snapshot)):
+            is_due = is_late or peer in due or peer == self._kept_first()
+            if is_due or (every_s == BEAT_S and not self._push(peer, taken.snapshot)):
                 self._sending[peer] = (taken, self._ctx.spawn(self._send(peer, taken)))
 
     def _push(self, holder: int, snapshot: SavedState) -> bool:
