@@ -3,10 +3,11 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 import evoring
 from evoring.evaluate import rungs
-from evoring.model.search import IslandSettings
+from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.search import bulletin
 from evoring.peer.search.islands import OPEN
 from evoring.proving.faults import Churn, Partition
@@ -98,3 +99,19 @@ def test_rungs_merge_without_repeats_or_half_lines(tmp_path):
         rungs.merge(tmp_path / "there", [line, ("../elsewhere", b"[]")])
     assert rungs.merge(tmp_path / "there", []) == [line] and not (tmp_path / "elsewhere").exists()
     assert not rungs.Rungs(tmp_path / "there", 1).passes("b", b"{}", 1, 4.0)
+
+
+def test_results_that_would_fill_the_uplinks_wait_for_the_copies_of_the_islands():
+    ages, sizes = [], []
+
+    def look(stage, machines):
+        nodes = evolving(machines)
+        for id, node in nodes.items() if stage.now() > 10 else ():
+            copies = [each.head.stamp.time for other in nodes.keys() - {id} for each in nodes[other].snapshots.of(id)]
+            ages.append(node.ctx.wall_clock() - sorted(copies)[-3])
+            sizes.append(node.state.islands.size(OPEN) - node.state.evaluations)
+
+    heavy = Shape(cost_s=0.5, fill_cost_s=0.5, weights_bytes=15_000)
+    scenario = calm(10, MODELLED, ArchiveSettings(size=5), workload=heavy, warm_up=0, duration_s=40)
+    watch(replace(scenario, machines=replace(scenario.machines, bandwidth_mb_s=0.6)), look)
+    assert max(ages) < 15 and max(sizes) > 100

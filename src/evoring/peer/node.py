@@ -131,6 +131,8 @@ class Node:
             self.migration.take_in,
             lambda: self.breeder.evaluation_s,
             lambda: self.progress.total.evaluations,
+            self.replicator.copied_until,
+            self.transfer.uplink,
         )
         parts = self.archive, self.index, self.leader_poll, scatter
         self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._cells_held_by)

@@ -154,6 +154,12 @@ class Replicator:
         """Whether more work may be begun."""
         return now() - self._saved_at < UNSAVED_S
 
+    def copied_until(self) -> float:
+        """Every healthy holder has the state as it was then, or is being sent that as its first."""
+        times = {peer: taken.time for peer, (taken, _) in self._sending.items()}
+        times |= {peer: each.taken_at for peer, each in self._confirmed.items()}
+        return min((time for peer, time in times.items() if self._is_healthy(peer)), default=now())
+
     def room(self, admitted: int) -> float:
         """How many more evaluations may be under way, or under 0 if too many are.
 

@@ -7,15 +7,21 @@ Others' results come in as migrants, and so are founders and parents here too.
 The live peers form a tree by their ids, and each swaps new notes with the one above it. Two that meet for the first
 time swap all that they have, which serves a newcomer, a restart and the end of a partition alike. Notes may be lost or
 repeated, and come in any order. The bulletin is never saved, and nothing waits for it.
+
+A result costs the uplink each time that it is passed on, and again with each copy of the island that it enters. Those
+copies come first (P2), so swaps are put off while the results since the oldest copy would fill a few seconds of it.
 """
 
 import asyncio
 import bisect
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.copies.credit import Uplink
+from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.ports import MergeRungs, RungLine
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.search.islands import OPEN
@@ -30,6 +36,7 @@ SMALL_SEARCH = 10_000  # evaluations, after which the peers' islands go their ow
 QUICK_RING = 100  # evaluations a second, with which a peer soon knows enough by itself
 SWAPS_PER_EVALUATION = 16
 LONGEST_PAUSE_S = 10.0
+UPLINK_S = 3.0
 
 Note = Record | RungLine
 
@@ -39,6 +46,7 @@ class Page(Message, frozen=True):
     last: int  # the number of the last note that it covers
     results: list[Record]
     lines: list[RungLine]
+    is_put_off: bool = False  # its writer has taken nothing, and gives nothing
 
 
 class SwapNotes(Request[Page], frozen=True):
@@ -63,6 +71,8 @@ class Bulletin:
         take_in: Callable[[Record], None],
         evaluation_s: Callable[[], float],
         ring_evaluations: Callable[[], int],
+        copied_until: Callable[[], float],
+        uplink: Uplink,
     ) -> None:
         self.notes: dict[bytes | RungLine, Posted] = {}  # the oldest first
         self._ctx = ctx
@@ -71,6 +81,9 @@ class Bulletin:
         self._take_in = take_in
         self._evaluation_s = evaluation_s
         self._ring_evaluations = ring_evaluations
+        self._copied_until = copied_until
+        self._uplink = uplink
+        self._costs: deque[tuple[float, int]] = deque()  # of the latest pages: when, and bytes on the uplink
         self._posted = 0
         self._held: set[bytes | RungLine] = set()  # by the island and the rungs, at the last look
         self._merged = 0  # the last note that the rungs have been given
@@ -113,11 +126,10 @@ class Bulletin:
 
     async def _swap(self) -> None:
         alive = self._ctx.members.alive()
-        if place := bisect.bisect_left(alive, self._ctx.me):
+        if (place := bisect.bisect_left(alive, self._ctx.me)) and self._has_room():
             request = SwapNotes(self._page(self._sent, self._above), self._above, self._read)
-            if page := await self._ctx.rpc.call(
-                alive[(place - 1) // BRANCHES], request, transfer_timeout_s(PAGE_BYTES)
-            ):
+            page = await self._ctx.rpc.call(alive[(place - 1) // BRANCHES], request, transfer_timeout_s(PAGE_BYTES))
+            if page and not page.is_put_off:
                 self._sent = request.page.last if page.session == self._above or not self._sent else 0
                 self._above, self._read = page.session, page.last
                 self._take(page)
@@ -127,12 +139,24 @@ class Bulletin:
     def _on_swap(self, request: SwapNotes, sender: int) -> Page | None:
         if not self._state.is_restored:
             return None
+        if not self._has_room():
+            return Page(self._ctx.session, 0, [], [], is_put_off=True)
         self._take(request.page)
         return self._page(request.read if request.session == self._ctx.session else 0, request.page.session)
+
+    def _has_room(self) -> bool:
+        while self._costs and self._costs[0][0] < self._copied_until():
+            self._costs.popleft()
+        return sum(cost for _, cost in self._costs) < UPLINK_S * self._uplink.bytes_per_s
+
+    def _charge(self, results: list[Record], times: int) -> None:
+        if results:
+            self._costs.append((now(), times * sum(map(_size_bytes, results))))
 
     def _take(self, page: Page) -> None:
         results = [each for each in page.results if each.id not in self.notes and each.is_intact()]
         self._post([*results, *page.lines], page.session)
+        self._charge(results, ISLAND_COPIES)
         for record in results if self._is_small() else ():
             self._take_in(record)
 
@@ -157,6 +181,7 @@ class Bulletin:
                 notes.append(note)
             last = number
         results = [each for each in notes if isinstance(each, Record)]
+        self._charge(results, 1)
         return Page(self._ctx.session, last, results, [each for each in notes if not isinstance(each, Record)])
 
 
