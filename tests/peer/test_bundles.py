@@ -6,14 +6,17 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from evoring.model.record import Bundle
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.copies.bundles import RESERVE_BYTES, Fetcher, Got
+from evoring.peer.copies.priority import Priority
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.search.weights import Weights
-from evoring.proving.faults import FullDisk, Partition, Pause, PowerLoss, StalledDisk, Stop, Terminate, Twin
+from evoring.proving.faults import FullDisk, Partition, Pause, PowerLoss, SlowDisk, StalledDisk, Stop, Terminate, Twin
 from evoring.proving.generate import generate
 from evoring.proving.sim import bundles
 from evoring.proving.sim.disk import Medium
+from evoring.proving.sim.files import File
 from evoring.proving.work_shapes import FIRST_VARIED_SEED
 from evoring.proving.workload import Shape, submission
 from tests.peer.test_configure import follow
@@ -84,6 +87,24 @@ def test_a_submit_is_acknowledged_only_once_three_disks_have_its_bytes():
     assert follow(heavy(5, size=1000 * MB, duration_s=120), script)[1] == [True] * 3
 
 
+def test_many_bundles_share_the_time_of_one_slow_sync_and_outlast_their_source():
+    async def script(stage, machines):
+        nodes = await rest(machines, 0)
+        some = [Bundle(bytes([at]) * 16, MB // 2, is_folder=True) for at in range(30)]
+        with nodes[0].ctx.bundles.holding(some), nodes[1].ctx.bundles.holding(some):
+            for each in some:
+                machines[1].medium.files[each.name] = File(each.size)
+                await nodes[1].ctx.bundles.adopt(each)
+            began = stage.now()
+            stage.loop.call_later(3, machines[1].take_down, "kill")
+            got = await nodes[0].ctx.bundles.obtain_all(some, 1, Priority.ENTRIES)
+        machines[1].launch([machines[0].address], "intact")
+        return got, stage.now() - began < 16
+
+    slow = SlowDisk(at_s=2, for_s=20, victims=(0,), sync_s=12)
+    assert follow(heavy(duration_s=50, faults=(slow,)), script)[1] == (Got.HERE, True)
+
+
 @pytest.mark.parametrize("has_vanished", [True, False])
 def test_files_that_come_to_harm_under_intact_rows_are_fetched_again(has_vanished):
     async def script(stage, machines):
@@ -126,9 +147,9 @@ def test_a_search_goes_on_and_says_so_when_every_copy_of_its_weights_is_gone():
 def test_no_peer_is_sent_a_bundle_twice(monkeypatch):
     arrived, fetch = Counter(), bundles.Bundles.fetch
 
-    async def counted(self, bundle, address, progress):
+    async def counted(self, bundle, address, progress, *rest):
         counts = arrived if self._stage.now() < 25 else Counter()  # the audit's downloads come later
-        return await fetch(self, bundle, address, lambda n: (counts.update({(self, bundle): n}), progress(n)))
+        return await fetch(self, bundle, address, lambda n: (counts.update({(self, bundle): n}), progress(n)), *rest)
 
     monkeypatch.setattr(bundles.Bundles, "fetch", counted)
     watch(heavy(8))

@@ -208,11 +208,13 @@ class Bundles:
         """Sync what a worker wrote, perhaps under an earlier process. Gives `has`. Raises DiskError."""
         return False
 
-    async def fetch(self, bundle: Bundle, address: str, progress: Callable[[int], None]) -> bool:
+    async def fetch(
+        self, bundle: Bundle, address: str, progress: Callable[[int], None], arrived: Callable[[], None] = lambda: None
+    ) -> bool:
         """Get it from that peer, going on from whatever came before from any. Gives `has`. Raises DiskError.
 
         `progress` is given each further count of bytes that arrived. There is no timeout: the caller cancels a fetch
-        that stalls, and never has two of one name under way.
+        that stalls, and never has two of one name under way. `arrived` is called once only the sync is left.
         """
         return False
 

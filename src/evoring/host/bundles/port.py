@@ -83,12 +83,17 @@ class FileBundles(CheckedBundles):
             self._offered.discard(bundle.name)
         return self.has(bundle.name)
 
-    async def fetch(self, bundle: Bundle, address: str, progress: Callable[[int], None]) -> bool:
+    async def fetch(
+        self, bundle: Bundle, address: str, progress: Callable[[int], None], arrived: Callable[[], None] = lambda: None
+    ) -> bool:
         def receive() -> bool | None:
             try:
                 with contextlib.closing(download):
-                    if not self.has(bundle.name):
-                        self._shelf.receive(bundle, download.stream_from, download.note)
+                    if self.has(bundle.name):
+                        return True
+                    self._shelf.receive(bundle, download.stream_from, download.note)
+                self._carrier.call(arrived)
+                self._shelf.settle(bundle)
                 return True
             except BundleDamaged:
                 self._carrier.tell(address, Doubt(bundle))
@@ -109,6 +114,7 @@ class FileBundles(CheckedBundles):
                 if not self.has(bundle.name):
                     copies = on_disks(bundle, [Path(folder, BUNDLES) for folder in folders])
                     self._shelf.receive(bundle, copies.from_offset, lambda: None)
+                    self._shelf.settle(bundle)
                 return True
             return None
 

@@ -95,7 +95,9 @@ class Shelf:
                 file.write(head.encoded)
             for chunk in head.chunks(stream, count):
                 format.append(file, chunk)
-        _settle(path)
+
+    def settle(self, received: Bundle) -> None:
+        _settle(path_of(self.folder, received.name, PARTIAL))
 
     def read(self, bundle: Bundle, offset: int, size: int) -> bytes | None:
         """None if it is damaged."""

@@ -5,6 +5,7 @@ synced and listed. So a confirmed copy has its bytes, and the collector (`stock.
 
 All who want one bundle share one fetch, at the best of their priorities. It lasts as long as bytes arrive and somebody
 waits for it, whatever the size. It tries the peers that the callers suggest, and then asks the ring who has it.
+Its turn ends with its last byte, so a slow sync holds up no other fetch, and goes on if the source dies.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ from evoring.peer.membership.members import Members
 from evoring.peer.ports import Bundles, DiskError
 from evoring.peer.rpc.calls import Rpc, Stranger
 from evoring.peer.storage.store import Store
-from evoring.peer.waiting import now
+from evoring.peer.waiting import now, resolve
 
 ASK_S = 0.6
 TRIES = 8
@@ -34,6 +35,7 @@ SYNC_BYTES_PER_S = 5e6  # the least that is expected of a disk that checks a par
 QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
 COURIER_S = 30.0
 FETCHES = 6  # at once, not counting less urgent ones
+SYNCS = 256  # at once, beside those
 RESERVE_BYTES = 16_000_000  # left to the database, which must commit before any bundle can go
 
 
@@ -54,6 +56,7 @@ class _Want:
     priority: Priority
     since: float
     got: asyncio.Future[Got]
+    arrived: asyncio.Future[None]
     asked_at: float = 0.0
     sources: list[int] = field(default_factory=list)
     has_begun: bool = False
@@ -117,7 +120,8 @@ class Fetcher:
         if self.has(bundle.name):
             return Got.HERE
         self.in_use.set()
-        new = _Want(bundle, priority, now(), asyncio.get_running_loop().create_future())
+        loop = asyncio.get_running_loop()
+        new = _Want(bundle, priority, now(), loop.create_future(), loop.create_future())
         want = self._wants.setdefault(bundle.name, new)
         want.priority, want.asked_at = min(want.priority, priority), now()
         likely = dict.fromkeys([*sources[:1], *filter(self._members.is_alive, sources[1:])])
@@ -138,11 +142,20 @@ class Fetcher:
                 self._couriers[source.address] = now()
             return True
 
-        async def work() -> None:
+        async def obtain(bundle: Bundle) -> None:
             nonlocal worst
+            got = await self.obtain(bundle, [source], priority, note_the_source)
+            worst = max(worst, got)
+
+        async def work() -> None:
+            begun = []
             while worst < Got.UNREACHED and (bundle := next(lacking, None)):
-                got = await self.obtain(bundle, [source], priority, note_the_source)
-                worst = max(worst, got)
+                begun.append(task := self._spawn(obtain(bundle)))
+                await asyncio.sleep(0)
+                want = self._wants.get(bundle.name)
+                await asyncio.wait([task, want.arrived if want else task], return_when=asyncio.FIRST_COMPLETED)
+            for task in begun:
+                await task
 
         if not self.has_all(bundles):
             note_the_source()
@@ -153,7 +166,8 @@ class Fetcher:
         return all(self.has(each.name) for each in bundles)
 
     def _begin(self, wants: Iterable[_Want]) -> None:
-        running = [each.priority for each in self._wants.values() if each.has_begun]
+        begun = [each for each in self._wants.values() if each.has_begun]
+        running = [each.priority for each in begun if len(begun) > SYNCS or not each.arrived.done()]
         for want in sorted(wants, key=lambda want: want.priority):
             is_first_of_its_kind = want.priority not in running
             if not want.has_begun and (is_first_of_its_kind or sum(p <= want.priority for p in running) < FETCHES):
@@ -217,24 +231,33 @@ class Fetcher:
 
         async def fetch(address: str) -> bool | DiskError:
             try:
-                return await self.port.fetch(want.bundle, address, progress)
+                return await self.port.fetch(want.bundle, address, progress, lambda: resolve(arrived, None))
             except DiskError as error:
                 return error
 
         outcome: bool | DiskError | None = None
+        arrived: asyncio.Future[object] = asyncio.get_running_loop().create_future()
         if (turn := await ask()) == Turn.GO:
             fetching, began = self._spawn(fetch(self._address_of(source))), now()
-            while turn == Turn.GO and not (await asyncio.wait([fetching], timeout=RENEW_S))[0]:
+            fetching.add_done_callback(lambda _: resolve(arrived, None))
+            while turn == Turn.GO and not (await asyncio.wait([arrived], timeout=RENEW_S))[0]:
                 if now() - began > QUANTUM_S:
                     want.since = began = now()
                 has_stalled = now() - moved_at > STALLED_S + min(want.bundle.size / SYNC_BYTES_PER_S, 5 * STALLED_S)
                 if has_stalled or want.is_abandoned:
                     turn = None
                 else:
-                    either: list[asyncio.Future[object]] = [asking := ask(), fetching]  # type: ignore[list-item]
+                    either: list[asyncio.Future[object]] = [asking := ask(), arrived]  # type: ignore[list-item]
                     await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
                     turn = turn if asking.cancel() else asking.result()
-            fetching.cancel()
+            if not arrived.done():
+                fetching.cancel()
+            elif not fetching.done():
+                self._rpc.call(source, Return(number, arrived_bytes), ANSWER_S, tries=2)
+                resolve(want.arrived, None)
+                self._begin(self._wants.values())
+                if await fetching is True:
+                    return Turn.GO
             await asyncio.wait([fetching])
             outcome = None if fetching.cancelled() else fetching.result()
         if outcome is False:  # the source may have just found its copy damaged

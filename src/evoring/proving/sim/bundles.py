@@ -63,7 +63,9 @@ class Bundles(ports.Bundles):
             await self._sync(bundle.name, file, bundle.size)
         return self.has(bundle.name)
 
-    async def fetch(self, bundle: Bundle, address: str, progress: Callable[[int], None]) -> bool:
+    async def fetch(
+        self, bundle: Bundle, address: str, progress: Callable[[int], None], arrived: Callable[[], None] = lambda: None
+    ) -> bool:
         network, me, name = self._stage.network, self._socket, bundle.name
         if (source := network.sockets.get(address)) is None:
             return False
@@ -79,6 +81,7 @@ class Bundles(ports.Bundles):
                 await self._write()
                 self._files[name], file.size = file, file.size + size_bytes
                 progress(size_bytes)
+        arrived()
         await self._sync(name, file, min(chunk_bytes, bundle.size))
         return self.has(name)
 
