@@ -42,6 +42,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | [The repeat of a check lost its files](bugs/repeat-of-a-check-loses-its-files.md) | A test of workers | It is sealed like any result |
 | [Tied elites depended on their order](bugs/tied-elites-depend-on-their-order.md) | Hypothesis | A repeat ties as its result does |
 | [An exit hid results behind a sync that hangs](bugs/exit-hides-a-sync-that-hangs.md) | 200200014 | An overdue sync counts as a failed one |
+| [Bundles waited for each other's syncs](bugs/bundles-wait-for-each-others-syncs.md) | An older reproduction, on real peers | A fetch's turn ends with its last byte |
 | [A result whose files were empty lost them at a restart](bugs/empty-files-are-collected.md) | Independent, on real peers | A bundle counts as at least one byte |
 | [With large weights and a peer down, no backup was whole](bugs/backup-demands-migrants-weights.md) | Independent, on real peers | It needs no migrant that nobody keeps |
 | [A download that went on at another peer got 404 for an acknowledged entry](bugs/download-denies-a-result-evaluated-twice.md) | Independent, on real peers | Every holder is asked, and the client begins again |

@@ -295,10 +295,3 @@ def close_all(workers: Sequence[WorkerProcess]) -> None:
 
 def cannot_load(settings: ProblemSettings, reason: str) -> InvalidInput:
     return InvalidInput(f"cannot load the problem {settings.factory}: {reason}")
-
-
-def _pipe(reader: contextlib.ExitStack, writer: contextlib.ExitStack) -> tuple[int, int]:
-    read_end, write_end = os.pipe()
-    reader.callback(os.close, read_end)
-    writer.callback(os.close, write_end)
-    return read_end, write_end
