@@ -156,6 +156,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A fork called ranks exact that its old run had dropped](fork-forgets-the-old-floor.md)
 - [A fork took its own `steps` for those of the old run](fork-forgets-the-old-steps.md)
 - [Forks and resumed searches compared only the first objective](samples-compare-only-the-first-objective.md)
+- [Submits, the stall rule and `start_from` overlooked violations](violations-are-overlooked.md)
 - [A result with a violation stood for an archived entry](violating-twin-stands-for-an-entry.md)
 - [A fork judged the old run by a former member's folder](fork-trusts-a-former-members-folder.md)
 - [A live export dropped an entry that `top` lacked](live-export-drops-an-entry-that-top-lacks.md)

@@ -114,9 +114,15 @@ def test_copies_count_once_and_damage_and_absences_are_named(tmp_path):
     assert [row.number for row in rows] == [*range(1, 6), *range(11, 16)] and history.missing == 45
     assert history.notes == [
         f"{second}, of {one}, is damaged, which costs 5 of its rows",
-        "40 rows are on a disk that was wiped, replaced or not read: peer 1",
+        "40 rows were lost with an early crash, or are on a disk that was wiped, replaced or not read: peer 1",
         "5 rows are of peers that have left the ring or were retired",
     ]
+
+
+def test_a_kill_before_the_first_write_is_named_as_a_cause(tmp_path):
+    session(tmp_path, lambda log: add(log, range(6, 11)))
+    (note,) = read([tmp_path], {0: 10})[1].notes
+    assert note.startswith("5 rows were lost with an early crash")
 
 
 def test_a_copy_grows_by_what_it_lacks_in_any_order_and_the_largest_is_read(tmp_path):

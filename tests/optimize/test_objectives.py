@@ -71,6 +71,17 @@ def test_a_search_in_which_nothing_was_feasible_says_so():
         evoring.minimize(lambda x: Result(-x, violation=x + 2), Int(0, 99), evaluations=10, points=[0], workers=1)
 
 
+def test_a_search_starts_from_one_in_which_nothing_was_feasible():
+    def cost(x):
+        return Result(-x, violation=x)
+
+    with pytest.raises(NotFound):
+        evoring.minimize(cost, Int(1, 9), evaluations=9, points=range(1, 10), workers=1, dir="a")
+    assert evoring.minimize(cost, Int(0, 9), evaluations=1, workers=1, dir="b", start_from="a").best.structure == 0
+    relaxed = evoring.minimize(lambda x: x, Int(1, 9999), evaluations=1, workers=1, dir="c", start_from="a")
+    assert relaxed.best.structure == 1
+
+
 def test_violations_lead_to_a_region_that_random_points_miss():
     def cost(x):
         return Result(sum(x), violation=max(0, math.dist(x, [0.7] * 8) - 0.1))  # 4e-8 of the cube is feasible
@@ -107,3 +118,11 @@ def test_a_change_to_a_later_objective_is_seen_but_its_noise_is_not_taken_for_on
         evoring.minimize(lambda x: (x, 3 - x), Float(0, 1), evaluations=5, **options)
     timed = evoring.minimize(lambda x: (x, SystemRandom().gauss()), Float(0, 1), evaluations=6, **options)
     assert timed.evaluations == 6
+
+
+def test_a_noisy_search_sees_a_change_to_an_objective_without_noise():
+    options = {"objectives": ["a", "b", "c"], "workers": 1, "version": "1", "dir": "a", "noisy": True}
+    for evaluations in (4, 5):
+        evoring.minimize(lambda x: (x, SystemRandom().gauss(), 2 - x), Float(0, 1), evaluations=evaluations, **options)
+    with pytest.raises(InvalidInput, match="other objectives"):
+        evoring.minimize(lambda x: (x, SystemRandom().gauss(), 3 - x), Float(0, 1), evaluations=6, **options)

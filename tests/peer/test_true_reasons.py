@@ -90,6 +90,16 @@ def test_a_run_with_nothing_feasible_stalls():
     assert reasons(stall(2, (), Nothing(1), duration_s=30)) == {STALLED}
 
 
+def test_a_run_stalls_only_once_its_violations_have_stopped_falling():
+    class Nearing(Steps):
+        def evaluate(self, structure, parents):
+            return Result(0.0, violation=max(1, 7 - structure[0]))
+
+    problem = Nearing(100)
+    assert reasons(stall(2, (), problem, duration_s=70)) == {STALLED}
+    assert problem.made >= 600 + LIMIT
+
+
 def test_a_ring_that_is_suspended_does_not_spend_its_duration():
     faults = (Pause(at_s=3, for_s=35, victims="everyone"),)
     scenario = calm(3, SMALL, stop=StopRules(duration_s=20), workload=TENTH, duration_s=65, faults=faults)

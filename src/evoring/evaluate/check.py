@@ -46,7 +46,7 @@ from evoring.evaluate.hashing import (
 )
 from evoring.evaluate.inputs import LATE_FILES
 from evoring.evaluate.margins import Margins
-from evoring.evaluate.problem import ANY_SCORE, is_close
+from evoring.evaluate.problem import ANY_SCORE, is_close, steady_change
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.evaluate.samples import Exchange, Sample, Samples
 from evoring.model.candidate import Result
@@ -106,6 +106,18 @@ class Subject(Protocol):
     async def hash(self, request: Hash) -> Hashed: ...
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed: ...
+
+
+async def other_traits(worker: Subject, sample: Sample, again: Record, tolerance: float) -> str | None:
+    """For a repeat whose fitness has passed: what else differs, and does so alike in further repeats."""
+    old, repeats = sample[0], [again]
+    if not is_close(old.fitness, again.fitness, tolerance):  # rounding has moved it, and so may have moved the rest
+        return None
+    while (change := steady_change(old.traits, repeats, tolerance)) and len(repeats) < TRIES:
+        if isinstance(further := await worker.repeat(sample, ANY_SCORE), Failed):
+            return None
+        repeats.append(further.record)
+    return change
 
 
 class Check:
@@ -360,7 +372,7 @@ class Check:
         """Gives the inputs with which it passed, if there was anything to reproduce."""
         if not (self._samples.are_enough or self._notes_files or (self._reference and is_same)):
             await self._fetch_samples(hash, is_same)
-        inputs = await self._reproduce(worker, self._typical(), is_edited=not is_same)
+        inputs = await self._reproduce(worker, self._typical(), is_edited=not is_same, with_traits=True)
         if is_same and not self._hides_a_difference(0.0):
             return inputs
         if is_same and not self._samples.best:
@@ -481,6 +493,7 @@ class Check:
         suspects_results: bool = False,
         is_edited: bool = False,
         scale: float = 0.0,
+        with_traits: bool = False,
     ) -> Fingerprints:
         """One of them must come out again. Gives the inputs with which it did."""
         misses: list[tuple[Record, str]] = []
@@ -491,7 +504,11 @@ class Check:
             if not found and not insist:
                 return ()
             if found and found[-1].agrees:
-                self._deviation = abs(found[-1].record.fitness - sample[0].fitness)
+                again = found[-1].record
+                if with_traits and (change := await other_traits(worker, sample, again, self._problem.tolerance)):
+                    misses.append((sample[0], change))
+                    continue
+                self._deviation = abs(again.fitness - sample[0].fitness)
                 return found[-1].inputs
             misses.append((sample[0], f"gives {found[-1].record.fitness!r}" if found else "finds it infeasible"))
         # One sample alone may be a fluke. But after an edit, the edit is the likelier cause.

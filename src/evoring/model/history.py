@@ -120,9 +120,9 @@ class History:
             if peer in rotated:  # each disk rotates by itself, so an old segment may outlive a later one
                 gaps["were rotated away"][peer] = gone = min(own.head(count) + own.between_segments(), missing)
                 lost = "were rotated away, or lost with a crash or a failing disk"
-            else:
+            else:  # a crash before a peer's first write leaves the same files as the loss of its disk
                 unread = f"are on a disk that was wiped, replaced or not read{self._or_never_kept}"
-                gaps[unread][peer] = gone = min(own.head(count), missing)
+                gaps[f"were lost with an early crash, or {unread}"][peer] = gone = min(own.head(count), missing)
             gaps[lost][peer] = missing - gone + own.undone_without_rows(count)
         for reason, by_peer in gaps.items():
             if rows := sum(by_peer.values()):

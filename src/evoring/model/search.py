@@ -11,7 +11,7 @@ from msgspec import Meta, field
 from evoring.migrate.documents import clamp_settings
 from evoring.model import limits
 from evoring.model.candidate import Result, structure_id
-from evoring.model.record import Record, seal
+from evoring.model.record import Record, Traits, seal
 
 RUN_FORMAT = 4
 SLOW_REFERENCE_S = 10.0  # `init` waits no longer for an evaluation, and nor does a machine with the run's hashes
@@ -210,12 +210,13 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     outputs: tuple[str, ...] = ()  # like `problem.outputs`, but by exact names
     packages: dict[str, str] = {}  # the versions of those that the problem imported
     requirements: dict[str, str] = {}  # what pip calls each of them, as in "scikit-learn==1.5.0"
+    traits: Traits | None = None  # of the structure's result
 
     def record(self) -> Record | None:
         if not self.structure:
             return None
         id = structure_id(msgspec.json.decode(self.structure))
-        return seal(id, self.structure.encode(), (), Result(self.fitness, self.weights))
+        return seal(id, self.structure.encode(), (), Result(self.fitness, self.weights), traits=self.traits)
 
 
 class Snapshot(Section, frozen=True, omit_defaults=True, kw_only=False):

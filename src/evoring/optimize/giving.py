@@ -52,6 +52,8 @@ def _kept(earlier: Earlier, count: int) -> list[Given]:
     """If the best has lost its weights, as one far down an earlier ranking has, it is evaluated again."""
     folder, size = RingFolder(Path(earlier.dir)), 0
     kept = [Given(*each, traits=traits) for each, traits in zip(earlier.results[:count], earlier.traits, strict=False)]
+    if (traits := earlier.traits[0]) and traits.violation:  # none is feasible, so no archive has their weights
+        return kept
     if copies_of(best := outcome.stored(folder).best) or best.weights:
         wanted = ((id, fitness) for id, (_, fitness, _) in zip(earlier.ids, earlier.results[:count], strict=False))
         for at, found in enumerate(gathered.candidates_in(folder, wanted)):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.check import AFFORDABLE_S, VARYING_ADVICE
 from evoring.evaluate.contents import differing, some_of
-from evoring.evaluate.problem import are_alike, is_close
+from evoring.evaluate.problem import is_close, steady_change
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
@@ -33,6 +33,7 @@ from evoring.results.reevaluate import Evaluator, evaluators
 SAMPLES = 4
 NOISY_REPEATS = (3, 12)  # the second only for a sample that the first leaves in doubt
 ROWS_READ = 20_000
+OTHER_TRAITS = "it now gives a structure other objectives, another niche or another violation"
 Sample = tuple[Structure, float]
 
 
@@ -90,7 +91,7 @@ def other_scores(run: Run, request: Request, samples: list[Sample], traits: Sequ
     with evaluators(run, min(request.workers, len(samples) * (NOISY_REPEATS[0] if run.problem.noisy else 1))) as again:
         if not run.problem.noisy:
             return _exact_difference(again, samples, traits, run.problem.tolerance)
-        return _noisy_difference(again, samples, run.problem.tolerance)
+        return _noisy_difference(again, samples, traits, run.problem.tolerance)
 
 
 def could_draw(fitness: float, draws: Sequence[float], tolerance: float) -> bool:
@@ -145,27 +146,32 @@ def _exact_difference(
                 raise InvalidInput(f"the function scores one structure differently each time. {VARYING_ADVICE}")
             return f"it now gives {now:.6g} where it gave {fitness:.6g}"
     for sample, old, (new,) in zip(samples, traits, found, strict=False):
-        # Only the fitness has to repeat, so a later objective may be a measured time.
-        repeats = [] if are_alike(old, new.traits, tolerance) else _results(again, [sample], 2)[0]
-        if repeats and all(are_alike(new.traits, each.traits, tolerance) for each in repeats):
-            return "it now gives a structure other objectives, another niche or another violation"
+        repeats = _results(again, [sample], 2)[0] if steady_change(old, [new], tolerance) else []
+        if repeats and steady_change(old, [new, *repeats], tolerance):
+            return OTHER_TRAITS
     return None
 
 
-def _noisy_difference(again: Evaluator, samples: list[Sample], tolerance: float) -> str | None:
+def _noisy_difference(
+    again: Evaluator, samples: list[Sample], traits: Sequence[Traits | None], tolerance: float
+) -> str | None:
     """One outlier is no evidence; it takes half of the samples."""
-    doubted: list[tuple[Sample, list[float]]] = [(sample, []) for sample in samples]
+    doubted: dict[int, list[Record]] = {at: [] for at in range(len(samples))}
+
+    def finding(at: int) -> str | None:
+        fitness, draws = samples[at][1], [each.fitness for each in doubted[at]]
+        if draws and could_draw(fitness, draws, tolerance):
+            return OTHER_TRAITS if traits and steady_change(traits[at], doubted[at], tolerance) else None
+        now = f"{min(draws):.6g} to {max(draws):.6g}" if draws else "no fitness"
+        return f"it now gives {now} where it gave {fitness:.6g}"
+
     for repeats in NOISY_REPEATS:
-        further = _draws(again, [sample for sample, _ in doubted], repeats)
-        doubted = [(sample, old + new) for (sample, old), new in zip(doubted, further, strict=True)]
-        doubted = [
-            (sample, draws) for sample, draws in doubted if not (draws and could_draw(sample[1], draws, tolerance))
-        ]
+        for at, further in zip(doubted, _results(again, [samples[at] for at in doubted], repeats), strict=True):
+            doubted[at] += further
+        doubted = {at: results for at, results in doubted.items() if finding(at)}
         if 2 * len(doubted) < len(samples):
             return None
-    (_, fitness), draws = doubted[0]
-    now = f"{min(draws):.6g} to {max(draws):.6g}" if draws else "no fitness"
-    return f"it now gives {now} where it gave {fitness:.6g}"
+    return finding(min(doubted))
 
 
 def _draws(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[list[float]]:

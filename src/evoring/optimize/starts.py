@@ -11,7 +11,7 @@ from typing import Any
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, Metrics, Structure, structure_id
 from evoring.model.elites import Elites, pack
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Traits
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings, Search
@@ -63,11 +63,15 @@ def earlier_search(
     if not (outline := outcome.saved_function(folder).outline):
         raise InvalidInput(f"start_from: {dir} holds no search by minimize or maximize of this version; resume it once")
     run, old_encoding = folder.load_run(), Encoding(space_of(outline))
-    stored = outcome.stored(folder)
+    leaders: list[Candidate] = []
+    try:
+        stored = outcome.stored(folder)
+        leaders += [*stored.top, *stored.front, *stored.niches.values()]
+    except NotFound:
+        if not any(row.violation for row in gathered.history_in(run, folder)):
+            raise
     results: Results = {}
-    rows: Iterable[Candidate | Evaluation] = itertools.chain(
-        stored.top, stored.front, stored.niches.values(), gathered.history_in(run, folder)
-    )
+    rows: Iterable[Candidate | Evaluation] = itertools.chain(leaders, gathered.history_in(run, folder))
     for row in rows:
         if row.fitness is not None and row.id not in results:
             results[row.id] = row.fitness, row.structure, row.metrics, Traits(row.objectives, row.niche, row.violation)

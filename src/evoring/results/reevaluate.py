@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.check import LARGEST_SCALE, Passes, Repeat, Subject
+from evoring.evaluate.check import LARGEST_SCALE, Passes, Repeat, Subject, other_traits
 from evoring.evaluate.child import start_workers
 from evoring.evaluate.devices import environment_of, within_gpus
 from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which_files
@@ -29,7 +29,7 @@ from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Candidate, Result, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
-from evoring.model.record import Record, seal
+from evoring.model.record import Record, Traits, seal
 from evoring.model.search import Run
 from evoring.peer.orders import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output, Parents
 from evoring.results.halving import field_for, measure, successive_halving
@@ -131,8 +131,11 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
         samples += [(each,) for each in [run.reference.record()] if each]
         worker = runner.run(_pool(run, 1, spool, held)).first_worker
         for sample in samples:
-            if isinstance(again := runner.run(worker.repeat(sample, scale)), Failed) or not again.agrees:
+            if isinstance(again := runner.run(worker.repeat(sample, scale)), Repeat) and again.agrees:
+                now = runner.run(other_traits(worker, sample, again.record, run.problem.tolerance))
+            else:
                 now = f"fails: {again.error}" if isinstance(again, Failed) else f"gives {again.record.fitness!r}"
+            if now:
                 raise InvalidInput(
                     f"{sample[0].id.hex()} scored {sample[0].fitness!r} in this run, but the edited project {now}. "
                     "To change the fitness, `evoring fork` the run"
@@ -167,7 +170,8 @@ def _sealed(each: Candidate, spool: Path) -> Record:
         with path_of(spool / BUNDLES, copies.bundle.name).open("wb") as file:
             file.writelines(copies)
     result, bundle = Result(each.fitness, without_bundle(each).weights, each.metrics), copies.bundle if copies else None
-    return seal(bytes.fromhex(each.id), msgspec.json.encode(each.structure), (), result, bundle=bundle)
+    traits = Traits(each.objectives, each.niche) if each.objectives or each.niche else None
+    return seal(bytes.fromhex(each.id), msgspec.json.encode(each.structure), (), result, traits=traits, bundle=bundle)
 
 
 async def _pool(run: Run, workers: int, spool: Path, held: ExitStack) -> WorkerPool:

@@ -58,7 +58,9 @@ async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
     fits = len(weights) <= WEIGHTS_BYTES and not (body.bundle and process.loaded.rescores)
     if not run.problem.noisy and await _repeats(run.problem, workspace, data, result) and fits:
         structure = body.structure.decode()
-        reference = replace(reference, structure=structure, fitness=result.record.fitness, weights=weights)
+        reference = replace(
+            reference, structure=structure, fitness=result.record.fitness, weights=weights, traits=body.traits
+        )
     return replace(run, reference=reference)
 
 

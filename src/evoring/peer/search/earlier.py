@@ -14,6 +14,7 @@ from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.rpc.scatter_gather import Query
 from evoring.peer.rpc.shared_polls import SharedPolls
+from evoring.peer.search.merit import merit_of
 from evoring.peer.search.state import State
 
 KEEPERS = 3
@@ -91,4 +92,4 @@ class EarlierResults:
         return [record for record in kept if record and record.id == id]
 
     def _score(self, record: Record) -> float:
-        return record.fitness * self._ctx.sign + 0.0
+        return merit_of(record, self._ctx.sign) + 0.0

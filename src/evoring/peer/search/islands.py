@@ -27,7 +27,7 @@ from evoring.model.record import Record
 from evoring.model.search import FOUNDERS, IslandSettings
 from evoring.peer.orders import Parents
 from evoring.peer.saved.manifest import EMPTY_SLOT, IslandStats
-from evoring.peer.search.merit import merit_of
+from evoring.peer.search.merit import INFEASIBLE, merit_of
 
 OPEN = 0
 STALL_PER_PARENT = 10  # children
@@ -121,6 +121,11 @@ class Islands:
     def best_score(self) -> float:
         """Of the open island."""
         return self._islands[OPEN].best_score
+
+    @property
+    def violating_merit(self) -> float:
+        """Of the least violation on the islands that have nothing feasible. It is below every score."""
+        return max((each.best_score for each in self._islands if each.best_score < INFEASIBLE), default=-math.inf)
 
     @property
     def island_stats(self) -> tuple[IslandStats, ...]:

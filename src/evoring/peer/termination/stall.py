@@ -1,7 +1,8 @@
 """Counts the evaluations since the last improvement, and never too many.
 
-An improvement is a new best, or a higher score on any peer, with its copies or not. A peer counts only what it has
-evaluated since it heard of the last one, so counts that arrive late are not taken for later evaluations.
+An improvement is a new best, or a higher score on any peer, with its copies or not. Until something is feasible, so
+is a smaller violation. A peer counts only what it has evaluated since it heard of the last one, so counts that arrive
+late are not taken for later evaluations.
 
 The stall rule is met once every peer that is awaited has *confirmed* it: it has seen that many counted, and still had
 no higher score. One that is absent may have improved, so the rest go on until it is back or retired.

@@ -28,7 +28,7 @@ from evoring.evaluate.protocol import (
 from evoring.evaluate.samples import Sample
 from evoring.evaluate.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, fitness_of, structure_id
-from evoring.model.record import SETUP, Record
+from evoring.model.record import SETUP, Record, Traits
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference
 from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output, Spooled
 from evoring.peer.ports import batch_s
@@ -84,14 +84,19 @@ class Logged:
         return child
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
-        fitness, now = None, self._now()
+        fitness, traits, now = None, None, self._now()
         try:
             result = self._problem.evaluate(structure, parents)
             fitness = fitness_of(result) if math.isfinite(fitness_of(result)) else None
+            if isinstance(result, Result) and result.violation:
+                traits = Traits(violation=result.violation)
             return result
         finally:
             id, cost_s = structure_id(structure).hex(), self._cost_s
-            self._log(Evaluation(now - cost_s, now, *self._process, id, "new" if parents else "fill", fitness, cost_s))
+            times = now - cost_s, now
+            self._log(
+                Evaluation(*times, *self._process, id, "new" if parents else "fill", fitness, cost_s, traits=traits)
+            )
 
 
 @dataclass
@@ -129,8 +134,8 @@ def reference_of(problem: Costed, settings: ProblemSettings, hash: str = Install
             seconds = problem.cost_s(msgspec.json.decode(structure))
             if settings.noisy or seconds >= SLOW_REFERENCE_S:
                 return Reference(hashes, seconds=min(seconds, SLOW_REFERENCE_S))
-            fitness = user_code.evaluate(problem, id, structure, (), Origin(0, 0.0, ""), settings).fitness
-            return Reference(hashes, (), seconds, structure.decode(), fitness)
+            found = user_code.evaluate(problem, id, structure, (), Origin(0, 0.0, ""), settings)
+            return Reference(hashes, (), seconds, structure.decode(), found.fitness, traits=found.traits)
     return Reference()
 
 

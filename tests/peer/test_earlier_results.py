@@ -1,0 +1,36 @@
+"""Which of a structure's results a submit takes."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from evoring.model.candidate import Result, structure_id
+from evoring.model.record import Traits, seal
+from evoring.model.search import IslandSettings
+from evoring.peer.search.earlier import EarlierResults
+from evoring.peer.search.islands import OPEN, Islands
+
+ID = structure_id(0)
+LEADER = seal(ID, b"0", (), Result(1.0))
+VIOLATING = seal(ID, b"0", (), Result(2.0), traits=Traits(violation=0.5))
+
+
+@pytest.mark.parametrize("keeper", [0, 1], ids=["on one peer", "on two"])
+def test_a_submit_takes_the_feasible_result_though_a_violating_one_scores_more(keeper):
+    async def search(query, is_enough):
+        return SimpleNamespace(answer=query.combine([each._on_who_keeps(query, 0) for each in peers]), silent=())
+
+    def peer(me):
+        ctx = Mock(me=me, sign=1.0, rpc=Mock(call=lambda to, request, _: peers[to]._on_fetch(request, me)))
+        outbox = Mock(records={}, delivered={ID: LEADER} if me == keeper else {})
+        islands = Islands(IslandSettings(count=1), 1.0, Random(1))
+        if me == 0:
+            islands.add_result(OPEN, VIOLATING, ())
+        archive = Mock(label=lambda _: None, get=AsyncMock(return_value=[]))
+        return EarlierResults(ctx, Mock(islands=islands, outbox=outbox), archive, Mock(), Mock(search=search))
+
+    peers = [peer(0), peer(1)]
+    assert asyncio.run(peers[0].find(ID)) == LEADER

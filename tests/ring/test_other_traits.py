@@ -1,0 +1,40 @@
+"""A machine or an edit that keeps the first objective, and changes another figure. The third objective is a time."""
+
+import os
+
+from tests.ring.harness import evoring, refusal, until
+from tests.ring.test_fitness import PROBLEM, edit, search_of
+
+EVALUATE = """
+def evaluate(self, structure, parents):
+    time.sleep(0.05)
+    x, wrong = structure["x"], os.environ.get("STALE", shape.WRONG)
+    figures = x, (wrong == "objective 2") - x, time.time_ns() % 999_983
+    return Result(figures, niche=[int(wrong == "niche.0")], violation=float(wrong == "the violation"))
+
+Hill.evaluate = evaluate
+"""
+AIMS = '[problem]\nobjectives = { a = "maximize", b = "maximize", c = "minimize" }\nniches = [2]'
+FIGURES = "objective 2", "niche.0", "the violation"
+
+
+def test_machines_and_edits_are_held_to_every_figure_that_repeats(tmp_path, new_ring):
+    search = search_of(project := tmp_path / "project", PROBLEM + EVALUATE)
+    search.write_text(search.read_text().replace("[problem]", AIMS))
+    edit(project, "shape.py", "WRONG = ''")
+    ring = new_ring(search, 1)
+    ring.start()
+    ring.await_evaluations(0, 5)
+    edit(project, "shape.py", "WRONG = 'objective 2'")
+    assert "for objective 2, which was" in refusal("update", "--same-fitness", *ring.at)
+    edit(project, "shape.py", "WRONG = ''")
+    *wrong, right = ring.add(4)
+    ring.boot(right)
+    for peer, figure in zip(wrong, FIGURES, strict=True):
+        ring.boot(peer, env=os.environ | {"STALE": figure})
+    for peer, figure in zip(wrong, FIGURES, strict=True):
+        assert ring.processes[peer].wait(60) == 2 and not ring.events(peer, "applying")
+        assert f"for {figure}, which was" in ring.events(peer, "fitness_differs")[0]["message"]
+    until(lambda: ring.events(right, "joined"), "the right machine to join")
+    edit(project, "shape.py", "WRONG = 'nothing'")
+    assert "changes shape.py" in evoring("update", "--same-fitness", *ring.at).stdout
