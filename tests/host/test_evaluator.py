@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -394,6 +395,16 @@ async def test_evaluation_goes_on_when_the_spool_cannot_be_written(tmp_path):
         outputs = await evaluate(pool, limit, "Result(1, bytes(9000))", "Result(2)")
     assert [output.record.fitness for output in outputs] == [0, 1, 2]
     assert [each.record.fitness for each in Spool(tmp_path / "spool").salvage()] == [0, 2]
+
+
+def test_too_little_room_for_a_workers_shared_memory_is_a_refusal_like_any_other():
+    before = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1, before[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            WorkerProcess(settings(), {})
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, before)
 
 
 DOOMED = """

@@ -66,9 +66,9 @@ class WorkerProcess:
             self.stream, their_stream = socket_pair(ours, theirs)
             self.doorbell, their_doorbell = socket_pair(ours, theirs)
             self.lifeline, their_lifeline = socket_pair(ours, theirs)  # readable once the worker has ended
-            # Some builds of Python lack memfd_create. Written, since a mapped hole in a full file system is fatal.
+            # Some builds of Python lack memfd_create. Allocated, as a mapped hole in a full file system is fatal.
             shared = theirs.enter_context(tempfile.TemporaryFile(dir="/dev/shm", buffering=0)).fileno()
-            os.write(shared, bytes(protocol.SHARED_BYTES))
+            os.posix_fallocate(shared, 0, protocol.SHARED_BYTES)
             self.words = protocol.shared_words(shared)
             self.trial = protocol.trial_fields(self.words)
             self.words[protocol.RUNNING_JOB] = protocol.NO_JOB
