@@ -98,6 +98,9 @@ The first two fail on `7334a86`, the third on `0493294`, the fourth on `3dac19c`
 | 8830074 | A partition begins while the network loses a tenth of its packets and delays others by 5 s. The smaller side takes 24 s to find the rest down, and one of its peers evaluates nothing for 13 s, where P7 allows 10. Of 50 other seeds of that scenario, 2 failed so on `e28a5a8d`, and none on a later commit. Mended: [it waited for peers that were cut off](bugs/smaller-side-idles-after-a-bad-network.md) |
 | 77420032, with evaluations of 8 ms | Long after a bad network, `top` counts one peer as unreachable though all are up. Mended [in the simulator](bugs/simulated-loss-outlasts-its-fault.md) |
 
+On `7c623478`, seed 330000056 with `--elastic --zones` fails, and is not traced. After a zone's disks were wiped, a peer refuses `niches` because most disks are empty, and the check of the elites calls that ring calm.
+P4 allows that refusal, so the check may be at fault. It is unchanged.
+
 ## The outside check after orders
 
 On `dbca46a7`, `python -m blackbox` passed 113 scenarios, failed 8 and skipped `upgrade-and-grow`. A second run failed 8 too, but partly others. Its load was 6 to 9 for each of the 32 cores.

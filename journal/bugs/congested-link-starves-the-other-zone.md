@@ -82,3 +82,18 @@ One run of each was too little. On `e6852da0` that test passed with its own seed
 | `e5f3933b`, overdue after 0.5 s, and evaluation waits after 1 s, not 2 s | 13.0 s | 18 s | 3 of 18 |
 
 The last is now in. With the second, the small `falcon` of `test_outage.py` missed a target; with the last it met them with nine seeds. The full `falcon` was not run again. It is no cure: the test's own seed gave 15 s, and so still failed.
+
+### Migrants and late copies
+
+A trace of that seed showed two more leaks. A further copy that had grown late took a whole batch in the gap between two batches of the first copy. And one peer's first copy took 19 results for an island of 8,
+as migrants from its own zone kept replacing the members. These ran on seeds 30 to 47:
+
+| Design | Mean of the greatest ages | Worst | Seeds with 15 s or more |
+|---|---|---|---|
+| As it was | 13.3 s | 23 s | 5 of 18 |
+| Late copies take turns with leaders. Some peers then evaluated nothing for 30 s | 11.8 s | 15 s | 2 |
+| Late copies wait only while the zone catches up | 11.9 s | 17 s | 2 |
+| A peer takes in no migrants while the link is congested | 11.9 s | 18 s | 1 |
+| **The last two together** | 10.4 s | 12 s | 0 |
+
+On seeds 60 to 77, which had no part in the choice, the mean was 11.6 s, and one reached 17 s. The test passes again. The known issue's narrower link still fails.

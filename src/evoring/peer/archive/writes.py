@@ -106,6 +106,7 @@ class Writer:
         self._register = register
         self._patience_s = 0.0  # for holders whose disks are slower than this peer's
         self._transfer = transfer
+        self.crossing = transfer.uplink.crossing
         self._lent: list[Keep | Coordinate] = []  # calls under way, whose receivers pull the record
         self._pulling: dict[bytes, asyncio.Task[Record | None]] = {}  # by ref
         transfer.serve(NEW_ENTRIES, self._read, self._priority)

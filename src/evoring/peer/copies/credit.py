@@ -16,7 +16,6 @@ The link to other zones, which many peers share, has further rules (`crossing.py
 
 import asyncio
 import contextlib
-import functools
 import math
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
@@ -131,7 +130,11 @@ class Uplink:
         if priority in (Priority.LAST_COPY, *FIRST_COPIES, Priority.HISTORY):
             return contextlib.nullcontext(True)
         one_at_a_time = priority >= Priority.LEADERS  # clients or evaluations wait for the others
-        must_yield = functools.partial(self._is_outranked, priority, [Priority.LATE_FIRST_COPY])
+
+        def must_yield() -> bool:
+            is_early = priority == Priority.LATE_COPIES and self.crossing.is_catching_up
+            return is_early or self._is_outranked(priority, [Priority.LATE_FIRST_COPY])
+
         return self.crossing.turn(receiver, one_at_a_time, must_yield)
 
     @contextlib.contextmanager

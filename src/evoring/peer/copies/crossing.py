@@ -37,7 +37,7 @@ class Crossing:
         return now() < self._congested_until or bool(self._sent_at and now() - self._sent_at[0] > OVERDUE_S)
 
     @property
-    def _is_catching_up(self) -> bool:
+    def is_catching_up(self) -> bool:
         """With what was made before the congestion showed. A peer cannot see whether its neighbours still are."""
         return now() < self._congested_since + CATCH_UP_S
 
@@ -62,7 +62,7 @@ class Crossing:
 
         def may_go() -> bool:
             is_contested = self.is_congested and self.is_remote(receiver)
-            return not is_contested or not (must_yield() or (one_at_a_time and (self._turns or self._is_catching_up)))
+            return not is_contested or not (must_yield() or (one_at_a_time and (self._turns or self.is_catching_up)))
 
         while not may_go() and now() < ends:
             await asyncio.sleep(LOOK_S)

@@ -22,7 +22,7 @@ history is about to be 15 s behind. That lasts for as long as the holder is heal
 is neither failing nor very slow. A side without a majority waits only for the first copy, and a peer that is cut off
 for none (P7).
 
-While the link to the other zones is congested, it begins none if those lack results that are 2 s old (P9).
+While the link to the other zones is congested, it begins none if those lack results that are 1 s old (P9).
 """
 
 import asyncio

@@ -226,6 +226,9 @@ class Migration:
         return self._state.islands.sheltered_group(self._ctx.me, self._cores, len(self._ctx.config.members))
 
     def take_in(self, record: Record) -> None:
+        """On a congested link to the other zones, a migrant would hold up the copy of this peer's own results (P9)."""
+        if self._writer.crossing.is_congested and not record.bundle:
+            return
         if self.takes_migrants and record.id not in self.imported and not record.is_repeat:
             self._state.add_migrant(record)
 
