@@ -72,7 +72,10 @@ def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeyp
         page = browser.open(link).read().decode()
         assert "<title>" in page
         folder = installed / "evoring/web/dashboard"
-        assert all(path.read_text() in page for path in [folder / "style.css", *folder.glob("*.js")])
+        parts = [folder / "style.css", *folder.glob("*.js")]
+        assert [path.name for path in parts if path.read_text() not in page] == ["report.js"]
+        subprocess.run([venv / "bin/evoring", "report", "--dir", "ring", "--out", "report.html"], check=True)
+        assert (folder / "report.js").read_text() in Path("report.html").read_text()
     finally:
         launcher.kill()
         launcher.kill_peers()
