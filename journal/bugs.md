@@ -47,6 +47,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | [A result whose files were empty lost them at a restart](bugs/empty-files-are-collected.md) | Independent, on real peers | A bundle counts as at least one byte |
 | [With large weights and a peer down, no backup was whole](bugs/backup-demands-migrants-weights.md) | Independent, on real peers | It needs no migrant that nobody keeps |
 | [A download that went on at another peer got 404 for an acknowledged entry](bugs/download-denies-a-result-evaluated-twice.md) | Independent, on real peers | Every holder is asked, and the client begins again |
+| [A file that was first read along with a changed one was never noted](bugs/first-read-during-a-test-is-never-noted.md) | A test on real peers | Noting no longer goes by the fingerprints that have passed |
 | [`start_from` kept scores without their files](bugs/start-from-drops-files.md) | Independent, on real peers | Peers copy the bundles from the earlier folder |
 | Queued structures of 64 KB could swell a manifest past the largest message | Independent reading | The queue is bounded in bytes |
 

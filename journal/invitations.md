@@ -68,6 +68,6 @@ The hosts were network and mount namespaces that shared no folder but the instal
 
 - **That a ring says when a stop rule is met.** Rules about the best wait for a majority, so with `evaluations_without_improvement` a lone caller searched on without end. The launcher now also judges those rules by what its own peer knows.
 - **That the caller's peer notes only what the caller reads.** Peers pool those notes, so a joiner's value of a variable ended up in the caller's folder, and the next call took the search for another function's. A caller now takes on only files that it has itself.
-- **That the fingerprint covers the kept snapshot.** It covers files that the caller has read. One that only joiners had read could be edited between calls, and then be read in both states. The caller is now refused if it reads data that differs from the snapshot's. That guard has a hole: in one run of its test the peer never noted the file, and kept the score. The cause is not known. If it never reads that file, the search stays that of the old data, and the call names the file.
+- **That the fingerprint covers the kept snapshot.** It covers files that the caller has read. One that only joiners had read could be edited between calls, and then be read in both states. The caller is now refused if it reads data that differs from the snapshot's. Its test found [a hole in the noting of files](bugs/first-read-during-a-test-is-never-noted.md). If it never reads that file, the search stays that of the old data, and the call names the file.
 - **That one score vouches for the copy.** A script set a class's attribute that mattered for one choice in seven, and 124 of 700 scores were wrong, the best too. So it went with a global of the function's own module, an object with a lock, and a variable. The first two are now sent, the third is refused by its hash, and the variable is pinned.
 - **That the snapshot's list of exclusions would do.** A notebook in a home folder sent IPython's history. Histories and the usual logins are now left out.

@@ -116,6 +116,19 @@ async def test_a_listed_folder_that_the_problem_adds_to_is_no_input(tmp_path):
 
 
 @on_uvloop
+async def test_a_file_is_noted_though_its_first_reader_also_finds_another_touched(tmp_path):
+    for name in ("usual", "rare"):
+        put(tmp_path / name, "1")
+    run = await a_noisy_run(tmp_path, 'open("usual").read() + open(structure.get("file", "usual")).read()')
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 11
+        put(tmp_path / "usual", "1")
+        assert await evaluate(file="rare") == 11
+        put(tmp_path / "rare", "2")
+        assert "differs in rare" in str(await evaluate(file="rare"))
+
+
+@on_uvloop
 async def test_data_in_memory_is_compared(tmp_path, request):
     folder = Path(tempfile.mkdtemp(dir="/dev/shm"))
     request.addfinalizer(lambda: shutil.rmtree(folder))

@@ -50,7 +50,7 @@ from evoring.evaluate.problem import ANY_SCORE, is_close, steady_change
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.evaluate.samples import Exchange, Sample, Samples
 from evoring.model.candidate import Result
-from evoring.model.record import Record, seal
+from evoring.model.record import SETUP, Record, seal
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.peer.orders import COMPLAINT, Evaluate, Evaluated, Failed, Held
 from evoring.peer.ports import DiskError, EventLog, Network, PeerStopped
@@ -165,6 +165,7 @@ class Check:
         self._invented: Sample = ()
         self._noise_sought_at = math.inf  # the size of the best then
         self._compared: Digests = {}  # files that have been read here, and were the run's
+        self._noted: set[bytes] = set()  # the inputs, as fingerprints name them, that this process has tried to note
         self._unsettled: Digests = {}  # told before they are noted, or two first readers would each keep their own
         self._hashed = Hashed("")  # the last
         self._confirmed = 0
@@ -198,24 +199,29 @@ class Check:
         await asyncio.sleep(LAST_WORDS_S if not self._is_applicant or self.has_passed.is_set() else 0)
         raise PeerStopped(self.refusal)
 
-    async def admit(self, worker: Subject, inputs: Fingerprints) -> None:
-        """Returns once a worker that has had these inputs may take jobs."""
+    async def admit(self, worker: Subject, inputs: Fingerprints, is_outcome: bool = False) -> None:
+        """Returns once a worker that has had these inputs may take jobs.
+
+        A test accepts fingerprints without noting their files, so a known fingerprint may still be a first read.
+        """
+        read = {each[: len(SETUP)] for each in inputs[1:] if is_outcome}
         if not self.trusts(inputs):
             async with self._turn:
                 if not self.trusts(inputs):
                     inputs = await self._examine(worker, inputs)
         if self._notes_files:
             await announce(self._whole_run, self._passes.files, worker.hash)
-        if self._notes_files and not set(inputs) <= set(self._passes.fingerprints):
+        if self._notes_files and not (read <= self._noted and set(inputs) <= set(self._passes.fingerprints)):
             async with self._turn:
                 if not await self._has_the_rings_files(worker):
                     inputs = await self._examine(worker, inputs)
+                self._noted |= read
         self._accept(inputs)
         self.has_passed.set()
 
     async def vouches_for(self, worker: Subject, inputs: Fingerprints) -> bool:
         """An outcome with these inputs. Not if they changed under it, or have changed once more."""
-        await self.admit(worker, inputs)
+        await self.admit(worker, inputs, is_outcome=not is_torn(inputs))
         return self.trusts(inputs) and not is_torn(inputs)
 
     async def confirm(self, worker: Subject, sample: Sample, inputs: Fingerprints) -> Record | None:
