@@ -86,6 +86,7 @@ def test_a_resumed_search_is_joined_outlives_its_caller_and_returns_the_whole_re
         held.callback(caller.kill)
         until(lambda: joiner.ask("m0", Client.stop) is None, "the caller to be back")
         count, top, ids, peers = json.loads(printed := caller.communicate(timeout=PATIENCE_S)[0])
+        until(lambda: "The run has finished" in joiner.output.partition("Joined the ring")[2], "the joiner to say so")
     assert len(ids) == count and set(peers) == {0, 1} and len(top) == min(len(set(ids)), 1000)
     assert [ids.count(each) for each in first] == [1] * 10
     assert call(tmp_path, evaluations=10**6).stdout == printed  # with the joiner gone

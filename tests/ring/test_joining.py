@@ -76,6 +76,14 @@ def test_an_invitation_is_private_needs_the_secret_and_replaces_no_run_file(foun
     assert "cannot invite" in refusal("invite", tmp_path / "client.toml", *at, "--out", tmp_path / "invitation")
 
 
+def test_an_invitation_that_was_cut_off_is_refused_before_the_folder_has_it(founder, tmp_path):
+    whole = (invitation := machine(founder, tmp_path)).read_text()
+    for end in (0, whole.index("[contacts]"), len(whole) - 5):
+        invitation.write_text(whole[:end])
+        said = refusal("join", invitation, "--dir", tmp_path / "ring", *HERE)
+        assert "copy it again" in said and "evoring init" not in said and not (tmp_path / "ring").exists()
+
+
 def test_a_peer_serves_only_snapshots_and_only_for_the_secret(founder):
     run = founder.folder.load_run()
     assert b"class Hill" in read_part(run, Wanted(key_of(run), run.snapshot, "hill.py"))

@@ -60,8 +60,8 @@ def join(invitation: Path, /, *, given: Launching, at: tuple[str, ...] = (), exi
     at
         HOST:PORT at which a member serves clients, if all that the invitation names have gone.
     """
-    if invitation.is_file() and not is_run_file(invitation):
-        raise InvalidInput(f"{invitation} is no invitation; copy it again, or write one with `evoring invite`")
+    if invitation.is_file():
+        _require_whole(invitation, needs_contacts=not (at or given.join or RingFolder(given.dir).all_data()))
     offset = given.http_port - given.port  # a member of --join is taken to have its two ports as far apart as ours
     beside = (each._replace(port=each.port + offset).address for each in map(Endpoint.parse, given.join) if offset)
     named = Contacts(http=(*(Endpoint.parse(each).address for each in at), *beside))
@@ -84,6 +84,17 @@ def join(invitation: Path, /, *, given: Launching, at: tuple[str, ...] = (), exi
         return tuple(each for each in live.peers if each not in (*given.join, *contacts_in(folder).peers))
 
     keep_running(invitation, given, exiting, equip)
+
+
+def _require_whole(invitation: Path, needs_contacts: bool) -> None:
+    """Before the folder takes a copy. A file that is cut off at the end of a line is still TOML."""
+    advice = f"{invitation} is no invitation, or only part of one; copy it again, or write one with `evoring invite`"
+    try:
+        is_whole = is_run_file(invitation) and (load_run(invitation).contacts.http or not needs_contacts)
+    except InvalidInput as error:
+        raise InvalidInput(f"{advice} ({error})") from None
+    if not is_whole:
+        raise InvalidInput(advice)
 
 
 def _require_what_is_not_sent(run: Run) -> None:

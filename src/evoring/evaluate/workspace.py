@@ -78,7 +78,10 @@ class Workspace:
 def require_variables(run: Run) -> None:
     variables = {name: variable_digest(name, os.environ.get(name)) for name in run.project.environment}
     if names := differing(variables, run.project.environment):
-        raise InvalidInput(f"{some_of(names)} had another value when the run began. Set that, or fork the run")
+        raise InvalidInput(
+            f"the environment variable {some_of(names)} had another value when the run began. Values are never sent, "
+            "even those that a script sets: export the same here, or fork the run"
+        )
 
 
 def plan_in(root: str | Path | None) -> Plan:

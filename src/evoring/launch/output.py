@@ -14,6 +14,11 @@ SOONEST_LOOK_S = 0.5
 LATEST_LOOK_S = 10.0
 TAIL_BYTES = 256 * 1024
 LOG_BYTES = 16 * 1024 * 1024
+_MILESTONES = {
+    b'"event":"joined"': "Joined the ring.",
+    b'"event":"finished"': "The run has finished.",
+    b'"event":"continued"': "The run goes on.",
+}
 
 
 class Output:
@@ -30,12 +35,12 @@ class Output:
     def is_due(self) -> bool:
         return time.monotonic() >= self._next_look
 
-    def look(self) -> list[str]:
+    def look(self, with_milestones: bool = False) -> list[str]:
         """Trim the log, and give the new restart reports. Those come early, so looks grow rarer with age."""
         now = time.monotonic()
         self._next_look = now + min(LATEST_LOOK_S, max(SOONEST_LOOK_S, (now - self._began) / 2))
         self._trim_log()
-        return self._restart_reports()
+        return self._news(with_milestones)
 
     def last_words(self) -> str:
         """The message with which the process exited."""
@@ -54,7 +59,7 @@ class Output:
         start = self._events_start if _size(self._events) >= self._events_start else 0  # or it was rotated
         return f'"event":"{event}"' in _tail(self._events, start)
 
-    def _restart_reports(self) -> list[str]:
+    def _news(self, with_milestones: bool) -> list[str]:
         """A first start is no news."""
         if (size := _size(self._events)) == self._events_read:
             return []
@@ -65,6 +70,8 @@ class Output:
             *lines, unfinished = file.read().split(b"\n")
             self._events_read = file.tell() - len(unfinished)
             for line in lines:
+                if with_milestones:
+                    messages += [text for event, text in _MILESTONES.items() if event in line]
                 with suppress(msgspec.DecodeError):
                     if b'"event":"restart"' in line:
                         report = msgspec.json.decode(line, type=RestartReport)

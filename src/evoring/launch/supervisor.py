@@ -146,7 +146,7 @@ class Supervisor:
                 return
 
     def _relay(self, slot: Slot) -> None:
-        for message in slot.output.look():
+        for message in slot.output.look(with_milestones=isinstance(slot.peer, str)):  # it gets its id from the ring
             self._report(f"peer {slot.peer}: {message}")
 
     def _on_exit(self, slot: Slot, code: int) -> None:
