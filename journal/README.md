@@ -17,6 +17,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Retiring a lost zone](retiring-a-zone.md) | One zone at a time, named in the agreed config |
 | | [Sets of blobs](sets-of-blobs.md) | One service copies everything, with credit at both ends |
 | | [Bundles in the protocols](bundles-in-the-protocols.md) | A copy counts with its bytes; turns by deadline; one look for garbage |
+| | [Heavy waves](heavy-waves.md) | A few heirs' downlinks are the limit; six small changes, none kept |
 | | [Slow disks](slow-disks.md) | Fewer rounds of syncs in a finish and a drain |
 | | [Ballots](ballots.md) | One register of facts; crash vectors compared by digest |
 | | [Sure peers](sure-peers.md) | The best waits for every peer after a power cut |

@@ -78,6 +78,7 @@ The same search gives 99.1% in the simulator, where that time is free. It has no
 
 By estimate, trainings that die with their machines cost 5 points, and the check of a machine with an empty disk, which repeats a training, 3 more.
 In a smaller wave, leavers were still sending islands at most of their links' speed after 30 s: each wants three whole copies of its own and of three others' on those that stay.
+[Heavy waves](heavy-waves.md) has later figures, the roofline, and where the bytes go.
 
 ## Left open
 

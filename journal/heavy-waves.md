@@ -1,0 +1,70 @@
+# Heavy waves
+
+## The problem
+
+In `falcon-heavy` most leavers do not hand over in their 52 s, and goodput misses 95%. The guess was that bytes were wasted.
+All figures are simulated, at commit 2918c6c9, for seeds 0, 1 and 2 in that order. Each fetch was traced to the code that first asked for it.
+
+P1 to P9 had no breach. Seed 1 fails the check `departures`, since four peers had notice in a sound ring and did not leave. The other two pass, though their leavers miss the notice too.
+
+## The roofline
+
+A link carries 125 MB/s each way. A state has 9 to 12 bundles of 100 MB on average, of which 8 are lineages' bests. In the calm, links are 5 to 7% full.
+
+| The wave | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| Peers that leave, and that stay | 6, 10 | 8, 8 | 6, 10 |
+| Copies of islands on the leavers | 17.9 GB | 22.7 GB | 18.0 GB |
+| Acknowledged entries that moved | 9.3 GB | 7.4 GB | 10.9 GB |
+| Time for both, if all that stay took equal shares | 22 s | 30 s | 23 s |
+| All that moved in that minute | 33.0 GB | 36.9 GB | 26.2 GB |
+| To the busiest peer that stays | 6.7 GB, or 53 s | 6.7 GB | 6.6 GB |
+| To the idlest | 0.7 GB | 1.6 GB | 0.4 GB |
+
+So the ring's links would do, but **a few heirs' downlinks are full for the whole notice** while others idle. A leaver needs every one of its sets confirmed, so one such heir holds up most leavers.
+Equal shares are a lower bound, which the rule of two zones may not allow.
+
+In the minute after the zone's loss, 41, 30 and 32 GB move, which is 15 to 20 s of all 16 links. An owner begins no training once a new holder has taken 10 s, and two copies of a state take 16 s.
+The retirement then deals the holders again: 14 of 39, 13 of 48 and 9 of 39 are replaced, and another 41, 32 and 37 GB move in 75 s.
+
+Goodput has a ceiling too, by estimate. Of about 6,000 seconds of peers, each machine that goes takes 15 s of unfinished or unbegun trainings with it, and a check on an empty disk takes 33 s.
+That leaves 96.5% with no churn, and about 94% with that of seed 0.
+
+## Wrong guesses
+
+| Guess | Measured from the zone's loss to the end of the wave |
+|---|---|
+| Leavers pass on copies that the owners send anyway | At most 0.2 GB reached a peer twice. Both go to the same holder, which fetches a bundle once |
+| Members die before they arrive | Unfinished transfers were under 2% of the bytes. Those that arrived whole, but dead, were not counted |
+| Everyone pulls the best | 3 to 4% of the bytes, and at most 0.1 GB in the wave |
+
+## What was tried
+
+Each row is one change by itself. [Their code](heavy-waves.patch) is kept.
+
+| Change | Goodput, % | Leavers that missed | Fall after the zone, points | Fall in the wave |
+|---|---|---|---|---|
+| None | 86.0, 92.3, 91.5 | 5, 4, 6 | 37, 15, 18 | 11, 3, 8 |
+| 1. A leaver lets the owner send first | 84.8, 91.3, 89.4 | 5, 4, 6 | The same | 22, 33, 38 |
+| 2. A peer that stays keeps its holders while others leave | 86.2, 92.3, 91.6 | 5, 4, 6 | The same | 1, 2, 7 |
+| 3. No pause for a holder while three others are current | 86.7, 92.5, 91.7 | 5, 4, 6 | 35, 13, 18 | 2, 3, 6 |
+| 4. Stand-ins by a hash, and not clockwise | Not run, 90.5, 90.5 | 6, 6 | 42, 27 | 2, 3 |
+| 5. Equal shares, and not up to 1.5, while peers leave | 85.5, 91.9, 91.6 | 5, 2, 6 | The same | 29, 12, 4 |
+| 6. A new holder also fetches from the other holders | 86.3, 91.3, 92.1 | 5, 6, 6 | 37, 18, 18 | 20, 5, 6 |
+
+The first shows that passing on is of use: it spares the owners' links, and so their evaluators.
+With the fifth, seed 1 breached P8: during the wave, `top` called only 16 of 20 ranks exact.
+
+The second looked like a gain, so it was run on seeds 3 and 4 too. The fall in the wave went from 4 and 11 points to 5 and 8, which is no gain.
+With it or without, their goodput is 89.1 and 92.1%, 10 of 10 and 3 of 6 leavers miss the notice, and seed 3 fails `departures`.
+
+## The decision
+
+None was kept. The best gains 0.4 points on average, and lets one holder's copy grow older, which is P2's margin. Only the fifth lets more peers leave, on one seed, where it breaches P8.
+
+## What is left
+
+- Placement is a function of the config, so it knows neither who has the bytes nor whose link is full. A leaver that could count a copy on any idle heir might come near the roofline. That is a redesign, and was not tried.
+- A retirement could keep the stand-ins that have just been filled.
+- Fewer lineages' bests with bundles would shrink every state.
+- Other orders of priority were not tried. They move no byte off a full downlink.
