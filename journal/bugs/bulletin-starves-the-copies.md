@@ -18,4 +18,7 @@ Pulling the results under credit was weighed, and not built. It would bound the 
 
 **Cost.** On such a link the peers learn only a part of each other's results, and the lines of the rungs wait with them.
 
+**What is left.** Nine such peers in two zones, with 10 Mbit/s between them, made 473 evaluations against 631 without the bulletin (one run each). A lost zone resumed within 3 s of its last work.
+Putting swaps off while that link is congested gave only 493 and 515, and was not kept.
+
 **Test.** `tests/peer/test_bulletin.py`, `test_results_that_would_fill_the_uplinks_wait_for_the_copies_of_the_islands`. Simulated, the third copy was up to 66 s old before the fix, and 5 s after it.
