@@ -64,6 +64,28 @@ The longer backlog gained little goodput, and would spend P2's margin in every s
 At 16 MiB the protocol was not the limit: a peer had 24 evaluations begun or queued on average, for 8 evaluators. The workers took 212 ms to write a bundle and 231 ms to read one, of which 17 and 24 ms were CPU time.
 The same search gives 99.1% in the simulator, where that time is free. It has not been measured on idle cores.
 
+## What holds the disk
+
+The same ring at 16 MiB passed 14.5 GB in 45 s, where its members and their copies need 8.6, and the probe gave up. So a throwaway build had the collector count each file under the first list that named it.
+The second column is that run's last 2 s. The third is the same search at 1 MiB, times 16, as the mean of 50 s in which it was level. Each is one run.
+
+| On all 4 peers, GB | 16 MiB | Level, scaled |
+|---|---|---|
+| Own members | 2.1 | 2.1 |
+| Own lineages' bests that are members no longer | 0.7 | 0.8 |
+| Copies of those two, on three holders | 8.4 | 8.8 |
+| Named by nothing, and spared for two looks | 2.0 | 2.6 |
+| The archive | 0.4 | 0.5 |
+| Held for a copy under way, the last commit or an offer | 0.6 | 0.4 |
+| Pinned for checks. These are hard links, so some are counted twice | 0.5 | 0.5 |
+| Drafts | 0.05 | 0.2 |
+| Parents of queued children, the spool, the outbox and partial fetches, together | 0.06 | 0.06 |
+
+Nothing leaks, and the last row, which held most of the suspects, is innocent. Two things make most of the excess.
+
+- **Lineages' bests take 3.2 GB with their copies.** A peer keeps 16, of which about 12 had left its islands. They stay, since `lineages` is exact for the leading 16, and `get` serves their weights. But the disk that `try` and `init` advise left them out, though they can double a state of 16 members or fewer. Its upper figure now counts them.
+- **Spared files are 2 to 3 s of all that a disk takes in.** That is much only where results are as quick as here. The throwaway build also tried deleting at once what only another peer's copy had named. Spared files fell from 2.6 to 1.4 GB and the whole from 16.0 to 14.8, with goodput at 99% both times. It was not kept: 7% of the disk at this pace, and next to none for real trainings, does not pay for a second rule in the collector and less slack for a peer that has just been given a name.
+
 ## `falcon-heavy`, simulated
 
 | | Figure | Target |

@@ -84,3 +84,10 @@ def test_neither_small_candidates_nor_chosen_settings_are_fitted():
     assert footprint.fitted(replace(HEAVY, candidate_bytes=200_000), ()) == {}
     changes = footprint.fitted(replace(HEAVY, candidate_bytes=GB), {"islands.population", "archive.disk_mb"})
     assert changes.keys() == {"islands.count", "archive.size"}
+
+
+def test_the_disk_that_is_advised_holds_the_bests_of_dead_lineages():
+    def most(population):
+        return footprint.disk_need(replace(HEAVY, islands=IslandSettings(count=1, population=population)), 1).most
+
+    assert most(8) - most(4) == pytest.approx(2 * (most(104) - most(100)))  # up to 16, each slot adds a lineage

@@ -21,6 +21,7 @@ from evoring.model.search import Run, configured
 from evoring.peer.archive.budget import Budget, expected_elites
 from evoring.peer.saved.replica import CACHED_OWNERS
 from evoring.peer.saved.replicator import COPIES
+from evoring.peer.search.islands import LINEAGES
 
 PEER_BYTES = 45e6  # the interpreter and its libraries
 TABLES_BYTES = 70e6  # known ids, the index of entries and connections' buffers, as they grow
@@ -107,7 +108,8 @@ def disk_need(run: Run, evaluators: int) -> Need:
     spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * _record_bytes(run))
     spools += BUNDLES_IN_HAND * (evaluators + 1) * (run.candidate_bytes - _record_bytes(run))
     history = 2e6 * run.history.disk_mb  # with its copies of others'
-    most = PAGE_SLACK * (cached * islands + archive) + spools + LOGS_BYTES + history
+    bests = min(LINEAGES, _members(run)) * run.candidate_bytes  # of lineages, which outlast their members
+    most = PAGE_SLACK * (cached * (islands + bests) + archive) + spools + LOGS_BYTES + history
     return Need(copies * islands, most, copies * _leaders(run) * run.candidate_bytes)
 
 
