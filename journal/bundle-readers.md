@@ -45,4 +45,14 @@ A stored verdict does not keep its bundle, or every result that was too poor to 
 ## Fitted defaults
 
 The default islands of 800 members take 13 GB at 16 MiB, four times over with their copies, and 1,000 leaders reserve the room that submits need.
-Comparing a setting with its default cannot tell whether the user wrote it, so `init` reads which keys the file has. The targets of 1 GB and 2 GB are judgement; their effect on the search was not measured.
+Comparing a setting with its default cannot tell whether the user wrote it, so `init` reads which keys the file has. The target of 1 GB for the islands is judgement; its effect on the search was not measured.
+
+At first the archive's budget was also raised to 2 GB for any result above 256 KiB. That was wrong: an unchanged search file took ten times the archive that it had in 0.3.0.
+It showed on 4 real peers with 8 members of 12 MiB each and slept evaluations, whose [files were counted](bundles-in-the-protocols.md#what-holds-the-disk). Each row is one run.
+
+| `archive.disk_mb` | `archive.size` | The ring's archive | All its weights |
+|---|---|---|---|
+| At least 2,000 | 50 | 4.4 GB after 20 s, and growing | 8.5 GB, at which the probe gave up |
+| Only what 12 results for each copy need, here 453 (chosen) | 5 | 1.0 GB after 25 s, and 1.4 after 65 | 5.7 GB after 65 s |
+
+The price is fewer leaders by default: 25 for 474 at 2 MB, and 5 for 50 here. Nothing changes above 56 MB. A user who sets a larger budget gets the leaders that fit it.

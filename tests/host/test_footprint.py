@@ -80,6 +80,11 @@ def test_fitted_defaults_bound_the_islands_and_leave_room_for_submits(size, peer
     assert budget.for_submits(size) >= 4 * size and budget.leaders_that_fit(size) >= 5
 
 
+def test_the_archive_gets_more_disk_only_if_too_few_results_would_fit():
+    assert "archive.disk_mb" not in footprint.fitted(HEAVY, ())
+    assert footprint.fitted(replace(HEAVY, candidate_bytes=10_000_000), ())["archive.disk_mb"] == 360
+
+
 def test_neither_small_candidates_nor_chosen_settings_are_fitted():
     assert footprint.fitted(replace(HEAVY, candidate_bytes=200_000), ()) == {}
     changes = footprint.fitted(replace(HEAVY, candidate_bytes=GB), {"islands.population", "archive.disk_mb"})

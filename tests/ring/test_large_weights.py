@@ -91,10 +91,12 @@ def test_a_live_ring_gives_them_from_any_peer_and_past_a_damaged_copy(tmp_path, 
 
 def test_they_outlast_a_backup_a_restore_and_forks_whose_sources_are_then_deleted(tmp_path):
     search, first = search_in(tmp_path / "project", "evaluations = 24"), tmp_path / "first"
-    search.write_text(search.read_text().replace("population = 4\n", ""))
-    assert "archive.disk_mb = 2000" in evoring("run", search, "--peers", 3, "--dir", first).stdout
+    search.write_text(search.read_text().replace("population = 4\n", "").replace("size = 20\n", ""))
+    said = evoring("run", search, "--peers", 3, "--dir", first).stdout
     evoring("run", search, "--dir", first)  # the fitted defaults are no change
-    assert load_run(first / "run.toml").archive.size == 20
+    run = load_run(first / "run.toml")
+    assert run.archive.size < 100 and f"archive.size = {run.archive.size}" in said
+    assert run.islands.count == 1
     best = exported(tmp_path / "of-first", "--dir", first)
     evoring("backup", "--dir", first, "--out", tmp_path / "backup")
     shutil.rmtree(first)

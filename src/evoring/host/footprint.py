@@ -34,7 +34,7 @@ BUNDLES_IN_HAND = 6  # for each evaluator, as parents, copies of them and result
 PAGE_SLACK = 1.1
 ELITE_BYTES = 3000  # in the index and the store
 NOTABLE_SHARE = 0.25
-ISLANDS_BYTES, ARCHIVE_BYTES = 1e9, 2e9  # on one peer, unless that would hold fewer than the next
+ISLANDS_BYTES = 1e9  # on one peer, unless that would hold fewer than the next
 FEWEST_MEMBERS, FEWEST_ENTRIES = 4, 12  # on a peer, and in a segment
 SMALL_ISLAND = 8
 OPEN_RING_PEERS = 10  # for a run file that gives no count
@@ -64,7 +64,7 @@ def fitted(run: Run, chosen: Collection[str]) -> dict[str, float]:
     each = islands.population if "islands.population" in chosen else SMALL_ISLAND
     count = fit("islands.count", islands.count, max(1, min(islands.count, members // each)))
     fit("islands.population", islands.population, min(islands.population, max(FEWEST_MEMBERS, int(members // count))))
-    needed = max(ARCHIVE_BYTES, archive.copies * FEWEST_ENTRIES * size)
+    needed = archive.copies * FEWEST_ENTRIES * size
     disk_mb = fit("archive.disk_mb", archive.disk_mb, math.ceil(max(archive.disk_mb, needed / 1e6)))
 
     def crowds_out_submits(leaders: int) -> bool:
