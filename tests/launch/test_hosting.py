@@ -54,3 +54,11 @@ def test_a_wrong_address_or_invitation_is_refused(tmp_path):
     ]:
         with pytest.raises(InvalidInput, match=reason):
             Listening.of(listen, file, 0, 0)
+
+
+def test_a_member_that_is_admitted_before_it_is_heard_is_noted_at_the_next_look(tmp_path):
+    host = Hosting(folder := RingFolder(tmp_path), Listening(is_open=True), print)
+    for address in (None, "10.0.0.8:7000"):
+        member = SimpleNamespace(id=1, up=bool(address), address=address, http=address)
+        host.look(Mock(**{"ring.return_value.members": [member]}), SimpleNamespace(epoch=1, absent=[]))
+    assert folder.contacts().peers == ("10.0.0.8:7000",)

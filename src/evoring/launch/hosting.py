@@ -101,7 +101,7 @@ class Hosting:
             members = client.ring(member=True).members
             self._folder.note_contacts(others := contacts_of(each for each in members if each.id not in ours))
             self._invite(merged(contacts_in(self._folder), others))
-            is_known = all(each.http for each in members if each.up)
+            is_known = all(each.http for each in members if each.up or not (others.peers or each.id in ours))
             self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known
         absent = [each for each in status.absent if each not in ours]
         self._wait_for(client, absent if absent and _would_finish(client, status) else [], status)
