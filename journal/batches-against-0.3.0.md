@@ -43,6 +43,18 @@ A later series on the same kind of machine lost almost nothing to the host.
 
 Cheap evaluations are 5.2 times as fast. The waste at 50 ms fell by about a tenth, and at 0.8 s it is back to that of 0.3.0.
 
+A series on `c8032ed2` did not confirm the gain at 50 ms. The host took 18% of the cores' time from that commit's first run, and 6% from the first two of 0.3.0.
+
+| Case | 0.3.0 | `c8032ed2` |
+|---|---|---|
+| Wide, no cost: evaluations a second | 5,861, 5,766, 7,237 | 9,923, 32,151, 29,257 |
+| Wide, 1 ms: goodput, % | 45.9, 42.9, 49.3 | 43.0, 81.5, 81.3 |
+| Wide, 50 ms: the ring's CPU an evaluation, µs | 892, 922, 839 | 1,040, 861, 926 |
+| Narrow, 50 ms: the same | 1,236, 1,236, 1,093 | 1,608, 1,116, 1,223 |
+| Narrow, 0.8 s: the same | 7,013, 6,944, 5,822 | 7,413, 5,443, 6,025 |
+| 192 evaluators of 50 ms, slept: busy, % | 35, 62, 77 | 69, 98, 98 |
+| The same at 5 ms | 5, 7, 6 | 17, 46, 40 |
+
 ## What we got wrong
 
 We kept selection in the peer because we reckoned that bulk operations would cost it 8 µs a child. We had added up the costs of warm loops, and left out all that a real peer does beside: leaders, commits and reads of known ids.

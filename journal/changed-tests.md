@@ -97,3 +97,8 @@ What is left: a drill has no record of drops, so its pooled islands are judged o
 
 `test_the_last_holder_gives_every_entry_a_second_copy_before_a_third` failed on `eebe99da`, and passed again after changes to the beat. Of eight other seeds it fails two, and on `e6852da0` it failed one of seven, so the fault is older.
 With seed 4, 17 of 39 entries still have one copy after 30 s. Their priority is right, but 50 copies of other entries have been made by then, and 20 further copies of these. We suspect that a path is not seen as full while its small batches are quick; that was not tested. It is a known issue.
+
+## A premise that held by chance
+
+`test_the_course_of_each_island_and_the_best_of_each_lineage_survive_a_crash` needs sheltered islands of different sizes, which restarts draw at random. After a shift in timing all three were equal at its 20th second.
+It now waits until they differ. Its assertions and its seed are unchanged.

@@ -20,3 +20,10 @@ Our first guesses were the budget's shares and a full outbox. A probe also clear
 All are simulated. A holder on the peer's own side that answers, and is behind because of the bad network, still makes it pause. That keeps P2.
 
 **Test.** `tests/peer/test_cut_in_a_bad_network.py`.
+
+## A holder on the same side
+
+One more byte in the saved state shifted the timing, and the test's first seed then showed another cause. The peer waited 12 s for a holder on its own side, whose copy was late because packets were lost. It still believed that it had a majority.
+Making less does not help such a copy. So while packets are being lost, a peer that waits for its copies begins one evaluation 2 s after its last.
+
+Of that scenario's first 200 seeds, 1 and 178 failed before. Seed 178 still does, and is not traced. It is a known issue.

@@ -117,6 +117,8 @@ def test_the_course_of_each_island_and_the_best_of_each_lineage_survive_a_crash(
 
     async def script(stage, machines):
         await sleep(stage, 20)
+        while len({stats.size for stats in state(machines)[0][1:]}) == 1:  # restarts may draw equal sizes
+            await sleep(stage, 0.1)
         for node in evolving(machines).values():
             node.breeder.pause()
         await sleep(stage, 5)

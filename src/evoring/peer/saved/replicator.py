@@ -71,6 +71,7 @@ FALLING_BEHIND_S = 10.0
 OUTDATED_S = 5.0
 FIRST_COPY_S = 3.5
 CROSSING_S = 1.0
+LOSSY_IDLE_S = 2.0
 
 
 class _Taken(NamedTuple):
@@ -118,6 +119,7 @@ class Replicator:
         self._saved = asyncio.Event()
         self._beat_at = math.inf  # the next, while this peer waits for it
         self._committing: asyncio.Future[bool] | None = None
+        self._changed_at = math.inf
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
@@ -173,8 +175,14 @@ class Replicator:
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
         if self._ctx.members.margin >= 0 and self._is_outrunning_the_other_zones():
             room = min(room, -self._admission.coming(admitted))  # so what has not begun is withdrawn
-        self._last_room = admitted, min(room, 0) if is_behind and self._ctx.members.margin >= 0 else room
-        return self._last_room[1]
+        if is_behind and self._ctx.members.margin >= 0:
+            room = min(room, int(self._must_not_idle() and self._admission.coming(admitted) <= 0))
+        self._last_room = admitted, room
+        return room
+
+    def _must_not_idle(self) -> bool:
+        """Lost packets delay copies however little is made, and hide for long that this is a smaller side (P7)."""
+        return bool(self._ctx.health.loss_s) and now() - self._changed_at > LOSSY_IDLE_S
 
     def _review_the_room(self) -> None:
         admitted, before = self._last_room
@@ -211,7 +219,7 @@ class Replicator:
 
     def changed(self) -> None:
         """Call when there are new results."""
-        self._batches += 1
+        self._batches, self._changed_at = self._batches + 1, now()
         if self._ctx.round_s != BEAT_S:
             self._dirty.set()
         elif now() > self._beat_at - RESULTS_S:
