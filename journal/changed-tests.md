@@ -102,3 +102,9 @@ With seed 4, 17 of 39 entries still have one copy after 30 s. Their priority is 
 
 `test_the_course_of_each_island_and_the_best_of_each_lineage_survive_a_crash` needs sheltered islands of different sizes, which restarts draw at random. After a shift in timing all three were equal at its 20th second.
 It now waits until they differ. Its assertions and its seed are unchanged.
+
+## A third reading
+
+Another model read these changes, and found two that were looser. In `test_large_weights.py` a fitted default had become a range, and is exact again.
+The flood's bound in `test_claims_in_bulk.py` fell because peers now remember only a sample of a flood. That test was not wrong: the product gave something up for its rate, and the README's Limits say so.
+It accepted the rest, among them `test_install.py`, which now looks for the report's script in the report, and `test_footprint.py`, which provokes its refusal with weights that stay in memory.

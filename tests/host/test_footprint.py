@@ -83,6 +83,8 @@ def test_fitted_defaults_bound_the_islands_and_leave_room_for_submits(size, peer
 def test_the_archive_gets_more_disk_only_if_too_few_results_would_fit():
     assert "archive.disk_mb" not in footprint.fitted(HEAVY, ())
     assert footprint.fitted(replace(HEAVY, candidate_bytes=10_000_000), ())["archive.disk_mb"] == 360
+    footprint.with_fitted(replace(HEAVY, candidate_bytes=10_000_000), (), (told := []).append)
+    assert "archive.disk_mb = 360" in told[0]
 
 
 def test_neither_small_candidates_nor_chosen_settings_are_fitted():

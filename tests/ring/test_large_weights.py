@@ -95,7 +95,7 @@ def test_they_outlast_a_backup_a_restore_and_forks_whose_sources_are_then_delete
     said = evoring("run", search, "--peers", 3, "--dir", first).stdout
     evoring("run", search, "--dir", first)  # the fitted defaults are no change
     run = load_run(first / "run.toml")
-    assert run.archive.size < 100 and f"archive.size = {run.archive.size}" in said
+    assert run.archive.size == 45 and f"archive.size = {run.archive.size}" in said
     assert run.islands.count == 1
     best = exported(tmp_path / "of-first", "--dir", first)
     evoring("backup", "--dir", first, "--out", tmp_path / "backup")

@@ -119,7 +119,7 @@ class Replicator:
         self._saved = asyncio.Event()
         self._beat_at = math.inf  # the next, while this peer waits for it
         self._committing: asyncio.Future[bool] | None = None
-        self._changed_at = math.inf
+        self._changed_at = now()
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
