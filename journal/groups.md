@@ -46,7 +46,7 @@ construction. We took a third, as two adjacent groups of six, so that a ring of 
 
 ## Wrong guesses
 
-- **That a migrant must not shorten a stall.** This was the fix that [the last round](search-policy.md) left. In a valley a peer's own children beat its stale best all the time, so the
+- **That a migrant must not shorten a stall.** This was the fix that [the earlier study](search-policy.md) left. In a valley a peer's own children beat its stale best all the time, so the
   stall stays short anyway. At 16 peers and 31 seeds it was slower on the ridge (0.039 against 0.023) and equal elsewhere; with groups it was no better. We left it out.
 - **That rare mixing on a timer keeps groups apart.** Any fixed rate ends in one family, and a three-week run makes 2 million children a peer. Every 2,000 evaluations already
   cost Rosenbrock 17 against 2.1. So only a group that has stalled mixes. At 96 peers and 25,000 evaluations each, that gave 0.16 against 0.19 on the hills and

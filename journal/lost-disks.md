@@ -25,7 +25,7 @@ With half or fewer lost, every majority that ever synced a value includes a good
 | **The last, and the inode of `peer.db`** | All of those | Taken. `chown -R` is a false alarm, which costs a `recover` only if most peers restart together after it |
 | Refuse after every cold start | Snapshots too | A requeue or a power cut would always need an operator |
 
-A tester then [restored with `rsync`](bugs/restore-by-rsync-passes-for-the-original.md) and kept that mark, so the witness's times now count too. A database that is put back alone, or
+A test then [restored with `rsync`](bugs/restore-by-rsync-passes-for-the-original.md) and kept that mark, so the witness's times now count too. A database that is put back alone, or
 [loses its log](bugs/best-falls-when-most-logs-are-lost.md), has less than the witness says.
 
 A running peer whose database is deleted writes it again, under a new inode. At first that made it a copy, and a lone peer refused reads after its next start. It now carries the mark over.

@@ -55,7 +55,7 @@ The staging showed a second fault. If the zone that was named came back before t
 **Wear.** Splits that never heal, and each take at most half of a zone, could wear every zone down to one member. The config now counts, by zone, the members that were retired and not replaced there, and they count as absent.
 Members that leave with notice are not counted, which was the objection to keeping each zone above half of its size. The price: a ring that loses over half of two zones, one death at a time and with no replacements, needs an operator.
 
-**Lone machines.** Under Slurm a node that is alone on its switch is a zone. A tester killed two such nodes of ten, 25 s apart, and the second was never retired. Such a zone now counts only in a ring of under four, where its loss needs the exemption.
+**Lone machines.** Under Slurm a node that is alone on its switch is a zone. A test killed two such nodes of ten, 25 s apart, and the second was never retired. Such a zone now counts only in a ring of under four, where its loss needs the exemption.
 To name a zone only if retiring it needed the exemption was the first idea. With five or more zones none does, so splits could have taken one after another. The count of wear tells a lone machine from the last of a zone.
 
 The walk over all states now demands that no second zone falls below half of its first size.

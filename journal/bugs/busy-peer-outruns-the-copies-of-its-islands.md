@@ -16,7 +16,7 @@
 
 **Tried and failed.** The first fix made the peer rest for up to 15 s after a late copy had been *confirmed*. While that copy was under way it bred flat out, so a model that tested the fix still lost 81 s at 30 Mbit/s.
 Rejected: to go by the age of the newest copy alone. A peer that is cut off would then stand idle, and gain nothing by it.
-That tester also found that a peer which was cut off meanwhile stood idle for up to 15 s, against the 10 s of P7. It now goes on as soon as its holders are down.
+It also turned out that a peer which was cut off meanwhile stood idle for up to 15 s, against the 10 s of P7. It now goes on as soon as its holders are down.
 
 The second fix stopped a peer for good if only its holders' disks were slow, as another such model found. Migrants kept its deltas large, and each was late. It now waits only until its own results are copied. A limit of 30 s on that wait [was a bug](copies-of-islands-never-catch-up.md).
 That case still costs much: with weights of 150 KB, five results a second and holders that sync in 1 s or 1.6 s, the peer made 52 and 24 evaluations where the others made 222 (real peers, slept, one run each). The test is `test_a_peer_goes_on_though_its_holders_disks_are_slow`.

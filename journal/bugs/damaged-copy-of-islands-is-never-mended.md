@@ -10,4 +10,4 @@
 
 **Test.** `test_a_copy_that_was_damaged_on_its_holders_disk_is_mended` in `tests/peer/test_damaged_copies.py`.
 
-**Cost.** Each start reads the copies once, at most 320 candidates a second: about 60 MB in 8 s for the brief's islands. The copy of an owner that is down waits for its return.
+**Cost.** Each start reads the copies once, at most 320 candidates a second: about 60 MB in 8 s for `kestrel`'s islands. The copy of an owner that is down waits for its return.

@@ -17,7 +17,7 @@
 The first fix compared only the files that `init` had read, without their names. A model that tested it changed a file that only later structures read, and swapped two others.
 What is left is a change that no file shows, or in a file that the source does not name, which the samples also miss. That is what `--rescore` is for.
 
-A second tester found that a problem which writes into a folder that it names, or names one of over 1,000 files, has everything scored again though nothing has changed. That stays: `init` cannot tell such files from data, and the doubt costs only time.
+A later test showed that a problem which writes into a folder that it names, or names one of over 1,000 files, has everything scored again though nothing has changed. That stays: `init` cannot tell such files from data, and the doubt costs only time.
 It also changed a file named as `f"data/{name}.csv"`, and one behind a linked folder. Both are now compared.
 
 ## Names that are built

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tried and failed.** The tester also showed that `touch` on every file makes a folder a copy. That stays: its traces are those of a `cp` over the folder, and the refusal names `recover`.
+**Tried and failed.** A test also showed that `touch` on every file makes a folder a copy. That stays: its traces are those of a `cp` over the folder, and the refusal names `recover`.

@@ -20,5 +20,5 @@ Taking every `eval` for the built-in would do the same to `model.eval()`. A name
 The first fix took any function whose name began or ended with any string. A model that tested it had a search refused because `main` ends with the parameter `n`, and another because `report` begins with the `r` of `open`.
 It also hashed all of a settings object, the time of the start included, and still missed a generator in a `partial`, in an estimator and in slots.
 
-The second allowed one word of the space between strings, and took words from docstrings. The next tester built names from two options, a number or a global, and had "start" in a docstring stand for `START`.
+The second allowed one word of the space between strings, and took words from docstrings. The next test built names from two options, a number or a global, and had "start" in a docstring stand for `START`.
 A name may now be spelt from any number of pieces. Strings with a space in them name nothing.
