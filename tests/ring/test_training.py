@@ -3,7 +3,7 @@
 import signal
 from pathlib import Path
 
-from evoring.results.history import history_of_disks
+from evoring.results.gathered import history_in
 from studies.training import requeue
 from tests.ring.harness import evoring, until
 
@@ -63,7 +63,7 @@ def test_the_example_prunes_from_its_search_file(tmp_path, launch):
     kept = ring.ask(0, lambda client: client.top(100).candidates + client.islands().islands[0])
     ring.process.terminate()
     ring.process.wait()
-    rows = list(history_of_disks(ring.folder.load_run(), ring.folder.all_data()))
+    rows = list(history_in(ring.folder.load_run(), ring.folder))
     pruned = {row.id: row for row in rows if row.outcome == "pruned"}
     assert (status.evaluations, status.failures, status.infeasible, status.pruned) == (20, 0, 0, len(pruned))
     assert len(pruned) >= 3

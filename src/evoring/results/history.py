@@ -2,7 +2,7 @@
 
 import os
 import tempfile
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -18,7 +18,6 @@ from evoring.model.rows import Evaluation
 from evoring.model.search import Run
 from evoring.model.syncing import put_in_place
 from evoring.model.views import Failures
-from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
 
 COLUMNS = {
@@ -40,11 +39,6 @@ COLUMNS = {
     "violation": float,
 }
 Writer = Callable[[History, Path], None]
-
-
-def history_of_disks(run: Run, folders: Sequence[Path]) -> History:
-    with Folders(run, folders) as source:
-        return history_of(run, source)
 
 
 def history_of(run: Run, source: Sealed) -> History:
