@@ -3,7 +3,9 @@
 import time
 from pathlib import Path
 
-from evoring import Result
+from evoring import Result, trial
+
+LARGE = 300_000  # such weights lie in a file beside the database
 
 
 class Gated:
@@ -19,4 +21,10 @@ class Gated:
             time.sleep(0.1)
         if int(structure["x"] * 1e9) % 7 == 3:
             raise ValueError(f"cannot score {structure['x']}")
-        return Result(abs(structure["x"]), weights=repr(structure["x"]).encode(), metrics={"parents": len(parents)})
+        x, lot = structure["x"], int(structure["x"] * 1e9)
+        weights = repr(x).encode().ljust(LARGE * (lot % 5 == 1))
+        common = {"metrics": {"parents": len(parents), "bytes": len(weights)}, "niche": [lot % 3, min(2, int(x / 4))]}
+        if x == 100:
+            (trial().dir / "model").write_text("of 100")
+            return Result((x, -x), files=trial().dir, **common)
+        return Result((abs(x), -round(x)), weights=weights, **common)

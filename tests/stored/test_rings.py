@@ -44,9 +44,10 @@ def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tm
     assert [events(folder / name / "events.jsonl", "disk_error") for name in data_folders()] == [[]] * 4
 
 
-def test_a_backup_of_the_ring_has_everything_that_was_stored_after_recover(sample, tmp_path):
+@pytest.mark.parametrize("format", RELEASED[2:])
+def test_a_backup_of_the_ring_has_everything_that_was_stored_after_recover(sample, tmp_path, format):
     """Since format 3 a folder can tell that it is a copy, as the sample's are."""
-    folder = sample(3)
+    folder = sample(format)
     then = json.loads((folder / "answers.json").read_bytes())
     archived = archived_in(shutil.copytree(folder, tmp_path / "copy"))
     with serving(folder, data_folders()) as (_, clients):
@@ -72,7 +73,9 @@ def test_its_export_is_read_whole(folder):
     manifest, written = read_manifest(export), json.loads((export / "export.json").read_bytes())
     candidates = [read_candidate(export, entry) for entry in manifest.candidates]
     assert [each.id for each in candidates] == [each["id"] for each in written["candidates"]]
-    assert [each.weights for each in candidates] == [repr(each.structure["x"]).encode() for each in candidates]
+    assert [each.weights for each in candidates] == [
+        repr(each.structure["x"]).encode().ljust(int(each.metrics.get("bytes", 0))) for each in candidates
+    ]
     assert (len(candidates), manifest.exact_to, manifest.problem.direction) == (3, written["exact_to"], "minimize")
 
 

@@ -4,6 +4,7 @@ It replaces the sample of today's format. Never commit that once the format is r
 disks of runs that are under way, and a change needs a new format.
 """
 
+import hashlib
 import shutil
 import tarfile
 import tempfile
@@ -15,6 +16,7 @@ import msgspec
 from evoring.client import Client
 from evoring.launch.addresses import reserve
 from evoring.launch.process import PeerCommand, spawn
+from evoring.model.errors import Unsure
 from evoring.model.files import load_run, write_run
 from evoring.model.search import RUN_FORMAT, ArchiveSettings, IslandSettings, ProblemSettings, Run
 from tests.ring.harness import PATIENCE_S, evoring, until
@@ -22,11 +24,18 @@ from tests.stored.layouts import layouts
 
 PEERS = 4  # the last is not on the roster, and gets its id from the ring
 RUN = Run(
+    format_at_init=RUN_FORMAT,
     run_id="stored",
     peers=PEERS - 1,
     api_token="not a secret",
     secret="0" * 64,
-    problem=ProblemSettings(factory="problem:Gated", direction="minimize", directory="."),
+    problem=ProblemSettings(
+        factory="problem:Gated",
+        direction="minimize",
+        directory=".",
+        objectives={"x": "minimize", "rest": "minimize"},
+        niches=(3, 3),
+    ),
     islands=IslandSettings(count=2, population=8),
     archive=ArchiveSettings(size=10),
 )
@@ -35,13 +44,14 @@ RUN = Run(
 @contextmanager
 def serving(folder, names):
     """Gives the processes of the peers with these data folders, and a client of each."""
-    roster = load_run(folder / "run.toml").peers
+    run = load_run(folder / "run.toml")
     with ExitStack() as held:
         listen, http = ([f"127.0.0.1:{reserve('127.0.0.1', 0, held)}" for _ in names] for _ in range(2))
         processes = []
         for peer, name in enumerate(names):
-            id, join = peer if peer < roster else None, tuple(each for each in listen if each != listen[peer])
-            command = PeerCommand(folder / "run.toml", id, folder / name, listen[peer], http[peer], join, ())
+            id, join = peer if peer < run.peers else None, tuple(each for each in listen if each != listen[peer])
+            zone = ("--zone", f"zone-{peer % 2}/rack-{peer}") if run.format_at_init >= 4 else ()
+            command = PeerCommand(folder / "run.toml", id, folder / name, listen[peer], http[peer], join, zone)
             processes.append(held.enter_context(spawn(command, folder / f"{name}.log")))
             held.callback(processes[-1].kill)
         yield processes, [held.enter_context(Client(folder / "run.toml", address)) for address in http]
@@ -74,11 +84,25 @@ def answers(clients):
         "best": first.best().id,
         "exact_to": top.exact_to,
         "islands": [[sorted(each.id for each in island) for island in peer.islands().islands] for peer in clients],
-        "top": [[e.id, e.fitness, e.structure, e.metrics, e.parents, first.weights(e.id)] for e in entries],
+        "top": [[e.id, e.fitness, e.structure, e.metrics, e.parents, short(first.weights(e.id))] for e in entries],
         "history": sorted(row.id for row in first.history()),
         "failures": sum(cause.count for cause in first.failures().causes),
     }
+    if first.run.format_at_init >= 4:
+        told["zones"] = sorted([each.id, each.zone, each.rack] for each in first.ring().members)
+        for name, elites in (("front", first.front()), ("niches", first.niches())):
+            if not elites.complete:
+                raise Unsure(f"the {name} may still lack a result")
+            told[name] = [[e.id, e.objectives, e.niche, held(first.candidate(e.id))] for e in elites.candidates]
     return msgspec.json.decode(msgspec.json.encode(told))
+
+
+def held(candidate):
+    return (candidate.files / "model").read_text() if candidate.files else short(candidate.weights)
+
+
+def short(weights):
+    return weights if len(weights) < 100 else hashlib.sha256(weights).hexdigest()
 
 
 def work(folder):
@@ -93,6 +117,7 @@ def work(folder):
         until(lambda: first.submit({"x": 100}), "the submit")
         until(lambda: len(first.ring().history) > 2, "samples of the history")
         evoring("export", folder / "run.toml", "--at", first.address, "--top", 3, "--out", folder / "export")
+        evoring("backup", folder / "run.toml", "--at", first.address, "--out", folder / "backup")
         for process in processes[1:]:
             process.kill()
         goal = first.this_peer().evaluations + 60
@@ -109,11 +134,13 @@ def write(target):
         shutil.copy(Path(__file__).with_name("problem.py"), folder)
         work(folder)
         shutil.rmtree(target, ignore_errors=True)
-        shutil.copytree(folder, target, ignore=shutil.ignore_patterns("peer-*", "__pycache__"))
+        shutil.copytree(folder, target, ignore=shutil.ignore_patterns("peer-*", "backup", "__pycache__"))
         with tarfile.open(target / "peers.tar.xz", "w:xz") as peers:
             for data in data_folders():
                 (folder / data / "events.jsonl").unlink()
                 peers.add(folder / data, data)
+        with tarfile.open(target / "backup.tar.xz", "w:xz") as backup:
+            backup.add(folder / "backup", "backup")
         with serving(folder, data_folders()) as (_, clients):  # what this release makes of those disks itself
             await_rest(clients)
             until(lambda: clients[0].top(12).exact_to >= 10, "an exact list")
