@@ -7,7 +7,7 @@ from evoring.launch import hosting
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import Hosting, Listening
 from evoring.model.errors import InvalidInput
-from evoring.model.search import StopRules
+from evoring.model.search import Contacts, StopRules
 from evoring.model.views import Ranked, Recovery
 
 
@@ -62,3 +62,14 @@ def test_a_member_that_is_admitted_before_it_is_heard_is_noted_at_the_next_look(
         member = SimpleNamespace(id=1, up=bool(address), address=address, http=address)
         host.look(Mock(**{"ring.return_value.members": [member]}), SimpleNamespace(epoch=1, absent=[]))
     assert folder.contacts().peers == ("10.0.0.8:7000",)
+
+
+@pytest.mark.parametrize("address", [None, "10.0.0.8:7000"])
+def test_a_member_that_is_down_keeps_its_addresses_until_it_is_no_member(tmp_path, address):
+    (folder := RingFolder(tmp_path)).note_contacts(known := Contacts(("10.0.0.8:7000",), ("10.0.0.8:8000",)))
+    host = Hosting(folder, Listening(is_open=True), print)
+    down = SimpleNamespace(id=1, up=False, address=address, http=None)
+    host.look(Mock(**{"ring.return_value.members": [down]}), SimpleNamespace(epoch=1, absent=[]))
+    assert folder.contacts() == known
+    host.look(Mock(**{"ring.return_value.members": []}), SimpleNamespace(epoch=2, absent=[]))
+    assert folder.contacts() == Contacts()

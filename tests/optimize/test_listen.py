@@ -12,7 +12,9 @@ import pytest
 
 from evoring.client import Client
 from evoring.launch.addresses import reserve
+from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
+from evoring.model.search import Contacts
 from tests.ring.harness import PATIENCE_S, Launchers, ask, until
 
 HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1
@@ -80,6 +82,8 @@ def test_a_resumed_search_is_joined_outlives_its_caller_and_returns_the_whole_re
         caller.kill()
         until(lambda: joiner.ask("m0", Client.status).down == [0], "the caller to be missed")
         joiner.await_evaluations("m0", joiner.ask("m0", Client.this_peer).evaluations + 5)
+        assert "give `listen` again" in call(tmp_path, evaluations=10**6).stderr
+        RingFolder(tmp_path / "project/ring").note_contacts(Contacts())  # as if killed before it noted the joiner
         assert "give `listen` again" in call(tmp_path, evaluations=10**6).stderr
 
         caller = held.enter_context(subprocess.Popen(**command(tmp_path, **opened), stdout=subprocess.PIPE))

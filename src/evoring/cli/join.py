@@ -21,7 +21,15 @@ from evoring.evaluate.workspace import require_variables
 from evoring.launch.fetching import fetch_project
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import JOINING
-from evoring.launch.invitation import MOST_CONTACTS, contacts_in, contacts_of, for_joiners, merged, write_invitation
+from evoring.launch.invitation import (
+    MOST_CONTACTS,
+    contacts_in,
+    contacts_of,
+    for_joiners,
+    merged,
+    note_members,
+    write_invitation,
+)
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import is_run_file, load_run
 from evoring.model.search import Contacts, Run
@@ -139,5 +147,5 @@ def _follow(folder: RingFolder) -> None:
             address = random.choice([each for each in folder.contacts().http if each not in contacts_in(folder).http])
             with Client(run := folder.load_run(), address) as client:
                 members = client.ring(member=True).members
-            folder.note_contacts(contacts_of(random.sample(members, len(members))))
+            note_members(folder, random.sample(members, len(members)))
             fetch_project(run, [address], only_news=True)

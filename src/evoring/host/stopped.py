@@ -4,7 +4,7 @@ import shutil
 import sqlite3
 import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from evoring.host.folder import ids_in, refuse_later_format, run_in
@@ -14,9 +14,14 @@ from evoring.migrate.database import is_old, rescue, upgrade
 from evoring.migrate.step import Source
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Fork, Run
+from evoring.peer.membership.config import Config
 from evoring.peer.ports import DiskError
+from evoring.peer.quorum import stored
+from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.schema import version_of
+
+DAMAGE = (OSError, sqlite3.Error, UnicodeDecodeError)
 
 
 class View(sqlite3.Connection):
@@ -63,6 +68,12 @@ def untouched(database: Path, run: Run | Fork | None = None) -> Iterator[View]:
             _refuse_if_foreign(view, database, 1)
             view.is_rescued = True
         yield view
+
+
+def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
+    with suppress(*DAMAGE), untouched(database, run) as connection:
+        return stored.read(connection)
+    return RunState(), None
 
 
 def _refuse_if_foreign(view: View, database: Path, format_at_init: int) -> None:

@@ -5,7 +5,7 @@
     launched             `evoring launch` works here, so the ring may have peers elsewhere
     finished             touched by each launcher that exits after the finish, so that the others look at the disks
     from                 for a fork: the old run's folder
-    contacts.json        where members on other machines were last seen, if it has invited or joined any
+    contacts.json        where members on other machines were last seen; it is there once any may have joined
     shipped.toml         for `minimize`: the run as those machines get it, whose snapshot holds the function
     gathered/            a backup of the whole ring, taken at its finish; it is up to date while gathered.ok exists
     launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
@@ -91,15 +91,19 @@ class RingFolder:
     def shipped(self) -> Path:
         return self.path / "shipped.toml"
 
+    @property
+    def contacts_file(self) -> Path:
+        return self.path / "contacts.json"
+
     def contacts(self) -> Contacts:
         with suppress(OSError, msgspec.DecodeError):
-            return msgspec.json.decode((self.path / "contacts.json").read_bytes(), type=Contacts)
+            return msgspec.json.decode(self.contacts_file.read_bytes(), type=Contacts)
         return Contacts()
 
     def note_contacts(self, contacts: Contacts) -> None:
-        if contacts != self.contacts():
+        if contacts != self.contacts() or not self.contacts_file.exists():
             with suppress(OSError):
-                write_private(self.path / "contacts.json", msgspec.json.encode(contacts), overwrite=True)
+                write_private(self.contacts_file, msgspec.json.encode(contacts), overwrite=True)
 
     def data(self, peer: PeerName) -> Path:
         """The peer's present folder."""

@@ -15,10 +15,10 @@ from pathlib import Path
 import msgspec
 
 from evoring.client import Client
-from evoring.host.folder import id_in
+from evoring.host.folder import DATABASE, id_in, ids_in
 from evoring.launch.addresses import check_ports, own_address
 from evoring.launch.folder import RingFolder
-from evoring.launch.invitation import contacts_in, contacts_of, for_joiners, merged, write_invitation
+from evoring.launch.invitation import contacts_in, for_joiners, merged, note_members, write_invitation
 from evoring.launch.share import spell_ids
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import Conflict, InvalidInput, Unsure
@@ -62,9 +62,10 @@ class Listening(msgspec.Struct, frozen=True):
         return cls(host, where.port, http_port, True, path)
 
     def refuse_if_cut_off(self, folder: RingFolder) -> None:
-        if (elsewhere := folder.contacts().peers) and not self.is_open:
+        if not self.is_open and has_joiners(folder):
+            example = "".join(f", such as {each}" for each in folder.contacts().peers[:1])
             raise InvalidInput(
-                f"the ring in {folder.path} has members on other machines, such as {elsewhere[0]}, so give `listen` "
+                f"the ring in {folder.path} has members on other machines{example}, so give `listen` "
                 "again. Those that have gone for good are given up at the finish"
             )
 
@@ -74,16 +75,32 @@ class Listening(msgspec.Struct, frozen=True):
         if self.is_open:
             plan = replace(plan, peers=plan.peers or [0])  # all have left, and one joins again
             for_joiners(folder.load_run())
+            folder.note_contacts(folder.contacts())  # even an empty file tells `has_joiners` to look
         check_ports(self.port, self.http_port, len(plan.peers))
         if max(self.port, self.http_port) + len(plan.peers) - 1 > MOST_PORT:
             raise InvalidInput(f"the ports of {len(plan.peers)} peers count up, and would pass {MOST_PORT}")
         if folder.any_running() and {Endpoint.parse(each).host for each in contacts_in(folder).peers} != {self.host}:
             with Supervisor(plan, lambda _: None, lambda _: None).running():
                 pass
+            self.refuse_if_cut_off(folder)  # they admitted machines until they stopped
         return replace(plan, host=self.host, port=self.port, http_port=self.http_port, is_local=not self.is_open)
 
 
 CLOSED = Listening()
+
+
+def has_joiners(folder: RingFolder) -> bool:
+    """A launcher may be killed before it has noted a member, so the peers' disks are asked too."""
+    if not folder.contacts_file.exists():
+        return False
+    if folder.contacts().peers:
+        return True
+    from evoring.host.stopped import agreed_on  # slow to import, and a launcher should stay small
+
+    run, disks = folder.load_run(), folder.all_data()
+    states = [agreed_on(run, data / DATABASE) for data in disks]
+    _, config = max(states, key=lambda state: state[0].agreement.version, default=(None, None))
+    return bool(config and set(config.by_id).difference(range(run.peers), config.retired, *map(ids_in, disks)))
 
 
 class Hosting:
@@ -99,7 +116,7 @@ class Hosting:
         ours = set(map(id_in, self._folder.all_data()))
         if status.epoch != self._epoch or time.monotonic() >= self._look_at:
             members = client.ring(member=True).members
-            self._folder.note_contacts(others := contacts_of(each for each in members if each.id not in ours))
+            others = note_members(self._folder, [each for each in members if each.id not in ours])
             self._invite(merged(contacts_in(self._folder), others))
             is_known = all(each.http for each in members if each.up or not (others.peers or each.id in ours))
             self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known

@@ -1,6 +1,6 @@
 """An invitation is a run file with the addresses of some members. So it pins the code as every run file does."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -36,6 +36,15 @@ def contacts_of(members: Iterable[Member]) -> Contacts:
     ranked = sorted(members, key=lambda each: not each.up)
     peers, http = (each.address for each in ranked), (each.http for each in ranked)
     return Contacts(_spread(filter(None, peers)), _spread(filter(None, http)))
+
+
+def note_members(folder: RingFolder, members: Sequence[Member]) -> Contacts:
+    """A peer that has restarted may not know where a member is that is down. What was noted before then stays."""
+    contacts = contacts_of(members)
+    if not all(each.address and each.http for each in members):
+        contacts = merged(contacts, folder.contacts())
+    folder.note_contacts(contacts)
+    return contacts
 
 
 def contacts_in(folder: RingFolder) -> Contacts:

@@ -17,6 +17,7 @@ from evoring.evaluate.contents import some_of, variable_digest
 from evoring.evaluate.spawn import FORK_SERVER
 from evoring.host.network.terms import differences, terms_of
 from evoring.launch.folder import RingFolder
+from evoring.launch.hosting import has_joiners
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, with_directory, write_run
@@ -52,7 +53,7 @@ def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
     ours = replace(run, snapshot=(shipped := load_run(folder.shipped)).snapshot)
     unpinned = sorted(shipment.variables - shipped.project.environment.keys())
     is_alike = terms_of(ours) == terms_of(shipped) and not unpinned
-    if folder.contacts().peers:
+    if has_joiners(folder):
         if is_alike:
             return shipped
         change = f"were not held to {some_of(unpinned)}" if unpinned else differences(ours, terms_of(shipped))

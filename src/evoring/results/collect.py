@@ -2,7 +2,6 @@
 
 import heapq
 import itertools
-import sqlite3
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -13,7 +12,7 @@ from typing import Any, Literal, NamedTuple
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.host.stopped import untouched
+from evoring.host.stopped import DAMAGE, untouched
 from evoring.model import limits
 from evoring.model.candidate import Candidate, parse_id
 from evoring.model.elites import is_repeat
@@ -21,9 +20,6 @@ from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.model.views import Described, Listed, Top
-from evoring.peer.membership.config import Config
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
@@ -34,7 +30,6 @@ from evoring.system.bundles.format import BUNDLES
 from evoring.system.bundles.unread import candidate_in, copies_of, loaded
 
 _REPORT_EVERY_S = 5.0
-_DAMAGE = (OSError, sqlite3.Error, UnicodeDecodeError)
 LINEAGES = 32  # that an export of pitch may average
 
 
@@ -191,12 +186,6 @@ def top_of(seal: Seal) -> Top:
     return Top(listed, len(seal.unread), seal.exact_to(seal.scores(seal.entries())))
 
 
-def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:
-    with suppress(*_DAMAGE), untouched(database, run) as connection:
-        return stored.read(connection)
-    return RunState(), None
-
-
 def _candidate(entry: Described) -> Candidate:
     return Candidate(
         entry.id,
@@ -213,7 +202,7 @@ def _candidate(entry: Described) -> Candidate:
 
 def saved_records(database: Path, part: Literal["outbox", "lineage_bests"]) -> Iterator[Record]:
     """From the island states on a disk. A peer that was killed has results in its outbox that it had not sent yet."""
-    with suppress(*_DAMAGE), untouched(database) as connection:
+    with suppress(*DAMAGE), untouched(database) as connection:
         for key in meta.keys(connection, "head/"):
             head, owner = meta.get(connection, key, Head), int(key.split("/")[1])
             yield from filter(None, (blobs.get(connection, owner, ref) for ref in getattr(head, part, ())))

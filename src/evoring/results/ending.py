@@ -52,7 +52,7 @@ def may_run_without(run: Run, folders: Sequence[Path]) -> bool:
 
 def _configs(run: Run, folders: Sequence[Path]) -> dict[int, Config]:
     """The latest of each id on these disks."""
-    from evoring.results.collect import agreed_on  # slow to import, and a launcher should stay small
+    from evoring.host.stopped import agreed_on  # slow to import, and a launcher should stay small
 
     configs: dict[int, Config] = {}
     for data in folders:

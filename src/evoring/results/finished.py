@@ -8,7 +8,7 @@ from typing import Self
 import msgspec
 
 from evoring.host.folder import DATABASE, id_in
-from evoring.host.stopped import untouched
+from evoring.host.stopped import agreed_on, untouched
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
 from evoring.model.candidate import Candidate, parse_id
@@ -20,7 +20,7 @@ from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
-from evoring.results.collect import agreed_on, lineages_of, saved_records, top_of
+from evoring.results.collect import lineages_of, saved_records, top_of
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed

@@ -6,14 +6,14 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from evoring.host.folder import DATABASE, id_in
-from evoring.host.stopped import untouched
+from evoring.host.stopped import agreed_on, untouched
 from evoring.model.candidate import Candidate
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
-from evoring.results.collect import Collected, agreed_on, saved_records
+from evoring.results.collect import Collected, saved_records
 from evoring.results.seal.spools import held_records, trusted_outcomes
 from evoring.system.bundles.unread import candidate_in, copies_of
 
