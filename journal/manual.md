@@ -27,6 +27,29 @@ Following the pages as a user found these:
 - A ring that is restored whole from a backup reports `resumed`. No peer can know better, and the section on backups says it.
 - The README claimed 4% over gradient boosting, where the study's table gives 3%.
 
+## Plain sentences, for 0.4.0
+
+Cutting words had gone too far. Sentences had lost their subjects, and used words that only the code defined, such as *witness*, *census* and *vain try*. A model that tried 0.3.0 as a demanding user would not have adopted it from
+its README, of which 72% was a table of bugs. It had no command to install, and no comparison with other tools.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| One [glossary](../docs/glossary.md), with the code's words in a section of their own | One table in the first run and one in the architecture | A reader who arrives at any page needs one place to look |
+| Each page begins with its common job, and has the edge cases under later headings | Moving them beside the code again | They are behaviour that users meet. So the manual grew, and each job's part of it shrank |
+| Known issues as sentences, grouped by cause | 32 rows of a condition and a cost | Half a sentence in a cell could not be understood without the code |
+| What the journal shows to be unfixable stands only in the guarantees | Also in the README | Those were disk snapshots, a power cut with no disk writable, the conditions on the fitness, late commands, resampled flights, nameless databases and a peer that starts after the finish. Their tests stay |
+
+A slow finish on slow disks became a limit, since it is a missed target for speed. A rename across file systems, which Linux refuses, is on the page on inputs. No bug was fixed by any of this.
+
+Comparing the pages with the code and with a fresh install found these:
+
+- One page gave the front's step for two objectives as 1/256, and another as 1/1,024, which is right. The table now stands once.
+- The page on faults still told readers to stop each peer for a backup, and did not offer `evoring backup` there.
+- The page on formats gave version 3 for 4, and refs of 20 bytes for 36. It lacked two columns, two keys, two events and three fields of the envelope.
+- A fork with a changed fitness and the old budget spent all of it on the import. The page now says to raise it.
+
+The model that rewrote the pages also followed them, so this was no test by a new reader.
+
 ## Counting the guarantees' exceptions
 
 The aim was fewer exceptions than at `ec17ae2`. That page listed 32 limits, but some only explained a promise: that a peer which is down holds up the finish is P5 itself. Those are now in the text, and moving them is no gain. So
