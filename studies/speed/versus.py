@@ -38,19 +38,24 @@ def main(
     scenario: str,
     *contenders: str,
     peers: int = 15,
+    evaluators: int = 1,
     duration_s: float = 60.0,
     no_faults: bool = False,
     rounds: int = 3,
     seed: int = 0,
     ray_options: str = "",
 ) -> None:
-    """Each round has a seed of its own, counted from `seed`. Waste is net of what the host stole."""
-    chosen = Variant(peers=peers).of(load(scenario))
+    """Each round has a seed of its own, counted from `seed`. Waste is net of what the host stole.
+
+    `evaluators` are those of each peer, in a scenario that names none. Ray has an actor for each core.
+    """
+    cores = peers * evaluators
+    chosen = Variant(peers=cores).of(load(scenario))
     plan = Plan(scenario=chosen, layout=Layout(chosen.ring, 1024), cost="burnt", pin=True)
     steal = Steal(set().union(*plan.cores().values()))
     steal.start()
-    options = [f"--peers={peers}", f"--duration-s={duration_s}", "--warm-up-s=20", *["--no-faults"] * no_faults]
-    options.append(f"--requests-per-second={peers * max(chosen.ring.widths) / 6}")
+    options = [f"--duration-s={duration_s}", "--warm-up-s=20", *["--no-faults"] * no_faults]
+    options.append(f"--requests-per-second={cores * max(chosen.ring.widths) / 6}")
     for turn in range(seed, seed + rounds):
         for contender in contenders:
             os.sync()
@@ -58,9 +63,9 @@ def main(
             bare_share = fmean(loop.work_s / (loop.end - loop.begin) for loop in loops)
             bare_share /= 1 - steal.share(loops[0].begin, loops[0].end)
             if contender == "ray":
-                found = _on_ray(scenario, [*options, f"--seed={turn}", *ray_options.split()])
+                found = _on_ray(scenario, [*options, f"--peers={cores}", f"--seed={turn}", *ray_options.split()])
             else:
-                found = _drill(contender, scenario, [*options, f"--seed={turn}"])
+                found = _drill(contender, scenario, evaluators, [*options, f"--peers={peers}", f"--seed={turn}"])
             stolen = steal.share(found.begin, found.end)
             waste = 100 * (bare_share - found.goodput / (1 - stolen))
             print(f"{contender}: waste {waste:.2f}, goodput {found.goodput:.2%}, stolen {stolen:.2%}, {found.remarks}")
@@ -74,11 +79,12 @@ def _on_ray(scenario: str, options: list[str]) -> Outcome:
     return Outcome(found["kept"], found["begin"], found["end"], remarks)
 
 
-def _drill(evoring: str, scenario: str, options: list[str]) -> Outcome:
+def _drill(evoring: str, scenario: str, evaluators: int, options: list[str]) -> Outcome:
     """It reads only what every release writes alike."""
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, f"{scenario}.toml")
-        file.write_text((SHIPPED / file.name).read_text().replace("settle_s = 20", "settle_s = 10"))
+        text = (SHIPPED / file.name).read_text().replace("settle_s = 20", "settle_s = 10")
+        file.write_text(text.replace("[ring]", f"[ring]\nevaluators = {evaluators}") if evaluators > 1 else text)
         command = [evoring, "drill", str(file), "--cost=burnt", "--pin", "--json", f"--logs={folder}", *options]
         found = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
         log = "".join(path.read_text() for path in Path(folder).rglob("drill-*.jsonl"))

@@ -91,7 +91,7 @@ class Preempt(Aimed, frozen=True, kw_only=True, tag="preempt"):
     """A cloud takes the machines back. Each gets SIGTERM, leaves the ring if it can, and is gone after `notice_s`."""
 
     notice_s: Span = 15.0
-    leave_within_s: Span = 7.0  # as deploy/kubernetes.yaml sets it for 15 s of notice
+    leave_within_s: Span = 7.0  # what `--grace-s 10` gives; deploy/kubernetes.yaml allows 9.8 s
 
     def __post_init__(self) -> None:
         if getattr(self.victims, "choose", self.victims) in ("token_holder", "best_holders"):
