@@ -16,7 +16,7 @@ def problem_identity(settings: ProblemSettings) -> dict[str, str]:
         return process.wait_until_loaded()
 
 
-def check_identity(found: Mapping[str, str], expected: Mapping[str, str]) -> None:
+def check_identity(found: Mapping[str, str], expected: Mapping[str, str], advice: str = "") -> None:
     """Refuse a problem or data set that is not the one with which the run was created."""
     keys = sorted(key for key in {*found, *expected} if found.get(key) != expected.get(key))
     if not keys:
@@ -24,7 +24,7 @@ def check_identity(found: Mapping[str, str], expected: Mapping[str, str]) -> Non
     differences = [f"{key!r} is {_show(found, key)} here and {_show(expected, key)} in the run" for key in keys]
     if len(keys) > _KEYS_SHOWN:
         differences[_KEYS_SHOWN:] = [f"and {len(keys) - _KEYS_SHOWN} more"]
-    raise InvalidInput(f"the problem or its data is not the run's: {'; '.join(differences)}")
+    raise InvalidInput(f"the problem or its data is not the run's: {'; '.join(differences)}{advice}")
 
 
 def _show(identity: Mapping[str, str], key: str) -> str:

@@ -39,6 +39,7 @@ from evoring.host.setup import LINGER_S, PeerOptions, Setup
 from evoring.host.sweeper import Sweeper
 from evoring.host.upkeep import collect_garbage, compact_heap, watch_for_spinning
 from evoring.migrate.database import rescue
+from evoring.migrate.documents import advice_for_a_subclass_of_pitch
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
@@ -183,8 +184,10 @@ class Lifetime:
             raise
 
     def _check_problem(self) -> None:
+        run = self._run
+        advice = advice_for_a_subclass_of_pitch(run.format_at_init) if run.is_pitch and not run.problem.is_pitch else ""
         for worker in self._setup.workers:
-            check_identity(worker.wait_until_loaded(), self._run.identity)
+            check_identity(worker.wait_until_loaded(), run.identity, advice)
 
     async def _open_storage(self, disk: ThreadedDisk, bundles: FileBundles) -> None:
         if await disk.is_locked_by_another():

@@ -32,6 +32,12 @@ def upgrade_options(factory: object, options: Document, format: object) -> None:
         options["reader"] = 1  # its scores rest on logs that were read by those rules
 
 
+def advice_for_a_subclass_of_pitch(format_at_init: int) -> str:
+    """The end of a refusal. `upgrade_options` leaves a subclass alone, as its constructor may not take the option."""
+    step = ". If the logs are unchanged, have the subclass pass reader=1, which reads them as before 0.4.0"
+    return step if format_at_init < 4 else ""
+
+
 def clamp_settings(document: Document) -> None:
     """For a checked run with a config's settings laid over it. Format 2 let those exceed today's bounds.
 
