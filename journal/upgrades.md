@@ -25,7 +25,29 @@ TLS on that port, so the client's choice was deleted. The price is a handshake f
 
 A browser cannot be given the run's authority, so the dashboard does use a challenge. It guards only the viewing key, against accident.
 
-## Each upgrade step has a test
+## Each upgrade step of 0.4.0 has a test
+
+The rows are those of [the changelog](../CHANGELOG.md#upgrade-from-030). Tests are named as in the next section.
+
+| Step | Test | Begins with a release's files |
+|---|---|---|
+| Stop every peer | `a_peer_that_is_upgraded_before`; `ring/test_upgrade.py` | Yes |
+| Install again | `ring/test_install.py`, with no compiler in `PATH`; `a_pitch_run_of_the_numpy_trainer` | The second |
+| Room for the migration | `stored/test_migration.py`: `a_full_disk_at_any_step` | Yes |
+| `problem.outputs` | `host/test_snapshot.py`: `declared_outputs_reach_the_project` | |
+| `problem.inputs` | `host/test_snapshot.py`: `a_large_project_is_refused` | |
+| `evoring update` | `ring/test_snapshots.py`: `an_edit_reaches_a_live_run` | |
+| Data that native code reads | `host/test_snapshot.py`: `no_edit_reaches_a_noisy_run`; `optimize/test_files_come_and_go.py`: `a_file_that_is_added_to_a_declared_folder` | |
+| The directory and the environment | `host/test_fork_server.py`: `the_settings_of_the_process`, `what_the_constructor_sets` | |
+| `Infeasible` | `a_function_that_scores_next_to_nothing`; `ring/test_failing_fast.py` has the error | |
+| No `hashes` | `a_run_that_becomes_noisy` | Yes |
+| `reader=1` | `a_subclass_of_pitch` | Yes |
+| History files | `the_history_has_the_rows_of_both_kinds` | Yes |
+| `inherited` rows | `ring/test_restore.py`: `a_fork_of_it_keeps_pruned` | |
+
+Writing them showed that the refusal of a subclass of pitch gave only two hashes. It now gives the step.
+
+## Each upgrade step of 0.3.0 has a test
 
 The rows are those of [the changelog](../CHANGELOG.md#upgrade-steps). A name is the beginning of a test's, after `test_`. Those without a file are in `tests/ring/test_upgrade_steps*.py`.
 

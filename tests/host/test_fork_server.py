@@ -142,6 +142,12 @@ async def test_every_evaluation_has_a_set_up_that_is_made_only_once(tmp_path, ch
 
 
 @on_uvloop
+async def test_what_the_constructor_sets_holds_for_every_evaluation(tmp_path):
+    with a_pool(tmp_path, "os.environ.update(MODE='7'); os.chdir('/')") as pool:
+        assert await scores(pool, *["Result(int(os.environ['MODE']) + (os.getcwd() == '/'))"] * 3) == [8] * 3
+
+
+@on_uvloop
 async def test_a_variable_that_an_import_has_set_stays(tmp_path):
     (tmp_path / "late.py").write_text("import os; os.environ['LICENCE'] = '7'")
     with a_pool(tmp_path) as pool:
