@@ -31,7 +31,7 @@ The rows are those of [the changelog](../CHANGELOG.md#upgrade-from-030). Tests a
 
 | Step | Test | Begins with a release's files |
 |---|---|---|
-| Stop every peer | `a_peer_that_is_upgraded_before`; `ring/test_upgrade.py` | Yes |
+| Stop every peer; clients | `a_client_or_a_peer_that_is_upgraded`; `ring/test_upgrade.py` | Yes |
 | Install again | `ring/test_install.py`, with no compiler in `PATH`; `a_pitch_run_of_the_numpy_trainer` | The second |
 | Room for the migration | `stored/test_migration.py`: `a_full_disk_at_any_step` | Yes |
 | `problem.outputs` | `host/test_snapshot.py`: `declared_outputs_reach_the_project` | |
@@ -46,6 +46,9 @@ The rows are those of [the changelog](../CHANGELOG.md#upgrade-from-030). Tests a
 | `inherited` rows | `ring/test_restore.py`: `a_fork_of_it_keeps_pruned` | |
 
 Writing them showed that the refusal of a subclass of pitch gave only two hashes. It now gives the step.
+
+Real installs showed another fault. Asked by a new `export`, a ring that still ran 0.3.0 answered 404 to an unknown path. The client took that for an entry that was gone,
+and called the archive empty; `backup` advised retiring the peers. The client now tells the two kinds of 404 apart.
 
 ## Each upgrade step of 0.3.0 has a test
 

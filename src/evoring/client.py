@@ -22,6 +22,7 @@ from evoring.model.errors import (
     InvalidInput,
     NoRoom,
     NotFound,
+    OtherVersion,
     Outdated,
     Unsure,
 )
@@ -462,6 +463,8 @@ def _refusal(status: int, body: bytes) -> EvoringError:
         refusal = msgspec.json.decode(body, type=_Refusal)
     except (msgspec.DecodeError, UnicodeError):
         return Unsure(f"it answered {status}, and not as an evoring peer does")
+    if status == 404 and refusal.message.endswith("in this API"):  # in every release, the answer to an unknown path
+        return OtherVersion("the ring's version of evoring lacks this request. Upgrade the ring, or use its version")
     if status == 404:
         return NotFound(refusal.message, refusal.unreachable)
     if status == 412:

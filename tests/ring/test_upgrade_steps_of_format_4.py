@@ -17,12 +17,16 @@ class Mine(PitchProblem):
 """
 
 
-def test_a_peer_that_is_upgraded_before_the_others_have_stopped_exits_and_says_why(tmp_path, release, request):
+def test_a_client_or_a_peer_that_is_upgraded_before_the_ring_says_so(tmp_path, release, request):
     ring = Ring(tmp_path, write_search(tmp_path, stop="duration_s = 5000"), 3, env=(old := release(LAST)))
     request.addfinalizer(ring.close)
     ring.boot(*ring.ids, env=old)
     evoring("start", *ring.at, "--wait", 60, env=old)
     evoring("submit", *ring.at, '{"x": 100}', "--wait", 60, env=old)
+    for command in ("export", "backup"):
+        assert (
+            "Upgrade the ring" in evoring(command, *ring.at, "--wait", 60, "--out", tmp_path / command, code=1).stderr
+        )
     ring.kill(0)
     ring.boot(0)
     assert ring.processes[0].wait(90) == 2

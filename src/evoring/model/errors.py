@@ -17,6 +17,10 @@ class NotFound(EvoringError):
         self.unreachable = unreachable
 
 
+class OtherVersion(EvoringError):
+    """The peer does not know this request. That says nothing about what the ring holds."""
+
+
 class Conflict(EvoringError):
     """The request does not fit the state of the run (HTTP 409)."""
 

@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.model import views
-from evoring.model.errors import EvoringError, Unsure
+from evoring.model.errors import EvoringError, OtherVersion, Unsure
 from evoring.model.gaps import Count
 from evoring.model.history import Store, catalogue
 from evoring.model.record import Bundle, Record
@@ -139,9 +139,12 @@ class _Peer(_Reader):
         self._patient = Client(run, addresses)  # one bundle that is out of reach does not make the peer silent
 
     def inventory(self) -> Inventory | None:
-        with suppress(EvoringError, msgspec.DecodeError):
+        try:
             return msgspec.msgpack.decode(self._call(Request("GET", f"/v1/peers/{self.id}/inventory")), type=Inventory)
-        return None
+        except OtherVersion:
+            raise
+        except (EvoringError, msgspec.DecodeError):
+            return None
 
     def records(self, refs: list[bytes]) -> list[Record] | None:
         request = Request("POST", f"/v1/peers/{self.id}/records", msgspec.json.encode(refs))
