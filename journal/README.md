@@ -130,5 +130,6 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [What `minimize` cannot see](what-minimize-cannot-see.md) | What was closed, and why the rest stays |
 | | [The manual](manual.md) | By task, with its examples run; the guarantees' exceptions, counted |
 | | [The size of the protocol](size.md) | It was to shrink by a tenth and grew by a seventh; the cuts that were weighed |
+| | [Lines of code in 0.4.0](lines-of-code.md) | Added and deleted for each mechanism; every one grew |
 | Reviews | [Structure](structure.md), [the first hour](first-hour.md), [dependencies](dependencies.md) | What fresh eyes found |
 | | [Changed tests](changed-tests.md) | Nineteen places that were less strict. One hid the loss of a third machine, and one a breach of P2 |
