@@ -14,7 +14,7 @@ from typing import NamedTuple
 from evoring.model.record import Traits
 from evoring.proving.check.facts import QUIET_S, Facts
 from evoring.proving.check.leaders import Truth, can_archive
-from evoring.proving.check.quorum import may_have_lost_all_copies
+from evoring.proving.check.quorum import awaits_an_operator, may_have_lost_all_copies
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call, Elite, Evaluation, Holdings, Inherited, Listing
 
@@ -141,6 +141,8 @@ def _needlessly_unsure(facts: Facts, truth: Truth, calls: list[Call]) -> Iterato
     if facts.setup.old_folders and any(call.begin < facts.mark("calm") for call in facts.calls("stop")):
         return
     for call in (each for each in calls if not each.complete and each.begin > is_whole_from):
+        if call.status == 503 and awaits_an_operator(facts, call.begin):
+            continue  # P4 demands this refusal
         is_a_member = facts.serving(call.peer, call.begin - QUIET_S, call.end)
         if is_a_member and truth.has_no_reason_to_doubt(call) and truth.best_lost(call) == -inf:
             what = "an incomplete list" if call.status == OK else f"{call.status} {call.message}"
