@@ -400,6 +400,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The 17th peer to join from one machine and folder got a member's id](seventeenth-peer-of-a-folder-gets-a-members-id.md)
 - [A noisy `minimize` is refused if its script removes a file that it has read](noisy-function-whose-script-removes-a-file-is-refused.md)
 - [On a busy machine, `minimize` was still importing while its ring ran](caller-imports-while-its-ring-runs.md)
+- [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
 
 ## Wasted time and room
 

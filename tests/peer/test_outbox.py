@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from evoring import Result
-from evoring.model.record import seal
+from evoring.model.record import Traits, seal
 from evoring.model.search import ArchiveSettings, Search
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.quorum.run_state import Floor, RunState
@@ -71,3 +71,22 @@ def test_own_results_set_no_bar_once_the_floor_has_fallen():
         assert box.bar() == -1
 
     outrun(check)
+
+
+def test_a_copied_elite_is_reported_until_the_index_has_it_though_a_newer_result_beats_it():
+    async def reported():
+        ctx = context(sign=1, has_elites=True, config=SimpleNamespace(spans=range(2)))
+        indexed = []
+        index = SimpleNamespace(has=indexed.__contains__, is_news=lambda label: label[:2] not in indexed)
+        box = Outbox(ctx, SimpleNamespace(run_state=RunState(floor=Floor(9.0, b"", 2))), index)
+        copied, newer = (seal(n.to_bytes(16), b"1", (), Result(n), traits=Traits(niche=(0,))) for n in (1, 2))
+        box.post(copied)
+        box.note_delivered(copied)
+        box.post(newer)
+        box.prune()
+        assert [label.id for label in box.delivered_labels()] == [copied.id]
+        indexed.append(box.rank(copied))
+        box.release([copied.id])
+        assert box.saved() == [newer]
+
+    asyncio.run(reported())

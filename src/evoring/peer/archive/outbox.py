@@ -255,7 +255,8 @@ class Outbox:
                     self._unwant(label.id)
         for id in list(self._beaten):
             if id not in self.records:
-                self._unwant(id)
+                if id not in self.delivered:  # else the index needs it, as what has beaten it may have no copies yet
+                    self._unwant(id)
             elif self._wanted[id][1] < now() - OVERDUE_S:
                 self._unwant(id)
                 self._gave_up_at = now()
