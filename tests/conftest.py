@@ -1,9 +1,12 @@
 import gc
 import os
 import re
+from contextlib import ExitStack, nullcontext
 
 import pytest
 from hypothesis import HealthCheck, settings
+
+from tests import network
 
 os.environ["ORT_DISABLE_TELEMETRY"] = "1"  # before a test imports onnxruntime
 
@@ -15,6 +18,27 @@ settings.load_profile("untimed")
 @pytest.fixture(scope="session", autouse=True)
 def own_operator_key(tmp_path_factory):
     os.environ["XDG_CONFIG_HOME"] = str(tmp_path_factory.mktemp("config"))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def left_network():
+    """The machine's network namespace, if the tests could leave it."""
+    with open(network.THIS_NAMESPACE) as machines:
+        yield machines if network.leave_the_machines_network() else None
+
+
+@pytest.fixture
+def package_index(left_network):
+    """For a test that installs packages, and so needs more than loopback."""
+    with network.inside(left_network) if left_network else nullcontext():
+        yield
+
+
+@pytest.fixture
+def held():
+    """For ports, and whatever else is to last until the test ends."""
+    with ExitStack() as stack:
+        yield stack
 
 
 def pytest_addoption(parser):

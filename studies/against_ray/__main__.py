@@ -9,6 +9,7 @@ It needs `unshare` and `ip`, and root or user namespaces.
 import json
 import os
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
@@ -32,8 +33,8 @@ def main(
 ) -> None:
     confinement.enter()
     chosen = variant.of(load(scenario))
-    plan = Plan(scenario=chosen, layout=on_this_machine(chosen.ring), cost="burnt", pin=True)
-    with tempfile.TemporaryDirectory(prefix="ray-", ignore_cleanup_errors=True) as folder:
+    with ExitStack() as held, tempfile.TemporaryDirectory(prefix="ray-", ignore_cleanup_errors=True) as folder:
+        plan = Plan(scenario=chosen, layout=on_this_machine(chosen.ring, held), cost="burnt", pin=True)
         confinement.settle_in(Path(folder))
         os.environ.update(PYTHONPATH=os.getcwd(), OPENBLAS_NUM_THREADS="1")
         from studies.against_ray import actors, driver

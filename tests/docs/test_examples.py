@@ -1,16 +1,16 @@
 """The manual's commands and programs run as they are written, but with smaller budgets and on loopback."""
 
 import json
-import random
 import shlex
 import shutil
 import signal
-import socket
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from evoring.launch.addresses import reserve
+from evoring.proving.drill.layout import own_subnet
 from tests.docs.reader import PAGES, ROOT, Reader, blocks, steps
 from tests.ring.harness import Launchers, ask, until
 
@@ -109,9 +109,9 @@ def test_a_page_for_one_machine(tmp_path, page):
 class Cluster:
     """Machine N of the manual, 10.0.0.N, is a launcher at an address of its own on loopback."""
 
-    def __init__(self, folder, launchers):
-        self.network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
-        self.ports = self._free_port(), self._free_port()
+    def __init__(self, folder, launchers, held):
+        self.network = f"127.{own_subnet(held)}.0."
+        self.ports = [reserve("0.0.0.0", 0, held) for _ in range(2)]  # on the address of every machine
         ports = {":7000": f":{self.ports[0]}", ":8000": f":{self.ports[1]}"}
         sizes = {"$RING --min-peers 70 --wait 600": "$RING --min-peers 5", "peers 70": "peers 1", "top 50": "top 2"}
         patience = {
@@ -121,10 +121,6 @@ class Cluster:
         self.reader = Reader(folder, {"10.0.0.": self.network, **ports, **sizes, **patience})
         self.left = [step for page in ON_A_CLUSTER for step in steps(page)]
         self.launchers, self.machines = launchers, {}
-
-    def _free_port(self):
-        with socket.create_server((self.network + "1", 0)) as server:
-            return server.getsockname()[1]
 
     def do(self, heading, machines=()):
         """Takes the steps under a heading. Their `evoring launch` is run on each of `machines`."""
@@ -159,9 +155,9 @@ class Cluster:
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
-def test_the_pages_for_a_cluster(tmp_path):
+def test_the_pages_for_a_cluster(tmp_path, held):
     with closing(Launchers(tmp_path)) as launchers:
-        cluster = Cluster(tmp_path, launchers)
+        cluster = Cluster(tmp_path, launchers, held)
         problem = Reader(tmp_path, {"return Result": "__import__('time').sleep(0.1); return Result"})
         problem.changes["evaluations = 10_000"] = "duration_s = 86_400"
         for step in steps("docs/problems.md")[:2]:

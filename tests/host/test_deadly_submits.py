@@ -17,7 +17,7 @@ from evoring.model.search import ProblemSettings
 from tests.host import test_trial
 from tests.host.support import on_uvloop, until, wait_for
 from tests.host.test_evaluator import job
-from tests.host.test_process import OnePeer, held  # noqa: F401
+from tests.host.test_process import OnePeer
 
 KILLING = """
 import os, signal
@@ -47,14 +47,14 @@ class Sum:
 CRASHES = 6  # after which a child is given up
 
 
-def killing(tmp_path, held):  # noqa: F811
+def killing(tmp_path, held):
     one = OnePeer(tmp_path, held)
     with (tmp_path / "problems.py").open("a") as module:
         module.write(KILLING)
     return one
 
 
-def test_a_structure_whose_worker_is_killed_once_does_not_fail(tmp_path, held):  # noqa: F811
+def test_a_structure_whose_worker_is_killed_once_does_not_fail(tmp_path, held):
     one = killing(tmp_path, held)
     one.launch()
     one.start()
@@ -64,7 +64,7 @@ def test_a_structure_whose_worker_is_killed_once_does_not_fail(tmp_path, held): 
     assert (tmp_path / "killed").exists()
 
 
-def test_a_structure_that_plain_http_submits_again_and_again_stops_killing_its_peer(tmp_path, held):  # noqa: F811
+def test_a_structure_that_plain_http_submits_again_and_again_stops_killing_its_peer(tmp_path, held):
     one = killing(tmp_path, held)
     headers = {"Authorization": f"Bearer {one.run.api_token}", "Content-Type": "application/json"}
     request = urllib.request.Request(

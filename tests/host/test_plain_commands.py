@@ -14,7 +14,7 @@ import pytest
 from evoring.client import Client
 from evoring.model.errors import Outdated
 from tests.host.support import wait_for
-from tests.host.test_process import OnePeer, held  # noqa: F401
+from tests.host.test_process import OnePeer
 from tests.web.fakes import FakeApi, make_run, read_answer, serving
 
 LATER_S = 0.1  # more than the kernel's times may be off
@@ -22,7 +22,7 @@ FIN_WAIT2 = 5  # the state of a socket whose hang-up has been acknowledged
 
 
 @pytest.fixture
-def one(tmp_path, held):  # noqa: F811
+def one(tmp_path, held):
     one = OnePeer(tmp_path, held)
     one.launch()
     one.start()

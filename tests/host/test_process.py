@@ -64,12 +64,6 @@ def told(process):
     return [line.partition(" peer 0: ")[2] for line in process.communicate(timeout=60)[1].splitlines()]
 
 
-@pytest.fixture
-def held():
-    with contextlib.ExitStack() as stack:
-        yield stack
-
-
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
 def test_a_signal_ends_the_peer_and_its_workers_quietly(tmp_path, held, signal_number):
     one = OnePeer(tmp_path, held)

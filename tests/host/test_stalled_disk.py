@@ -29,7 +29,7 @@ from evoring.system import relay
 from tests.host.support import on_uvloop, until, wait_for
 from tests.host.test_disk import a_disk, create, put, rows
 from tests.host.test_evaluator import a_pool, evaluate
-from tests.host.test_process import OnePeer, held  # noqa: F401
+from tests.host.test_process import OnePeer
 
 FILLING = """
 class Count(Count):
@@ -83,7 +83,7 @@ async def test_a_worker_that_cannot_be_killed_is_replaced_and_fails_no_structure
         assert isinstance((await evaluate(pool, "Result(1)"))[0], Evaluated)
 
 
-def test_a_submit_that_the_disk_fails_is_not_called_a_failure(tmp_path, held):  # noqa: F811
+def test_a_submit_that_the_disk_fails_is_not_called_a_failure(tmp_path, held):
     one = OnePeer(tmp_path, held)
     with (tmp_path / "problems.py").open("a") as module:
         module.write(FILLING)
@@ -123,7 +123,7 @@ def test_the_spool_and_the_history_go_on_in_new_files_once_theirs_are_deleted(tm
 
 
 @pytest.mark.parametrize("log", ["is full", "hangs"])
-def test_a_problem_may_print_whatever_becomes_of_the_log(tmp_path, held, log):  # noqa: F811
+def test_a_problem_may_print_whatever_becomes_of_the_log(tmp_path, held, log):
     one = OnePeer(tmp_path, held)
     with (tmp_path / "problems.py").open("a") as module:
         module.write(PRINTING)
@@ -137,7 +137,7 @@ def test_a_problem_may_print_whatever_becomes_of_the_log(tmp_path, held, log):  
     assert process.wait(60) == 0
 
 
-def test_what_a_problem_prints_reaches_the_log_whole(tmp_path, held):  # noqa: F811
+def test_what_a_problem_prints_reaches_the_log_whole(tmp_path, held):
     one = OnePeer(tmp_path, held)
     with (tmp_path / "problems.py").open("a") as module:
         module.write(PRINTING)

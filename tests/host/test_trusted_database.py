@@ -11,7 +11,7 @@ from evoring.host.folder import DataFolder
 from evoring.model.errors import EvoringError
 from evoring.peer.ports import DiskDamaged, DiskError
 from tests.host.test_disk import after_a_kill, create, put, rows, salvage
-from tests.host.test_process import OnePeer, held  # noqa: F401
+from tests.host.test_process import OnePeer
 from tests.ring.harness import events, evoring, refusal, until, write_search
 
 
@@ -94,7 +94,7 @@ def test_a_file_that_has_taken_the_name_is_used_without_the_old_log(database, da
 
 
 @pytest.mark.parametrize("exits_at_once", [True, False])
-def test_a_lone_peer_keeps_its_archive_when_its_database_is_deleted(tmp_path, held, exits_at_once):  # noqa: F811
+def test_a_lone_peer_keeps_its_archive_when_its_database_is_deleted(tmp_path, held, exits_at_once):
     one = OnePeer(tmp_path, held)
     process = one.launch()
     one.start()

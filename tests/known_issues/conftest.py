@@ -1,4 +1,3 @@
-from tests.host.test_process import held  # noqa: F401
 from tests.optimize.conftest import in_own_folder  # noqa: F401
 from tests.optimize.test_whole_answers import caller  # noqa: F401
 from tests.peer.test_evaluator_check import ring  # noqa: F401

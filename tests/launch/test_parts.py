@@ -67,6 +67,16 @@ def test_a_reserved_port_is_open_to_its_peer_and_is_left_once_another_has_it():
         port = reserve("127.0.0.1", 0, held)
         with socket.socket() as intruder, pytest.raises(OSError, match="in use"):
             intruder.bind(("127.0.0.1", port))
-        with socket.create_server(("127.0.0.1", port)):
-            assert reserve("127.0.0.1", port, held) != port
-        assert reserve("127.0.0.1", port, held) == port
+        with socket.socket() as keeper:  # so that no other test is given the port meanwhile
+            keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            keeper.bind(("127.0.0.1", port))
+            with socket.create_server(("127.0.0.1", port)):
+                held.close()
+                assert reserve("127.0.0.1", port, held) != port
+            assert reserve("127.0.0.1", port, held) == port
+
+
+def test_a_resumed_ring_does_not_get_its_last_port_while_another_holds_it_for_a_peer(held):
+    port = reserve("127.0.0.1", 0, held)
+    with ExitStack() as resumed:
+        assert reserve("127.0.0.1", port, resumed) != port

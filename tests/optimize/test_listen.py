@@ -130,7 +130,8 @@ def test_the_caller_may_not_read_other_data_than_joiners_are_sent(tmp_path):
         ("sys.setrecursionlimit(5000)", "sys.getrecursionlimit()", "scores otherwise"),
     ],
 )
-def test_a_function_that_cannot_be_shipped_is_refused_with_the_cause(tmp_path, setup, term, cause):
-    said = call(tmp_path, setup=setup, term=term, evaluations=5, listen="127.0.0.1:13999").stderr.splitlines()[-1]
+def test_a_function_that_cannot_be_shipped_is_refused_with_the_cause(tmp_path, held, setup, term, cause):
+    listen = f"127.0.0.1:{reserve('127.0.0.1', 0, held)}"
+    said = call(tmp_path, setup=setup, term=term, evaluations=5, listen=listen).stderr.splitlines()[-1]
     assert "cannot be sent to other machines" in said and cause in said
     assert not (tmp_path / "project/ring/run.toml").exists()

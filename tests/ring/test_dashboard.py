@@ -42,7 +42,7 @@ class FaultyCommand(PeerCommand):
 class CuttableRing(Ring):
     def __init__(self, folder, search, peers):
         super().__init__(folder, search, peers)
-        self._layout, self._board = on_this_machine(RingSettings(peers=peers)), folder / "conditions.json"
+        self._layout, self._board = on_this_machine(RingSettings(peers=peers), self._held), folder / "conditions.json"
         self.listen = [self._layout.address(peer, 0) for peer in self.ids]
         self.cut_off()
 

@@ -22,6 +22,7 @@ def pip(*arguments):
     subprocess.run([sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check", *arguments], check=True)
 
 
+@pytest.mark.usefixtures("package_index")
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_an_install_runs_the_pitch_search_outside_the_checkout(tmp_path, monkeypatch, source):
     """The source "git" has pip build its wheel from a fresh clone, which lacks whatever was never committed."""

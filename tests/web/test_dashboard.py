@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 
 from evoring.cli import words
 from evoring.client import Client, dashboard_link
+from evoring.launch.addresses import reserve
 from evoring.model import views
 from evoring.model.candidate import Origin
 from evoring.model.errors import Unsure
@@ -427,7 +428,7 @@ def test_a_peer_is_found_by_any_of_its_addresses(page, small):
         assert page.locator("#peers tbody td:first-child").all_text_contents() == ["9"]
 
 
-def test_the_key_is_not_sent_to_whatever_takes_the_port(page):
+def test_the_key_is_not_sent_to_whatever_takes_the_port(page, held):
     heard = []
 
     class Stranger(BaseHTTPRequestHandler):
@@ -435,7 +436,7 @@ def test_the_key_is_not_sent_to_whatever_takes_the_port(page):
             heard.append(f"{self.path} {self.headers}")
             self.send_error(404)
 
-    with serving(FakeApi(peers=3), make_run(3)) as served:
+    with serving(FakeApi(peers=3), make_run(3), reserve("127.0.0.1", 0, held)) as served:
         visit(page, served)
     with ThreadingHTTPServer(("127.0.0.1", served.port), Stranger) as stranger:
         threading.Thread(target=stranger.serve_forever, daemon=True).start()

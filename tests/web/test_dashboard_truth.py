@@ -5,7 +5,6 @@ from playwright.sync_api import expect
 from evoring.launch.addresses import reserve
 from evoring.model import views
 from evoring.model.errors import Unsure
-from tests.host.test_process import held  # noqa: F401
 from tests.web.browser import heights, needs_chromium
 from tests.web.fakes import FakeApi, make_run, serving
 from tests.web.test_dashboard import browser, obstacle, page, refresh, small, visit  # noqa: F401

@@ -6,6 +6,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -90,8 +91,9 @@ def drill(
     """
     chosen, parent = variant.of(load(scenario)), dir or Path(tempfile.gettempdir())
     if (hosts, index, start_at, key_file) == (None,) * 4:
-        plan = Plan(scenario=chosen, layout=on_this_machine(chosen.ring), cost=cost, pin=pin, bare_s=bare_s)
-        sys.exit(_run_here(plan, parent, logs, _print_json if json else _print_tables))
+        with ExitStack() as held:
+            plan = Plan(scenario=chosen, layout=on_this_machine(chosen.ring, held), cost=cost, pin=pin, bare_s=bare_s)
+            sys.exit(_run_here(plan, parent, logs, _print_json if json else _print_tables))
     if hosts is None or index is None or start_at is None or key_file is None or logs is None:
         raise InvalidInput("a drill across machines needs all of --hosts, --index, --start-at, --key-file and --logs")
     if not start_at < time.time() + 86_400:
@@ -144,8 +146,10 @@ def bench(*, peers: int | None = None, duration_s: float = 60.0, cost: Cost = "b
     if cost == "burnt" and peers > cores:
         warn(f"{peers} peers share {cores} cores, so goodput cannot pass {cores / peers:.0%}; try --cost slept")
     pin = cost == "burnt" and peers <= cores
-    plan = Plan(scenario=replace(scenario, settle_s=10.0), layout=on_this_machine(scenario.ring), cost=cost, pin=pin)
-    sys.exit(_run_here(plan, Path(tempfile.gettempdir()), None, _print_summary))
+    with ExitStack() as held:
+        layout = on_this_machine(scenario.ring, held)
+        plan = Plan(scenario=replace(scenario, settle_s=10.0), layout=layout, cost=cost, pin=pin)
+        sys.exit(_run_here(plan, Path(tempfile.gettempdir()), None, _print_summary))
 
 
 Printer = Callable[[checker.Report, checker.Measures], None]

@@ -5,6 +5,7 @@ import socket
 from contextlib import ExitStack, suppress
 
 from evoring.model.errors import InvalidInput
+from evoring.system import exclusive
 
 TRIES = 50
 
@@ -44,7 +45,8 @@ def reserve(host: str, wanted: int, held: ExitStack) -> int:
     """Return a port that is free for both TCP and UDP, `wanted` if possible, and hold it until `held` closes.
 
     The hold is a TCP socket that is bound with SO_REUSEADDR and does not listen. Linux lets the peer listen on the
-    same port, but gives it neither to another search for a free port nor to an outgoing connection.
+    same port, but gives it neither to another search for a free port nor to an outgoing connection. It would let a
+    second launcher hold a port that it asks for by number, so the hold includes an exclusive name.
     Raises OSError, which may pass: an address is away while its link is down.
     """
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -54,6 +56,8 @@ def reserve(host: str, wanted: int, held: ExitStack) -> int:
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             stream.bind((host, port))
             datagrams.bind(stream.getsockname())
-            held.push(attempt.pop_all())
-            return int(stream.getsockname()[1])
+            ip, bound = stream.getsockname()[:2]
+            if exclusive.take(f"port-{address(ip, bound)}", attempt):
+                held.push(attempt.pop_all())
+                return int(bound)
     raise OSError(f"no port can be opened at {host}; is it an address of this machine?")

@@ -116,10 +116,10 @@ def test_the_search_of_make_run_is_judged_on_the_real_problem(tmp_path):
     assert status == 0 and outcomes["P8"] == outcomes["answers"] == "kept", out
 
 
-def test_a_machine_whose_drill_dies_rejoins_the_schedule(tmp_path):
+def test_a_machine_whose_drill_dies_rejoins_the_schedule(tmp_path, held):
     (tmp_path / "s.toml").write_text(TWO_MACHINES)
     (tmp_path / "key").write_bytes(SystemRandom().randbytes(32))
-    free = on_this_machine(RingSettings(peers=4))
+    free = on_this_machine(RingSettings(peers=4), held)
     shared = ("--hosts", f"{free.host(0)},{free.host(1)}", "--base-port", free.base_port, "--start-at", time.time() + 2)
     folders = ("--key-file", tmp_path / "key", "--dir", tmp_path / "data", "--logs", tmp_path / "logs")
     commands = [("drill", tmp_path / "s.toml", *shared, *folders, "--index", index) for index in range(2)]
@@ -170,3 +170,7 @@ def test_what_cannot_work_is_refused_at_once(tmp_path, monkeypatch, words, messa
     status, _, errors = finish(evoring("drill", *words))
     assert status == 2
     assert message in errors
+
+
+def test_drills_that_run_side_by_side_never_share_a_subnet(held):
+    assert len({on_this_machine(RingSettings(peers=1), held).subnet for _ in range(80)}) == 80

@@ -1,11 +1,13 @@
 """Which machine runs which peer, and at which addresses. Every machine works out the same layout by itself."""
 
 import socket
+from contextlib import ExitStack
 from dataclasses import dataclass
 from random import SystemRandom
 
 from evoring.model.errors import InvalidInput
 from evoring.proving.scenario import RingSettings
+from evoring.system import exclusive
 
 # Each peer has a few seats, so that it can move to a new address or be started twice. A port belongs to one peer
 # in the whole ring, so the port alone tells whom an address stands for.
@@ -67,12 +69,20 @@ class Layout:
         return self.base_port + peer * _PORTS_PER_PEER + slot
 
 
-def on_this_machine(ring: RingSettings) -> Layout:
-    """A layout on loopback addresses of its own, so that drills can run side by side."""
-    rng = SystemRandom()
+def own_subnet(held: ExitStack) -> int:
+    """An N for which no other caller gets 127.N.0.0/16 until `held` closes."""
+    for subnet in SystemRandom().sample(range(1, 255), 254):  # a killed drill may have left peers in the last one
+        if exclusive.take(f"subnet-127.{subnet}", held):
+            return subnet
+    raise InvalidInput("other drills on this machine have all the loopback addresses")
+
+
+def on_this_machine(ring: RingSettings, held: ExitStack) -> Layout:
+    """A layout on loopback addresses that are its own until `held` closes, so that drills can run side by side."""
+    rng, subnet = SystemRandom(), own_subnet(held)
     lowest, highest = _LOCAL_PORTS[0], _LOCAL_PORTS[1] - _PORTS_PER_PEER * ring.places
     for _ in range(_TRIES):
-        layout = Layout(ring, rng.randint(min(lowest, highest), highest), subnet=rng.randint(1, 254))
+        layout = Layout(ring, rng.randint(min(lowest, highest), highest), subnet=subnet)
         firsts = (address(peer, 0) for peer in layout.own_peers for address in (layout.address, layout.http_address))
         if all(map(_is_free, firsts)):
             return layout
