@@ -401,6 +401,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A noisy `minimize` is refused if its script removes a file that it has read](noisy-function-whose-script-removes-a-file-is-refused.md)
 - [On a busy machine, `minimize` was still importing while its ring ran](caller-imports-while-its-ring-runs.md)
 - [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
+- [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
 
 ## Wasted time and room
 

@@ -38,7 +38,8 @@ class Holdings:
     def _look_at(self, id: bytes) -> None:
         own, known = self._archive.label(id), self._index.get(id)
         if known:
-            digit = "1" if own and known.score <= own.score and known.traits == own.traits else "0"
+            is_repeat = known.is_a_repeat_beside(own) and self._archive.label(known.as_repeat().id)
+            digit = "1" if is_repeat or (own and known.score <= own.score and known.traits == own.traits) else "0"
             self._index.is_held[bisect.bisect_left(self._index.labels, known)] = ord(digit)
         if own and self._index.is_news(own):
             self._unindexed[id] = own
