@@ -22,6 +22,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         cost=cost,
         weights_bytes=shape.weights_bytes,
         bundle_bytes=shape.bundle_bytes,
+        bundle_crossing_s=shape.bundle_bytes / (1e6 * scenario.machines.bandwidth_mb_s),
         copies=scenario.search.archive.copies,
         archive_size=scenario.search.archive.size,
         archive_disk_mb=scenario.search.archive.disk_mb,

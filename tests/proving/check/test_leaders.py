@@ -177,3 +177,13 @@ def test_a_leader_may_be_archived_after_the_finish_if_all_its_holders_were_cut_o
     story.event(51, 5, "archived", id=BEST[0], fitness=BEST[1], holders=[4, 5, 6])
     story.add(h.Mark(80, "audit"))
     assert top(story, 81, [BEST], archived=(BEST[0],)) == outcome
+
+
+@pytest.mark.parametrize(
+    ("crossing_s", "time", "outcome"),
+    [(0.1, 34, "kept"), (0.1, 36, "breached"), (1, 42, "kept"), (1, 44, "breached")],
+)
+def test_bundles_excuse_few_exact_ranks_only_until_their_finders_link_can_have_carried_them(crossing_s, time, outcome):
+    """Three results at 20 s have six copies each."""
+    story = found(BEST, SECOND, THIRD, bundle_bytes=1000, bundle_crossing_s=crossing_s)
+    assert top(story, time, [BEST], exact_to=1) == outcome

@@ -144,12 +144,26 @@ def _merged(ordered: list[Evaluation], new: list[Evaluation], key: Callable[[Eva
     return merged + ordered[taken:]
 
 
+def _bundles_due(facts: Facts) -> Iterator[tuple[Evaluation, float]]:
+    """When each result must be listed. Islands go first, so a leader may wait until its finder's link has caught up."""
+    result_s = 2 * facts.setup.copies * facts.setup.bundle_crossing_s  # to the holders of its island and of its entry
+    for process in facts.machines.processes if facts.setup.bundle_bytes else ():
+        backlogs: list[tuple[float, list[Evaluation]]] = []  # each with its end
+        for each in process.evaluations:
+            until, results = backlogs.pop() if backlogs and each.end < backlogs[-1][0] else (each.end, [])
+            results.append(each)
+            backlogs.append((until + result_s, results))
+        for until, results in backlogs:
+            yield from ((each, max(each.end + BUNDLE_S, until + BEHIND_S)) for each in results)
+
+
 class Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
         self._sure_copies = SureCopies(facts)
         self._members = lru_cache(1)(lambda time: set(facts.members(time)))
         self._first_loss = first_loss(facts)
+        self._bundles_due = list(_bundles_due(facts))
         troubles = [*(each.end for each in facts.machines.processes), *(each.begin for each in facts.conditions.all)]
         self._first_trouble = min(troubles, default=inf)
         self._assembled = max((time for time in facts.changes if time < self._first_trouble), default=-inf) + 0.001
@@ -260,10 +274,13 @@ class Truth:
             before = self._that_fit(call, results, [time for time in sizes if time < shrunk[0]])
             owed = max(owed, before[: max(had, default=0)], key=len)
         lost = self.best_lost(call) if len(owed) > call.exact_to else -inf
-        if facts.setup.bundle_bytes:  # no list is exact below a result whose bundle is still being copied
-            latest = (each for each in facts.history.all(Evaluation) if call.begin - BUNDLE_S < each.end < call.end)
-            lost = max([lost, *(facts.score(each) for each in latest if self._was_on_its_way(each, call))])
+        lost = max([lost, *map(facts.score, self.being_copied(call))])
         return min(sum(score > max(lost, self._old_floor) for score in owed), self.size)
+
+    def being_copied(self, call: Call) -> Iterator[Evaluation]:
+        """The results whose bundles lacked their copies, and had not yet had the time for them."""
+        latest = (each for each, due in self._bundles_due if each.end < call.end and call.begin < due)
+        return (each for each in latest if self._was_on_its_way(each, call))
 
     def _was_on_its_way(self, result: Evaluation, call: Call) -> bool:
         """At some moment that the list may show, it had waited for its copies for longer than a small one does."""
