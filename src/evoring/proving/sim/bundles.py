@@ -16,7 +16,6 @@ from evoring.peer.ports import DiskError
 from evoring.peer.saved.store import read_everything
 from evoring.peer.storage import archive, blobs, meta
 from evoring.proving.faults import SlowDisk, StalledDisk, disk_error
-from evoring.proving.history import Unmatched
 from evoring.proving.sim.disk import Health, Medium
 from evoring.proving.sim.files import File
 from evoring.proving.sim.network import Socket
@@ -146,9 +145,9 @@ def holders_of(stage: Stage, name: bytes) -> tuple[int, ...]:
     return tuple(socket.peer for socket, file in whole if file.synced_at < stage.now() - SOUGHT_S)
 
 
-def unmatched(stage: Stage, medium: Medium, peer: int, in_memory: Sequence[Record] | None = None) -> list[Unmatched]:
-    """Compares a folder's files with its database, as far as that can be read. It looks for leaks if it is told
-    what else may be kept."""
+def unmatched(stage: Stage, medium: Medium, in_memory: Sequence[Record] | None = None) -> tuple[int, set[bytes]]:
+    """Compares a folder's files with its database, as far as that can be read. Gives how many are missing, and, if it
+    is told what else may be kept, those that nothing names."""
     connection, files = medium.connection, medium.files
     with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
         manifests, refs = read_everything(connection)
@@ -161,6 +160,5 @@ def unmatched(stage: Stage, medium: Medium, peer: int, in_memory: Sequence[Recor
         records = [blobs.get(connection, owner, ref) for owner in refs if with_leaks for ref in refs[owner]]
         records += in_memory or ()
         names.update(bundle.name for record in records if record and (bundle := record.bundle))
-        if (leaked := len(files.keys() - names) * with_leaks) or missing:
-            return [Unmatched(stage.now(), peer, missing, leaked)]
-    return []
+        return missing, files.keys() - names if with_leaks else set()
+    return 0, set()

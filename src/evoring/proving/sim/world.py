@@ -22,7 +22,7 @@ from evoring.proving.check.facts import QUIET_S
 from evoring.proving.check.fork import unfinished_imports
 from evoring.proving.clients import AUDIT_WEIGHTS
 from evoring.proving.faults import Stop
-from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Usage
+from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Unmatched, Usage
 from evoring.proving.holdings import read_copies, read_holdings
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
@@ -213,19 +213,39 @@ class _World:
             for medium in self._machines[peer].disks():
                 stage.history.add(read_holdings(medium.connection, stage.now(), peer, medium.files.is_whole))
         if scenario.workload.bundle_bytes:
-            await asyncio.sleep(COLLECTED_WITHIN_S)
-            self._compare_files(with_leaks=True)
+            await self._look_for_leaks()
 
     async def _watch_the_files(self) -> None:
         while True:
             await asyncio.sleep(FILES_EVERY_S)
             self._compare_files()
 
-    def _compare_files(self, with_leaks: bool = False) -> None:
+    async def _look_for_leaks(self) -> None:
+        """A state may be moving to another holder at any time, and its bundles are named only once all have come.
+
+        So a file is leaked if two looks in a row find it unnamed.
+        """
+        unnamed = self._compare_files(with_leaks=True)
+        for _ in range(2):
+            await asyncio.sleep(COLLECTED_WITHIN_S)
+            before, unnamed = unnamed, self._compare_files(with_leaks=True)
+            for peer, names in enumerate(unnamed):
+                if leaked := names & before[peer]:
+                    self._stage.history.add(Unmatched(self._stage.now(), peer, 0, len(leaked)))
+            if not any(unnamed):
+                return
+
+    def _compare_files(self, with_leaks: bool = False) -> list[set[bytes]]:
+        """Records what is missing, and gives each machine's unnamed files."""
+        found = []
         for machine in self._machines:
             peer = machine.processes[0].peer if with_leaks and machine.processes else None
             refused = peer.node.earlier.refused if peer and peer.node.evolving else None  # submits, for another try
-            self._stage.history.extend(unmatched(self._stage, machine.medium, machine.id, refused))
+            missing, unnamed = unmatched(self._stage, machine.medium, refused)
+            if missing:
+                self._stage.history.add(Unmatched(self._stage.now(), machine.id, missing, 0))
+            found.append(unnamed)
+        return found
 
     async def _await_late_results(self) -> None:
         """A peer that had not heard of the finish may have begun an evaluation, whose result would change the audit."""
