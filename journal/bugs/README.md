@@ -123,6 +123,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [With large weights and a peer down, no backup was whole](backup-demands-migrants-weights.md)
 - [A download that went on at another peer got 404 for an acknowledged entry](download-denies-a-result-evaluated-twice.md)
 - [`start_from` kept scores without their files](start-from-drops-files.md)
+- [After `start_from`, an export had empty weights at exact ranks](start-from-exports-empty-weights.md)
 - [The check's evaluations were in the fitness function's log, but not in `history` or `top`](checks-are-missing-from-history-and-top.md)
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
 - [A noisy run without hashes checked no machine](noisy-run-without-hashes-checks-nothing.md)
@@ -156,6 +157,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A fork called ranks exact that its old run had dropped](fork-forgets-the-old-floor.md)
 - [A fork took its own `steps` for those of the old run](fork-forgets-the-old-steps.md)
 - [Forks and resumed searches compared only the first objective](samples-compare-only-the-first-objective.md)
+- [Rechecks compared only the first objective, and nothing compared a noisy later one](rechecks-compare-only-the-first-objective.md)
+- [`init` advised declaring `site-packages` as an input](init-advises-declaring-site-packages.md)
 - [Submits, the stall rule and `start_from` overlooked violations](violations-are-overlooked.md)
 - [A result with a violation stood for an archived entry](violating-twin-stands-for-an-entry.md)
 - [A fork judged the old run by a former member's folder](fork-trusts-a-former-members-folder.md)
@@ -402,6 +405,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [On a busy machine, `minimize` was still importing while its ring ran](caller-imports-while-its-ring-runs.md)
 - [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
 - [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
+- [One leader's unreadable weights cost the whole export](unreadable-weights-cost-the-whole-export.md)
 
 ## Wasted time and room
 
@@ -421,6 +425,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`start_from` dropped every score if an option that is a function moved](start-from-drops-scores-when-an-option-is-put-first.md)
 - [A submitted structure was evaluated again when it came up as a child](submitted-structure-is-evaluated-again-as-a-child.md)
 - [A machine that had left a fork imported its old folder again at each return](returning-machine-imports-again.md)
+- [A parent's unpacked files could stay on the disk for ever](unpacked-folders-leak.md)
 
 ## Tests
 

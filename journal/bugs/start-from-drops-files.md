@@ -10,4 +10,4 @@
 
 **Test.** `tests/optimize/test_whole_answers.py`.
 
-**Cost.** The new folder holds a copy of the earlier leaders. A result whose files the earlier archive had no room for, or whose folder is deleted before it is read, is still kept without them, unless it is the best. That is open: `tests/known_issues/test_start_from.py`.
+**Cost.** The new folder holds a copy of the earlier leaders. Results whose files the earlier archive had no room for needed [another fix](start-from-exports-empty-weights.md).

@@ -116,6 +116,17 @@ async def test_only_drafts_of_earlier_processes_are_listed_and_a_torn_one_is_ref
         assert not await port.adopt(fresh) and port.lost == []
 
 
+@pytest.mark.parametrize("has_lock", [False, True])
+def test_a_survey_removes_an_old_unpacked_folder_whose_lock_a_power_cut_left_empty_or_missing(tmp_path, has_lock):
+    for name in ("old", "new"):
+        (tmp_path / f"{name}.unpacked" / "files").mkdir(parents=True)
+        if has_lock:
+            (tmp_path / f"{name}.unpacked" / "lock").touch()
+    os.utime(tmp_path / "old.unpacked", (0, 0))
+    shelf.Shelf(tmp_path).survey()
+    assert os.listdir(tmp_path) == ["new.unpacked"]
+
+
 def test_a_survey_spares_the_file_of_a_live_writer(tmp_path):
     def chunks():
         yield bytes(CHUNK_BYTES)

@@ -120,6 +120,26 @@ def test_a_change_to_a_later_objective_is_seen_but_its_noise_is_not_taken_for_on
     assert timed.evaluations == 6
 
 
+@pytest.mark.parametrize("noisy", [False, True])
+def test_a_later_objective_that_varies_may_change_as_a_busier_machine_would_change_a_time_but_no_more(noisy):
+    def around(mean):
+        return lambda x: (x, mean * SystemRandom().uniform(0.9, 1.1))
+
+    options = {"objectives": ["a", "b"], "workers": 1, "version": "1", "dir": "a", "noisy": noisy}
+    evoring.minimize(around(1), Float(0, 1), evaluations=4, **options)
+    for mean in (1000, -1):
+        with pytest.raises(InvalidInput, match="other objectives"):
+            evoring.minimize(around(mean), Float(0, 1), evaluations=5, **options)
+    assert evoring.minimize(around(10), Float(0, 1), evaluations=5, **options).evaluations == 5
+
+
+def test_a_change_to_a_noisy_later_objective_is_seen():
+    options = {"objectives": ["a", "b"], "workers": 1, "version": "1", "dir": "a", "noisy": True}
+    evoring.minimize(lambda x: (x, SystemRandom().gauss(0)), Float(0, 1), evaluations=4, **options)
+    with pytest.raises(InvalidInput, match="other objectives"):
+        evoring.minimize(lambda x: (x, SystemRandom().gauss(1000)), Float(0, 1), evaluations=5, **options)
+
+
 def test_a_noisy_search_sees_a_change_to_an_objective_without_noise():
     options = {"objectives": ["a", "b", "c"], "workers": 1, "version": "1", "dir": "a", "noisy": True}
     for evaluations in (4, 5):

@@ -18,6 +18,7 @@ from evoring import Float, Int, Result
 from evoring.host.folder import EVENTS
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
+from evoring.model.export import read_manifest
 from evoring.model.search import Reference, Search
 from evoring.optimize import sameness
 from evoring.optimize.reports import Request
@@ -49,6 +50,20 @@ def test_kept_results_keep_their_files_after_the_earlier_folder_is_gone():
     shutil.rmtree(first.dir)
     harness.evoring("export", "--dir", second.dir, "--out", "out", "--top", 3, "--no-verify", cwd=Path.cwd())
     assert [each.read_text() for each in sorted(Path("out").glob("*/files/model"))] == ["0", "1", "2"]
+
+
+def test_an_export_of_a_narrower_search_has_no_rank_without_its_weights():
+    def train(x):
+        return Result(x, bytes(300_000))
+
+    first = search(train, evoring.Float(0, 1), evaluations=1500, points=[0.9 + at / 10_000 for at in range(1, 61)])
+    second = search(train, evoring.Float(0.9, 1), evaluations=1, start_from=first.dir)
+    lacking = [rank for rank, each in enumerate(second.top[:60], 1) if "evoring.weights_not_kept" in each.metrics]
+    said = harness.evoring("export", "--dir", second.dir, "--out", "out", "--top", 60, "--no-verify", cwd=Path.cwd())
+    sizes = {int(each.parent.name): each.stat().st_size for each in Path("out").glob("*/weights.bin")}
+    assert sizes == {rank: 300_000 for rank in range(1, 61) if rank not in lacking}
+    assert lacking[0] > 5 and f"rank {lacking[0]} is left out" in said.stderr
+    assert read_manifest(Path("out")).exact_to == lacking[0] - 1
 
 
 def test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights():

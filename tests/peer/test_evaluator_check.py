@@ -250,6 +250,24 @@ def test_a_record_by_a_wide_margin_waits_for_no_check(ring):
     assert next(event.time for event in contributed(run) if event.fields["id"] == step.id) < step.begin + 0.8 + 0.7
 
 
+def test_a_machine_on_which_another_figure_changes_with_no_sign_is_found(ring):
+    class Changes(Flat):
+        def evaluate(self, structure, parents):
+            return Result(0.5, violation=float(ring.calls[-1:] > [(0, 10)]))
+
+    run, stopped = ring(lambda *_: 0, peers=1, cost_s=0.02, duration_s=60, problem=Changes())
+    assert stopped == {0} and "which was 0" in events(run, "fitness_differs")[0].fields["message"]
+
+
+def test_a_figure_that_did_not_repeat_at_first_stops_nobody_later(ring, old_run):
+    class WarmsUp(Flat):
+        def evaluate(self, structure, parents):
+            return Result(0.5, violation=(len(ring.calls) > 0) + (len(ring.calls) > 100))
+
+    run, stopped = ring(lambda *_: 0, peers=1, cost_s=0.02, duration_s=60, problem=WarmsUp())
+    assert not stopped and checks(ring, run, 0, 10)
+
+
 def test_a_machine_whose_scores_turn_poor_is_found_for_a_thousandth_of_its_time(ring):
     run, stopped = ring(lambda peer, time, _: -0.01 * (peer == 1 and time > 10), peers=2, cost_s=0.02, duration_s=90)
     assert stopped == {1} and 1 < checks(ring, run, 0) <= 1 + evaluations(run, 0) / 1000

@@ -99,10 +99,12 @@ def _chosen(export: Path, rank: int | None) -> tuple[Manifest, "Model"]:
         return manifest, Average.decode(read_weights(export / AVERAGE, manifest.average.weights_sha256))
     if rank is None and part == AVERAGE:
         raise InvalidInput(f"{export} holds no average")
-    rank = 1 if rank is None else rank
-    if not 1 <= rank <= len(manifest.candidates):
-        raise InvalidInput(f"{export} holds the ranks 1 to {len(manifest.candidates)}, not {rank}")
-    return manifest, Network.decode(read_candidate(export, manifest.candidates[rank - 1]).weights)
+    rank, entries = 1 if rank is None else rank, {each.rank: each for each in manifest.candidates}
+    if not 1 <= rank <= (last := max(entries, default=0)):
+        raise InvalidInput(f"{export} holds the ranks 1 to {last}, not {rank}")
+    if rank not in entries:
+        raise InvalidInput(f"{export} lacks rank {rank}, whose weights could not be read")
+    return manifest, Network.decode(read_candidate(export, entries[rank]).weights)
 
 
 def _refuse_mix_ups(export: Path, log: Path) -> None:

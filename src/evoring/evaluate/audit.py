@@ -79,7 +79,8 @@ def paused() -> Iterator[None]:
 
 
 def is_installed(path: str) -> bool:
-    return path.startswith(_INSTALLED) or "/site-packages/" in path
+    """Also true of the folder of packages itself."""
+    return f"{path}/".startswith(_INSTALLED) or "/site-packages/" in f"{path}/"
 
 
 def _hook(event: str, arguments: tuple[Any, ...]) -> None:
@@ -142,7 +143,7 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
             mentioned = list(dict.fromkeys(_WORDS.findall(_REMARKS.sub("", script))))[:MOST_WORDS]
             named = (os.path.join(os.fsdecode(folder), word) for word in mentioned)
             paths += [each for each in named if os.path.isfile(each) and each not in paths]
-    elif not sys._getframe(2).f_code.co_filename.startswith("<frozen importlib"):
+    elif not sitecustomize.looks_for_packages(sys._getframe(2)):
         yield _PLAIN[event], arguments[0] or "."
 
 

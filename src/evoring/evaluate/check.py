@@ -9,6 +9,7 @@ It tests workers, and needs no other peer's opinion:
 - Where an evaluation cannot be the test, as it is noisy or slow, the hash is. Peers note the digests of files that
   `init` did not see, and a machine on which one of those differs has another hash.
 - Now and then, and after a record by a wide margin, a worker reproduces the reference between two jobs.
+- The reference's other `figures` must come out again too, unless they have been seen to vary.
 - The best never falls (P4), so a *wild* record, as when a loss drops to 0, is handed over only after that and a repeat.
   It is spooled at once, and the peer is told, as no list is exact without it.
   If the process ends meanwhile, the next takes it up once it has reproduced the reference.
@@ -23,7 +24,7 @@ import contextlib
 import enum
 import itertools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import NoReturn, Protocol
 
 import msgspec
@@ -31,6 +32,7 @@ import msgspec
 from evoring.evaluate import clashes
 from evoring.evaluate.contents import Digests
 from evoring.evaluate.drafts import LACKS_WEIGHTS, CheckedBundles
+from evoring.evaluate.figures import steady_change, unrepeated
 from evoring.evaluate.fingerprints import Fingerprints, changed, is_torn, last_states
 from evoring.evaluate.hashing import (
     BROKEN_ADVICE,
@@ -46,7 +48,7 @@ from evoring.evaluate.hashing import (
 )
 from evoring.evaluate.inputs import LATE_FILES
 from evoring.evaluate.margins import Margins
-from evoring.evaluate.problem import ANY_SCORE, is_close, steady_change
+from evoring.evaluate.problem import ANY_SCORE, is_close
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.evaluate.samples import Exchange, Sample, Samples
 from evoring.model.candidate import Result
@@ -108,12 +110,14 @@ class Subject(Protocol):
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed: ...
 
 
-async def other_traits(worker: Subject, sample: Sample, again: Record, tolerance: float) -> str | None:
+async def other_traits(
+    worker: Subject, sample: Sample, again: Record, tolerance: float, varying: Container[str] = ()
+) -> str | None:
     """For a repeat whose fitness has passed: what else differs, and does so alike in further repeats."""
     old, repeats = sample[0], [again]
     if not is_close(old.fitness, again.fitness, tolerance):  # rounding has moved it, and so may have moved the rest
         return None
-    while (change := steady_change(old.traits, repeats, tolerance)) and len(repeats) < TRIES:
+    while (change := steady_change(old.traits, repeats, tolerance, varying)) and len(repeats) < TRIES:
         if isinstance(further := await worker.repeat(sample, ANY_SCORE), Failed):
             return None
         repeats.append(further.record)
@@ -168,6 +172,8 @@ class Check:
         self._noted: set[bytes] = set()  # the inputs, as fingerprints name them, that this process has tried to note
         self._unsettled: Digests = {}  # told before they are noted, or two first readers would each keep their own
         self._hashed = Hashed("")  # the last
+        self._varying: set[str] = set()  # figures that have failed to repeat, and may yet agree by chance
+        self._is_untried = False  # the typical samples are this process's first results, and none has been repeated
         self._confirmed = 0
         self._unchecked_s = 0.0
         self._saved_at, self._is_saved = -math.inf, True
@@ -243,7 +249,7 @@ class Check:
             if confirmed != self._confirmed:  # one record that passes releases all that have waited for it
                 return record
             found = await self._repeats(worker, (record, *parents), self._scale, insist=False)
-            await self._reproduce(worker, self._typical(), suspects_results=True)
+            await self._reproduce(worker, self._typical(), suspects_results=True, with_traits=True)
             self._stand(Standing.PASSED)
             self._confirmed += 1
         return found[-1].record if found and not found[-1].agrees else record
@@ -286,6 +292,7 @@ class Check:
         if not self._is_saved and (not had_enough or self._now() - self._saved_at > SAVE_EVERY_S):
             self.save()
         self._unchecked_s += sum(results.seconds)
+        self._is_untried |= self._reference is None and is_first
         if self._reference is None and is_first and results.seconds[0] < SLOW_REFERENCE_S:
             return True  # nobody has seen yet whether this fitness function repeats itself
         cost_s = self._run.seconds if self._reference else results.seconds[-1]
@@ -297,7 +304,7 @@ class Check:
 
     async def recheck(self, worker: Subject) -> None:
         async with self._turn:
-            await self._reproduce(worker, self._typical(), insist=False, suspects_results=True)
+            await self._reproduce(worker, self._typical(), insist=False, suspects_results=True, with_traits=True)
             if self._may_hide_noise():
                 self._noise_sought_at = abs(self._own.best[0][0].fitness)
                 await self._reproduce(worker, self._own.best, insist=False, suspects_results=True)
@@ -511,7 +518,7 @@ class Check:
                 return ()
             if found and found[-1].agrees:
                 again = found[-1].record
-                if with_traits and (change := await other_traits(worker, sample, again, self._problem.tolerance)):
+                if with_traits and (change := await self._other_traits(worker, sample, again)):
                     misses.append((sample[0], change))
                     continue
                 self._deviation = abs(again.fitness - sample[0].fitness)
@@ -523,6 +530,14 @@ class Check:
                 self._keep(msgspec.structs.replace(self._samples, best=[]))
             await self._refuse(_finding(*misses[0]))
         return ()
+
+    async def _other_traits(self, worker: Subject, sample: Sample, again: Record) -> str | None:
+        """The first repeat of a run only shows which figures vary: a first evaluation is often the slowest."""
+        tolerance, was_untried, self._is_untried = self._problem.tolerance, self._is_untried, False
+        if not was_untried and (change := await other_traits(worker, sample, again, tolerance, self._varying)):
+            return change
+        self._varying |= unrepeated(sample[0].traits, [again], tolerance)
+        return None
 
     async def _repeats(self, worker: Subject, sample: Sample, scale: float, insist: bool) -> list[Repeat] | None:
         """Until the last agrees with the sample or with an earlier one. Empty if it could not be evaluated.

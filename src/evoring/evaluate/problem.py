@@ -259,28 +259,6 @@ def are_alike(one: Traits | None, other: Traits | None, tolerance: float) -> boo
     return one.niche == other.niche and all(is_close(*pair, tolerance) for pair in pairs)
 
 
-def steady_change(old: Traits | None, repeats: Sequence[Record], tolerance: float) -> str | None:
-    """In words, a later objective, niche or violation on which the repeats agree with each other and not with `old`.
-
-    Only the fitness has to repeat, so a figure that varies, as a measured time does, shows nothing.
-    """
-    found = [_figures(each.traits) for each in repeats]
-    for name, before in _figures(old).items():
-        now = [each[name] for each in found if name in each]
-        if now and all(is_close(each, now[0], tolerance) and not is_close(each, before, tolerance) for each in now):
-            return f"gives {now[0]!r} for {name}, which was {before!r}"
-    return None
-
-
-def _figures(traits: Traits | None) -> dict[str, float]:
-    traits = traits or Traits()
-    return {
-        **{f"objective {at}": each for at, each in enumerate(traits.objectives[1:], 2)},
-        **{f"niche.{at}": each for at, each in enumerate(traits.niche)},
-        "the violation": traits.violation,
-    }
-
-
 def describe(error: BaseException) -> tuple[str, str]:
     """One line, and a traceback of the user's frames if there are any. Both are bounded."""
     described = traceback.TracebackException.from_exception(error)

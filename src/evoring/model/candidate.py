@@ -20,6 +20,9 @@ Metrics: TypeAlias = dict[str, int | float | str | None]
 """None is a figure that is missing. An integer is one that a float would round."""
 
 ID_BYTES = 16
+WEIGHTS_NOT_KEPT = (
+    "evoring.weights_not_kept"  # the metric of an earlier search's result of which only the score is left
+)
 _PLAIN = frozenset((int, str, bool, type(None)))
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
 

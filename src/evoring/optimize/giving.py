@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.launch.folder import RingFolder
-from evoring.model.candidate import structure_id
+from evoring.model.candidate import WEIGHTS_NOT_KEPT, structure_id
 from evoring.model.search import Run
 from evoring.optimize import outcome, sameness
 from evoring.optimize.reports import Earlier, Request, aims_of
@@ -48,22 +48,24 @@ def _new_points(batches: Batches, request: Request) -> list[Given]:
     return list({id: Given(point) for point in request.points if (id := structure_id(point)) not in had}.values())
 
 
-def _kept(earlier: Earlier, count: int) -> list[Given]:
-    """If the best has lost its weights, as one far down an earlier ranking has, it is evaluated again."""
+def _kept(earlier: Earlier, count: int, sign: float) -> list[Given]:
+    """Results far down the earlier ranking have lost their weights. Those that now lead are evaluated again."""
     folder, size = RingFolder(Path(earlier.dir)), 0
     kept = [Given(*each, traits=traits) for each, traits in zip(earlier.results[:count], earlier.traits, strict=False)]
     if (traits := earlier.traits[0]) and traits.violation:  # none is feasible, so no archive has their weights
         return kept
-    if copies_of(best := outcome.stored(folder).best) or best.weights:
-        wanted = ((id, fitness) for id, (_, fitness, _) in zip(earlier.ids, earlier.results[:count], strict=False))
-        for at, found in enumerate(gathered.candidates_in(folder, wanted)):
-            if found and (copies := copies_of(found)):
-                kept[at] = replace(kept[at], bundle=copies.bundle)
-                continue
-            weights = found.weights if found else b""
-            kept[at] = replace(kept[at], weights=weights) if weights or at else Given(kept[at].structure)
-            if (size := size + len(weights)) > WEIGHTS_BYTES:
-                break
+    if not (copies_of(best := outcome.stored(folder).best) or best.weights or WEIGHTS_NOT_KEPT in best.metrics):
+        return kept
+    leading = given.worth_evaluating(kept, sign)
+    places = list(dict.fromkeys([*leading, *range(len(kept))]))
+    wanted = ((earlier.ids[at], earlier.results[at][1]) for at in places)
+    for at, found in zip(places, gathered.candidates_in(folder, wanted), strict=True):
+        if found and (copies := copies_of(found)):
+            kept[at] = replace(kept[at], bundle=copies.bundle)
+        elif found and (found.weights or found.origin) and size <= WEIGHTS_BYTES:  # a kept result has no origin
+            kept[at], size = replace(kept[at], weights=found.weights), size + len(found.weights)
+        else:
+            kept[at] = Given(kept[at].structure) if at in leading else kept[at].without_weights()
     return kept
 
 
@@ -78,7 +80,7 @@ def _from_earlier(
 ) -> Batch:
     if (reason := _why_not_kept(earlier, run, request)) is None:
         count = run.archive.size + earlier.elites
-        kept, rest = _kept(earlier, count), earlier.results[count:]
+        kept, rest = _kept(earlier, count, run.problem.sign), earlier.results[count:]
         _inherit_files(folder, old := RingFolder(Path(earlier.dir).absolute()))
         note(f"keeping {len(earlier.results):,} results of {earlier.dir}")
         sources = [str(each) for each in (gathered.backup_in(old), *old.all_data()) if each]

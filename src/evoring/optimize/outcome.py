@@ -14,7 +14,7 @@ import msgspec
 from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
-from evoring.model.candidate import Candidate, Structure
+from evoring.model.candidate import WEIGHTS_NOT_KEPT, Candidate, Structure
 from evoring.model.elites import Kind
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
@@ -192,6 +192,8 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
         warnings.warn(
             "no leader of this noisy search was evaluated again, so `best` is the luckiest draw", stacklevel=3
         )
+    if WEIGHTS_NOT_KEPT in best.metrics:
+        warnings.warn("`best` is from an earlier search that did not keep its weights; evaluate it again", stacklevel=3)
     structures = {each.id: each.structure for each in (*raw.top, *raw.front, *raw.niches.values())}
     leaders, front = list(map(typed, raw.reevaluated)), list(map(typed, raw.front))
     niches = {cell: typed(each) for cell, each in raw.niches.items()}

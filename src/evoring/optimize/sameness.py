@@ -6,6 +6,7 @@ of any cause, but only at those structures. So both are done.
 
 import itertools
 import math
+import operator
 import random
 from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
@@ -14,7 +15,8 @@ from msgspec.structs import replace
 
 from evoring.evaluate.check import AFFORDABLE_S, VARYING_ADVICE
 from evoring.evaluate.contents import differing, some_of
-from evoring.evaluate.problem import is_close, steady_change
+from evoring.evaluate.figures import beside_repeats, steady_change
+from evoring.evaluate.problem import is_close
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
@@ -32,6 +34,7 @@ from evoring.results.reevaluate import Evaluator, evaluators
 
 SAMPLES = 4
 NOISY_REPEATS = (3, 12)  # the second only for a sample that the first leaves in doubt
+SLOWDOWN = 20  # a figure that varies may be a measured time, which a busier machine changes by up to this factor
 ROWS_READ = 20_000
 OTHER_TRAITS = "it now gives a structure other objectives, another niche or another violation"
 Sample = tuple[Structure, float]
@@ -149,7 +152,7 @@ def _exact_difference(
         repeats = _results(again, [sample], 2)[0] if steady_change(old, [new], tolerance) else []
         if repeats and steady_change(old, [new, *repeats], tolerance):
             return OTHER_TRAITS
-    return None
+    return _moved_figure(again, samples, traits, found, tolerance)
 
 
 def _noisy_difference(
@@ -157,6 +160,7 @@ def _noisy_difference(
 ) -> str | None:
     """One outlier is no evidence; it takes half of the samples."""
     doubted: dict[int, list[Record]] = {at: [] for at in range(len(samples))}
+    found = list(doubted.values())  # these lists grow
 
     def finding(at: int) -> str | None:
         fitness, draws = samples[at][1], [each.fitness for each in doubted[at]]
@@ -170,8 +174,33 @@ def _noisy_difference(
             doubted[at] += further
         doubted = {at: results for at, results in doubted.items() if finding(at)}
         if 2 * len(doubted) < len(samples):
-            return None
+            return _moved_figure(again, samples, traits, found, tolerance)
     return finding(min(doubted))
+
+
+def _moved_figure(
+    again: Evaluator,
+    samples: list[Sample],
+    traits: Sequence[Traits | None],
+    found: list[list[Record]],
+    tolerance: float,
+) -> str | None:
+    """A figure that varies has changed if, in every sample, neither its noise nor the machine's speed explains it."""
+
+    def moved(old: Traits | None, results: list[Record]) -> set[str]:
+        return {name for name, each in beside_repeats(old, results).items() if not _could_measure(*each, tolerance)}
+
+    if not (traits and set.intersection(*map(moved, traits, found))):
+        return None
+    further = _results(again, samples, NOISY_REPEATS[1])
+    return OTHER_TRAITS if set.intersection(*map(moved, traits, map(operator.add, found, further))) else None
+
+
+def _could_measure(before: float, draws: list[float], tolerance: float) -> bool:
+    """Like `could_draw`, on a machine of another speed."""
+    low, high = 2 * min(draws) - max(draws), 2 * max(draws) - min(draws)
+    least, most = sorted((before / SLOWDOWN, before * SLOWDOWN))
+    return (least <= high and low <= most) or is_close(before, draws[0], tolerance)
 
 
 def _draws(again: Evaluator, samples: Iterable[Sample], repeats: int) -> list[list[float]]:

@@ -126,7 +126,7 @@ def _require_the_same(callers: Mapping[str, str], copy: Fingerprint) -> None:
 
 
 def _is_in_the_project(path: str) -> bool:
-    return Path(path := os.path.abspath(path)).is_relative_to(os.getcwd()) and not is_installed(f"{path}/")
+    return Path(path := os.path.abspath(path)).is_relative_to(os.getcwd()) and not is_installed(path)
 
 
 def _modules_elsewhere() -> Iterator[tuple[str, str]]:
@@ -136,7 +136,7 @@ def _modules_elsewhere() -> Iterator[tuple[str, str]]:
         if not (spec and spec.name == name and name.isidentifier()) or name in (*sys.stdlib_module_names, "__main__"):
             continue
         for place in spec.submodule_search_locations or [spec.origin] * spec.has_location:
-            if not (is_installed(f"{place}/") or _is_in_the_project(place)):
+            if not (is_installed(place) or _is_in_the_project(place)):
                 code = (each for each in Path(place).rglob("*") if each.suffix in (".py", ".so"))
                 for path in filter(Path.is_file, (Path(place), *code)):
                     yield f"{MODULES}/{path.relative_to(Path(place).parent)}", str(path)

@@ -5,12 +5,13 @@ import itertools
 import json
 import math
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Sequence
-from contextlib import closing
+from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -25,6 +26,7 @@ from evoring.model.export import (
     FILES,
     REEVALUATED,
     WEIGHTS,
+    Exported,
     Manifest,
     Reevaluated,
     digest_of_files,
@@ -37,10 +39,12 @@ from evoring.model.search import ProblemSettings, Run
 from evoring.model.syncing import put_in_place
 from evoring.results.collect import Collected
 from evoring.results.history import inert, trait_cells
-from evoring.system.bundles.unread import copies_of, loaded, save_files, save_weights, without_bundle
+from evoring.system.bundles.format import BundleDamaged
+from evoring.system.bundles.unread import copies_of, loaded, require_weights, save_files, save_weights, without_bundle
 
 _METRIC_COLUMNS = 200
 _AVERAGE_AMONG = 1000
+_NO_WEIGHTS = (NotFound, BundleDamaged)  # they were not kept, were displaced during the export, or have no whole copy
 _encode = json.JSONEncoder(sort_keys=True).encode
 
 
@@ -76,26 +80,28 @@ def write_export(
             draft.mkdir()
             _write_table(draft / "archive.csv", collected.candidates, run.problem)
             weighted = collected.candidates[: collected.with_weights]
-            best = [
-                replace(write_candidate(draft, rank, without_bundle(each)), **_add_bundle(draft / str(rank), each))
-                for rank, each in enumerate(weighted[:top], 1)
-            ]
+            best, left_out = _write_ranks(draft, weighted[:top])
             to_average = Path(scratch, "candidates")
             is_averaged = _has_average(run) and not collected.is_chosen
-            leaders = list(map(loaded, weighted[:_AVERAGE_AMONG])) if is_averaged else []
+            leaders = list(_readable(weighted[:_AVERAGE_AMONG])) if is_averaged else []
             last = leaders[-1].fitness * run.problem.sign if leaders else -math.inf
             behind = [each for each in collected.lineages if each.fitness * run.problem.sign < last]
             to_average.write_bytes(msgspec.json.encode(leaders + behind))
-            entries, exact_to = len(collected.candidates), min(collected.exact_to, len(best))
+            unbroken = sum(each.rank == rank for rank, each in enumerate(best, 1))
+            entries, exact_to = len(collected.candidates), min(collected.exact_to, unbroken)
             sure = f"only the first {exact_to:,} are" if exact_to else "no rank is"
-            notes = collected.notes + [f"{sure} sure to be the true best"] * (
+            notes = [*collected.notes, *left_out] + [f"{sure} sure to be the true best"] * (
                 exact_to < len(best) and not collected.is_chosen
             )
             manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
             manifest.reevaluated = list(ranking)
             if ranking and (place := ranking[0].archived_rank - 1) < len(weighted):
-                write_files(draft / REEVALUATED, without_bundle(weighted[place]))
-                _add_bundle(draft / REEVALUATED, weighted[place])
+                try:
+                    write_files(draft / REEVALUATED, without_bundle(weighted[place]))
+                    _add_bundle(draft / REEVALUATED, weighted[place])
+                except _NO_WEIGHTS as error:
+                    (draft / REEVALUATED / WEIGHTS).unlink()
+                    manifest.notes.append(f"incomplete: {REEVALUATED}/ has no weights: {error}")
             write_manifest(draft, manifest)
             if verify:
                 manifest = _inspect(run, draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
@@ -105,8 +111,34 @@ def write_export(
     return manifest
 
 
+def _write_ranks(export: Path, candidates: Sequence[Candidate]) -> tuple[list[Exported], list[str]]:
+    """A rank whose weights cannot be read gets no folder, and a note. Raises if that leaves none."""
+    written, errors = list[Exported](), dict[int, EvoringError]()
+    for rank, each in enumerate(candidates, 1):
+        entry, folder = write_candidate(export, rank, without_bundle(each)), export / str(rank)
+        try:
+            written.append(replace(entry, **_add_bundle(folder, each)))
+        except _NO_WEIGHTS as error:
+            shutil.rmtree(folder)
+            errors[rank] = error
+    if not errors:
+        return written, []
+    first = min(errors)
+    if not written:
+        raise errors[first]
+    further = f", as are {len(errors) - 1:,} later ranks" if len(errors) > 1 else ""
+    return written, [f"incomplete: rank {first} is left out{further}: {errors[first]}"]
+
+
+def _readable(candidates: Sequence[Candidate]) -> Iterator[Candidate]:
+    for each in candidates:
+        with suppress(*_NO_WEIGHTS):
+            yield loaded(each)
+
+
 def _add_bundle(folder: Path, candidate: Candidate) -> dict[str, str]:
     """Gives the checksum, under its name in the manifest."""
+    require_weights(candidate)
     if (copies := copies_of(candidate)) and copies.bundle.is_folder:
         save_files(candidate, folder / FILES)
         return {"files_sha256": digest_of_files(folder / FILES)}

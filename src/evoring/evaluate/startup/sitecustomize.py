@@ -18,6 +18,12 @@ VARIABLE = "EVORING_USES"  # the path of the log, and its identity
 _TAKES_ARGS, _TAKES_KEYWORDS = 4, 8  # flags of a code object
 
 
+def looks_for_packages(frame: FrameType) -> bool:
+    """An import lists the folders of `sys.path`, and so does a search for plugins. That does not make them data."""
+    is_metadata = frame.f_globals.get("__name__") in ("importlib.metadata", "importlib_metadata")
+    return is_metadata or frame.f_code.co_filename.startswith("<frozen importlib")
+
+
 def is_chosen(path: str, frame: FrameType | None, is_installed: Callable[[str], bool]) -> bool:
     """Whether the user's code opens the path itself, or has passed it or a hidden folder above it to a library."""
     called = None
@@ -47,7 +53,7 @@ def _report_to(log: str, expected: str) -> None:
     reported: set[tuple[str, int, str]] = set()
 
     def is_installed(path: str) -> bool:
-        return path.startswith(libraries) or "-packages/" in path
+        return f"{path}/".startswith(libraries) or "-packages/" in f"{path}/"
 
     def report(event: str, name: Any, flags: int, frame: FrameType) -> None:
         path = os.path.abspath(os.fsdecode(name))
@@ -73,7 +79,7 @@ def _report_to(log: str, expected: str) -> None:
                 report("open", arguments[1], os.O_WRONLY, sys._getframe(1))
             elif event == "os.remove" and arguments[1] in (-1, None):
                 report(event, arguments[0], 0, sys._getframe(1))
-            elif event in ("os.listdir", "os.scandir") and "<frozen import" not in sys._getframe(1).f_code.co_filename:
+            elif event in ("os.listdir", "os.scandir") and not looks_for_packages(sys._getframe(1)):
                 report(event, arguments[0] or ".", 0, sys._getframe(1))
         except Exception:  # a descriptor, a bad argument or a worker that has gone must not fail the program
             return

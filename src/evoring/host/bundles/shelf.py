@@ -5,6 +5,7 @@ import fcntl
 import os
 import re
 import shutil
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -24,6 +25,7 @@ from evoring.system.bundles.format import (
     path_of,
 )
 
+LOCKED_WITHIN_S = 600.0
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
 
 
@@ -43,9 +45,9 @@ class Shelf:
                 with contextlib.suppress(FileNotFoundError):
                     if match := _FILE.fullmatch(entry.name):
                         found[entry.name] = bytes.fromhex(match[1]), match[2], entry.stat().st_size
-                    elif entry.name.endswith(WRITING) and _is_abandoned(Path(entry)):
+                    elif entry.name.endswith(WRITING) and _is_abandoned(entry, Path(entry)):
                         os.unlink(entry)
-                    elif entry.name.endswith(UNPACKED) and _is_abandoned(Path(entry, "lock")):
+                    elif entry.name.endswith(UNPACKED) and _is_abandoned(entry, Path(entry, "lock")):
                         shutil.rmtree(Path(entry, "files"), ignore_errors=True)
                         shutil.rmtree(entry, ignore_errors=True)
         self._seen = found
@@ -125,13 +127,14 @@ class Shelf:
                     path_of(self.folder, name, suffix).unlink()
 
 
-def _is_abandoned(path: Path) -> bool:
-    """Its user locks it, and only then writes to it."""
-    with contextlib.suppress(OSError), path.open("r+b") as file:
-        if file.read(1):
+def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:
+    """Its user takes the lock, and only then writes to it. A kill or a power cut can leave it empty or missing."""
+    is_old = time.time() - entry.stat().st_mtime > LOCKED_WITHIN_S
+    with contextlib.suppress(OSError), lock.open("r+b") as file:
+        if is_old or file.read(1):
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return True
-    return False
+    return is_old and not lock.exists()
 
 
 def _settle(path: Path) -> None:

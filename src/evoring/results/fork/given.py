@@ -6,19 +6,22 @@ They lie in one file in the ring's folder, in batches that never change, and eac
 import asyncio
 import contextlib
 import dataclasses
+import heapq
 from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
 from evoring.host.folder import GIVEN
-from evoring.model.candidate import Metrics, Result, Structure, structure_id
+from evoring.model.candidate import WEIGHTS_NOT_KEPT, Metrics, Result, Structure, structure_id
 from evoring.model.errors import Unsure
 from evoring.model.files import write_private
 from evoring.model.record import Bundle, Record, Traits, seal
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
 from evoring.results.fork.intake import RETRY_S, Intake
+
+WORTH_EVALUATING = 5  # of the best results, if their weights are gone. An export has that many by default
 
 
 class Given(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -28,6 +31,10 @@ class Given(msgspec.Struct, frozen=True, omit_defaults=True):
     weights: bytes = b""
     traits: Traits | None = None
     bundle: Bundle | None = None
+
+    def without_weights(self) -> "Given":
+        """Marked, so that no reader takes its weights for empty."""
+        return msgspec.structs.replace(self, metrics=self.metrics | {WEIGHTS_NOT_KEPT: 1.0}, weights=b"", bundle=None)
 
 
 class Batch(msgspec.Struct, frozen=True):
@@ -45,6 +52,15 @@ def read(ring: Path) -> Batches:
 
 def write(ring: Path, batches: Batches) -> None:
     write_private(ring / GIVEN, msgspec.json.encode(batches), overwrite=True)
+
+
+def worth_evaluating(results: list[Given], sign: float) -> list[int]:
+    """The places of those that are evaluated again if their weights are gone, even beyond the budget."""
+    feasible = ((at, each) for at, each in enumerate(results) if not (each.traits and each.traits.violation))
+    ranks = (
+        (each.fitness * sign, structure_id(each.structure), at) for at, each in feasible if each.fitness is not None
+    )
+    return [at for _, _, at in heapq.nlargest(WORTH_EVALUATING, ranks)]
 
 
 def taking(batches: Batches) -> Callable[[Ports], Ports]:
@@ -84,13 +100,15 @@ async def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> 
             result = Result(given.fitness, given.weights, given.metrics)
             if await keep(seal(id, structure, (), result, traits=given.traits, bundle=given.bundle)):
                 return
-            if given is not batch.given[0]:  # only the best is worth an evaluation beyond the budget
+            if given not in best:
+                result = Result(given.fitness, metrics=given.without_weights().metrics)
                 await keep(seal(id, structure, (), result, traits=given.traits))
                 return
         if isinstance(record := await intake.evaluate(id, structure, reserved=given.fitness is None), Record):
             await intake.add(record, [(None, 0)], False, None)
 
     if left := len(share):
+        best = [batch.given[at] for at in worth_evaluating(batch.given, intake.run.problem.sign)]
         intake.note_known(batch.known)
         for task in [intake.spawn(take(given)) for given in share]:
             await task

@@ -1,0 +1,18 @@
+# Rechecks compared only the first objective, and nothing compared a noisy later one
+
+**How it showed.** A running machine whose violation changed, with no file changed, went on contributing. A noisy `minimize` resumed after the mean of its second objective had moved from 0 to 1,000.
+
+**Cause.** [Both were left out on purpose](samples-compare-only-the-first-objective.md), since such a figure may be a measured time.
+
+**Fix for rechecks.** They now compare every figure, as the check of a new machine does. Doing only that would stop right machines: over weeks of rechecks, three repeats of a rounded time will agree by chance. So a process passes over a figure once it has seen it fail to repeat. In a run without a reference the first recheck only learns which those are, as a first evaluation is often the slowest.
+
+**Fix for `minimize`.** On a resume or with `start_from`, a figure that varies counts as changed if in every sample its old value is out of reach of at least 13 new ones, even when scaled by a factor of up to 20. That factor is a judgement of how much busier a machine may be, and was not measured. Holding the figure to the fitness's own rule would refuse every search with a measured time on a busier machine. The further evaluations are made only if the first ones all point to a change.
+
+**What is left.**
+
+- A smaller change to a figure that varies goes unseen (`tests/known_issues/test_later_objectives.py`).
+- Machines are not compared on such a figure. The reference is one draw, and a cold first evaluation would have every machine refused.
+- Results from between a change and the next recheck are kept. Only a wild record of the first objective waits for a check.
+- A time that is rounded so coarsely that it has always repeated can stop a peer whose machine slows down.
+
+**Tests.** The two tests of figures in `tests/peer/test_evaluator_check.py`, and those of later objectives in `tests/optimize/test_objectives.py`.
