@@ -66,6 +66,20 @@ def test_an_export_of_a_narrower_search_has_no_rank_without_its_weights():
     assert read_manifest(Path("out")).exact_to == lacking[0] - 1
 
 
+def test_the_best_kept_results_whose_weights_cannot_be_copied_are_evaluated_again_and_the_others_marked():
+    def train(n):
+        return Result(n, bytes(300_000))
+
+    first = search(train, evoring.Float(0, 7), evaluations=7, points=[n + 0.123 for n in range(7)])
+    for path in first.dir.glob("*/bundles/*"):
+        path.chmod(0o600)
+        path.write_bytes(path.read_bytes()[:-1] + b"?")
+    second = search(train, evoring.Float(0, 99), evaluations=1, start_from=first.dir)
+    kept = [each for each in second.top if each.id in {earlier.id for earlier in first.top}]
+    assert ["evoring.weights_not_kept" in each.metrics for each in kept] == [False] * 5 + [True] * 2
+    assert all(each.origin for each in kept[:5]) and second.best.weights == bytes(300_000)
+
+
 def test_a_noisy_winner_that_was_not_the_luckiest_has_its_weights():
     def loss(n):
         return Result((n if "EVORING_TRIALS" in os.environ else -n) + random.random() / 9, weights=b"model %d" % n)

@@ -11,7 +11,7 @@ from typing import Any, Protocol, TypeAlias
 import msgspec
 
 from evoring.model import limits
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, NotFound
 
 Structure: TypeAlias = Any
 """A JSON value."""
@@ -52,6 +52,11 @@ def fitness_of(result: Result) -> float:
     """With several objectives, the first."""
     fitness = result.fitness
     return float(fitness[0] if isinstance(fitness, tuple | list) or getattr(fitness, "ndim", 0) > 0 else fitness)
+
+
+def require_weights(metrics: Metrics) -> None:
+    if WEIGHTS_NOT_KEPT in metrics:
+        raise NotFound("only its score is left of an earlier search, so evaluate its structure again for the weights")
 
 
 class Origin(msgspec.Struct, frozen=True, omit_defaults=True):

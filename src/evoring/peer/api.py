@@ -10,7 +10,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 import msgspec
 
 from evoring.model import elites, limits, views
-from evoring.model.candidate import ID_BYTES, Metrics, Origin, Structure, parse_id, structure_id
+from evoring.model.candidate import ID_BYTES, Metrics, Origin, Structure, parse_id, require_weights, structure_id
 from evoring.model.checks import check_k
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
@@ -297,7 +297,8 @@ class PeerApi:
     async def weights(self, id: str, local: bool = False) -> bytes | Record:
         """The record, if they are a bundle."""
         record = await self.record(id, local)
-        return record if record.bundle else record.open().weights
+        require_weights((body := record.open()).metrics)
+        return record if body.bundle else body.weights
 
     @_sheddable
     @_in_the_node

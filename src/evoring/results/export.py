@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from evoring.evaluate import updates
 from evoring.evaluate.child import LOAD_TIMEOUT_S, ONE_THREAD
 from evoring.evaluate.workspace import Workspace
-from evoring.model.candidate import Candidate
+from evoring.model.candidate import Candidate, require_weights
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.export import (
     FILES,
@@ -40,7 +40,7 @@ from evoring.model.syncing import put_in_place
 from evoring.results.collect import Collected
 from evoring.results.history import inert, trait_cells
 from evoring.system.bundles.format import BundleDamaged
-from evoring.system.bundles.unread import copies_of, loaded, require_weights, save_files, save_weights, without_bundle
+from evoring.system.bundles.unread import copies_of, loaded, save_files, save_weights, without_bundle
 
 _METRIC_COLUMNS = 200
 _AVERAGE_AMONG = 1000
@@ -138,7 +138,7 @@ def _readable(candidates: Sequence[Candidate]) -> Iterator[Candidate]:
 
 def _add_bundle(folder: Path, candidate: Candidate) -> dict[str, str]:
     """Gives the checksum, under its name in the manifest."""
-    require_weights(candidate)
+    require_weights(candidate.metrics)
     if (copies := copies_of(candidate)) and copies.bundle.is_folder:
         save_files(candidate, folder / FILES)
         return {"files_sha256": digest_of_files(folder / FILES)}

@@ -11,7 +11,7 @@ from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import agreed_on, untouched
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
-from evoring.model.candidate import Candidate, parse_id
+from evoring.model.candidate import Candidate, parse_id, require_weights
 from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Record
 from evoring.model.search import Run
@@ -108,7 +108,8 @@ class FinishedRing:
         )
 
     def weights(self, id: str, local: bool = False) -> bytes:
-        return self._find(id)[0].weights
+        require_weights((found := self._find(id)[0]).metrics)
+        return found.weights
 
     def candidate(self, id: str, local: bool = False) -> Candidate:
         return self._find(id)[0]

@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec.structs import astuple, force_setattr
 
-from evoring.model.candidate import WEIGHTS_NOT_KEPT, Candidate
+from evoring.model.candidate import Candidate, require_weights
 from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Bundle, Record
 from evoring.model.syncing import put_in_place, sync_written
@@ -85,11 +85,6 @@ def loaded(candidate: Candidate) -> Candidate:
     return Candidate(*(getattr(candidate, name) for name in Candidate.__struct_fields__))
 
 
-def require_weights(candidate: Candidate) -> None:
-    if WEIGHTS_NOT_KEPT in candidate.metrics:
-        raise NotFound("only its score is left of an earlier search, so evaluate its structure again for the weights")
-
-
 def save_current(save: Callable[[Candidate, Path], object], find: Callable[[], Candidate], path: Path) -> None:
     """It begins again if the ring has meanwhile kept another evaluation of that structure, unless it feeds a pipe."""
     try:
@@ -102,7 +97,7 @@ def save_current(save: Callable[[Candidate, Path], object], find: Callable[[], C
 
 def save_weights(candidate: Candidate, path: Path) -> str:
     """Gives their SHA-256. The path may be a pipe; a file is left empty by a failure."""
-    require_weights(candidate)
+    require_weights(candidate.metrics)
     copies, hashed = copies_of(candidate), hashlib.sha256()
     if copies and copies.bundle.is_folder:
         raise InvalidInput(f"{candidate.id} {HAS_FILES}")
@@ -124,7 +119,7 @@ def save_weights(candidate: Candidate, path: Path) -> str:
 
 def save_files(candidate: Candidate, path: Path) -> None:
     """As a new folder, or in place of an empty one. It appears whole or not at all."""
-    require_weights(candidate)
+    require_weights(candidate.metrics)
     if not ((copies := copies_of(candidate)) and copies.bundle.is_folder):
         raise InvalidInput(f"{candidate.id} has no files; `evoring get ID --weights FILE` saves its weights")
     try:
