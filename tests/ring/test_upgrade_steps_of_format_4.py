@@ -4,7 +4,7 @@ import csv
 
 import evoring as library
 from tests.pitch.support import cells, text
-from tests.ring.harness import Ring, ask, contents, evoring, write_search
+from tests.ring.harness import Ring, ask, contents, evoring, refusal, write_search
 from tests.ring.test_upgrade_steps import SMALL, edit, goes_further
 
 LAST = "c58b34c"
@@ -24,9 +24,7 @@ def test_a_client_or_a_peer_that_is_upgraded_before_the_ring_says_so(tmp_path, r
     evoring("start", *ring.at, "--wait", 60, env=old)
     evoring("submit", *ring.at, '{"x": 100}', "--wait", 60, env=old)
     for command in ("export", "backup"):
-        assert (
-            "Upgrade the ring" in evoring(command, *ring.at, "--wait", 60, "--out", tmp_path / command, code=1).stderr
-        )
+        assert "Upgrade the ring" in refusal(command, *ring.at, "--wait", 60, "--out", tmp_path / command)
     ring.kill(0)
     ring.boot(0)
     assert ring.processes[0].wait(90) == 2
