@@ -27,6 +27,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         archive_size=scenario.search.archive.size,
         archive_disk_mb=scenario.search.archive.disk_mb,
         direction=scenario.search.problem.direction,
+        islands=scenario.search.islands.count,
         population=scenario.search.islands.population,
         skew_s=skew_s,
         aged=scenario.ring.aged_archive_mb > 0,

@@ -91,6 +91,7 @@ class Setup(Item, frozen=True, kw_only=True):
     signs: tuple[float, ...] = ()  # of the objectives, if there are several
     has_niches: bool = False
     bundle_crossing_s: float = 0.0  # how long one fills a peer's link
+    islands: int = 4  # of each peer
 
     def slots_of(self, peer: int) -> int:
         return self.slots[peer] if isinstance(self.slots, tuple) else self.slots

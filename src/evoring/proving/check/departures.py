@@ -52,7 +52,7 @@ def _after_notice(facts: Facts, notice: Notice) -> Iterator[Breach]:
     if not _could_leave(facts, process, time, end) or facts.ended < end + GRACE_S:
         return
     is_importing = facts.setup.old_folders and unfinished_imports(facts.history.until(time), facts.setup.old_folders)
-    if is_member and not is_importing and _has_heirs(facts, time, end):
+    if is_member and not is_importing and _has_heirs(facts, time, end) and _links_suffice(facts, time, end):
         yield facts.breach(process.end, peer, f"had {notice.within_s:g} s of notice in a sound ring, and did not leave")
     if not can_vote(facts, process.end + 0.001):
         yield facts.breach(process.end, peer, "had notice, and took the majority with it")
@@ -82,6 +82,14 @@ def _has_heirs(facts: Facts, begin: float, end: float) -> bool:
     noticed = {each.peer for each in facts.history.all(Notice) if begin - QUIET_S <= each.time <= end}
     staying = [peer for peer in facts.members(begin) if peer not in noticed or not facts.serving(peer, begin, begin)]
     return sum(bool(facts.serving(peer, begin, end)) for peer in staying) >= min(facts.setup.copies, len(staying))
+
+
+def _links_suffice(facts: Facts, begin: float, end: float) -> bool:
+    """To carry the bundles of the leavers' islands to their heirs within the notice."""
+    noticed = {each.peer for each in facts.history.all(Notice) if begin - QUIET_S <= each.time <= end}
+    setup, heirs = facts.setup, max(1, len(set(facts.members(begin)) - noticed))
+    sent_s = setup.islands * setup.population * min(setup.copies, heirs) * setup.bundle_crossing_s
+    return sent_s * len(noticed) / heirs <= end - begin
 
 
 def _order_s(facts: Facts, config: Config) -> float:
