@@ -178,6 +178,8 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
         for zone, ids in _zones(facts, before, time).items() if ordered and before.everyone - config.everyone else ():
             if 2 * len(ordered.intersection(ids) - config.by_id.keys()) <= len(ids) or is_lone(before, ids):
                 continue
+            if not before.staying - config.everyone:
+                continue  # all had said that they were leaving, so no split was taken for a loss
             asked = {id for call in facts.calls("retire", "recover") if call.begin <= time for id in _named(call, ids)}
             if not asked and time < broken_from(facts):  # its orders may be older than the first zone's loss
                 for first in (name for name, until in given_up.items() if name != zone and time < until):
