@@ -18,11 +18,11 @@ def key(n, segment=0, peers=7):
 
 
 class Story:
-    def __init__(self, peers=7, **setup):
+    def __init__(self, peers=7, spare=0, **setup):
         self.peers = peers
         self.order = ring_order(peers)
-        defaults = {"cost": "simulated", "weights_bytes": 10, "must_finish": False}
-        self.history = h.History([h.Setup(peers=peers, **defaults | setup)])
+        defaults = {"cost": "simulated", "weights_bytes": 10, "must_finish": False, "roster": peers}
+        self.history = h.History([h.Setup(peers=peers + spare, **defaults | setup)])
         self.pid = {}
         self._numbers = count(1)
         self.config = replace(Config.of_roster(peers), phase=Phase.RUNNING, ring=1).succeeding(Config.unstarted(peers))

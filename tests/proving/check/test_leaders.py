@@ -187,3 +187,11 @@ def test_bundles_excuse_few_exact_ranks_only_until_their_finders_link_can_have_c
     """Three results at 20 s have six copies each."""
     story = found(BEST, SECOND, THIRD, bundle_bytes=1000, bundle_crossing_s=crossing_s)
     assert top(story, time, [BEST], exact_to=1) == outcome
+
+
+@pytest.mark.parametrize(("asked", "outcome"), [(1, "breached"), (7, "kept")])
+def test_only_a_member_must_call_ranks_exact(asked, outcome):
+    story = found(BEST, SECOND, THIRD, spare=1)
+    story.launch(1, 7, "empty")
+    story.call(26, asked, "top", [BEST], exact_to=1)
+    assert story.outcome("P8") == outcome

@@ -260,8 +260,8 @@ class Truth:
         for. But a ring that shrinks keeps as many as it had.
         """
         facts = self._facts
-        if not self.has_no_reason_to_doubt(call):
-            return 0
+        if not self.has_no_reason_to_doubt(call) or not facts.serving(call.peer, call.begin, call.end):
+            return 0  # polls leave out a peer that has been removed, and its check may take minutes
         decided = sorted(each.time for each in facts.epochs.decided.values())
         # A real process knows a config only a moment after it has decided it.
         times = [time for time in (facts.began, *decided, call.end) if time <= call.end]
