@@ -13,9 +13,13 @@ from evoring.model.export import read_candidate, read_manifest
 from evoring.model.files import load_run
 from evoring.peer.storage import meta
 from evoring.results.collect import from_disks
+from evoring.results.elites import elites_of
+from evoring.results.seal.folders import Folders
 from tests.ring.harness import contents, events, until
 from tests.stored.conftest import RELEASED
 from tests.stored.write import answers, await_rest, data_folders, serving
+
+ELITES = {"front", "niches"}
 
 
 @pytest.fixture(params=RELEASED[1:])
@@ -34,6 +38,7 @@ def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tm
         reports = [until(lambda each=each: each.this_peer().restart, "the restart report") for each in clients]
         assert {(report.outcome, report.unreadable) for report in reports} == {("resumed", 0)}
         until(lambda: clients[0].top(12).exact_to == then["exact_to"], "an exact list", 30)
+        await_elites(clients[0], then)
         now = until(lambda: answers(clients), "the answers")
         for islands in (*now["islands"], *then["islands"]):
             islands[0] = len(islands[0])  # the first takes migrants even at rest, the other does not
@@ -55,6 +60,7 @@ def test_a_backup_of_the_ring_has_everything_that_was_stored_after_recover(sampl
         until(lambda: clients[0].recover(confirm=True), "recover")
         await_rest(clients)
         until(lambda: [each.id for each in clients[0].top(12).candidates] == [row[0] for row in then["top"]], "top")
+        await_elites(clients[0], then)
         now = until(lambda: answers(clients), "the answers")
         kept = ("ids", "evaluations", "total", "members", "stop_rules", "settings", "best", "top", "history")
         assert {key: now[key] for key in kept} == {key: then[key] for key in kept}
@@ -66,6 +72,15 @@ def test_its_disks_give_the_same_leaders_and_stay_as_they_are(folder):
     collected = from_disks(load_run(folder / "run.toml"), [folder / name for name in data_folders()], len(top))
     assert [[each.id, each.fitness] for each in collected.candidates[: len(top)]] == [each[:2] for each in top]
     assert contents(folder) == before
+
+
+@pytest.mark.parametrize("format", RELEASED[3:])
+def test_its_disks_give_the_same_front_and_niches(sample, format):
+    folder = sample(format)
+    run, then = load_run(folder / "run.toml"), json.loads((folder / "answers.json").read_bytes())
+    with Folders(run, [folder / name for name in data_folders()]) as source:
+        for name in ELITES:
+            assert [each.id for each in elites_of(run, source, name).candidates] == [row[0] for row in then[name]]
 
 
 def test_its_export_is_read_whole(folder):
@@ -83,6 +98,13 @@ def test_its_ticket_keeps_the_run_from_beginning_again_on_empty_disks(sample):
     folder = sample(3)
     with serving(folder, ["empty-0", "empty-1", "empty-2"]) as (_, clients), pytest.raises(Conflict, match="before"):
         until(lambda: clients[0].start() or True, "an answer")
+
+
+def await_elites(client, then):
+    """A live front may be 5 s behind, and the peer that was cut off has just delivered its results."""
+    for name in ELITES & then.keys():
+        read, ids = getattr(client, name), [row[0] for row in then[name]]
+        until(lambda read=read, ids=ids: [each.id for each in read().candidates] == ids, f"the {name}")
 
 
 def mark_as_the_original(data):
