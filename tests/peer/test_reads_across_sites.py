@@ -2,6 +2,7 @@
 
 from collections import Counter
 from random import Random
+from statistics import median
 
 import msgspec
 import pytest
@@ -20,7 +21,7 @@ from tests.peer.watched import calm, evolving, watch
 PEERS = 48
 
 
-def read(monkeypatch, sites, round_trip_s, duration_s, faults=(), look=None):
+def read(monkeypatch, sites, round_trip_s, duration_s, faults=(), look=None, shuffle=0):
     """Gives the run, and the number of polls for the best in each second."""
     polls, poll = [], BestReader._read
     monkeypatch.setattr(BestReader, "_read", lambda *args: polls.append(clock[0]()) or poll(*args))
@@ -36,7 +37,7 @@ def read(monkeypatch, sites, round_trip_s, duration_s, faults=(), look=None):
     scenario = calm(PEERS, *search, workload=workload, duration_s=duration_s, faults=faults, settle_s=1)
     scenario = replace(
         scenario,
-        ring=replace(scenario.ring, hosts=PEERS, sites=sites),
+        ring=replace(scenario.ring, hosts=PEERS, sites=sites, shuffle=shuffle),
         machines=replace(scenario.machines, site_round_trip_s=round_trip_s),
         clients=replace(scenario.clients, per_second=20, best=0.5, get=0.5, top=0, submit=0, zipf=0),
     )
@@ -64,6 +65,14 @@ def test_the_committee_passes_over_a_site_for_as_long_as_it_is_down(monkeypatch)
     )
     assert sum(polls[second] for second in range(20, 28)) <= 3
     assert any(len(each) == 24 and min(each) >= 16 for each in named) and not named[-1]
+
+
+def test_most_reads_take_under_six_round_trips_before_a_lost_site_is_found_down(monkeypatch):
+    cut = [{"kind": "power_loss", "at_s": 4, "for_s": 4, "victims": "site"}]
+    run, _ = read(monkeypatch, 3, 0.06, 8, cut, shuffle=1)
+    reads = [call for call in run.history.all(Call) if call.operation == "best"]
+    took_s = [call.end - call.begin for call in reads if 4 < call.begin - run.zero_s < 7 and call.status == 200]
+    assert len(took_s) >= 10 and median(took_s) < 6 * 0.06
 
 
 @pytest.mark.parametrize(

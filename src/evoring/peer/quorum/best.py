@@ -20,6 +20,7 @@ CONFIRM_SHARE, POLL_SHARE = (
 )  # of the slack, between two rounds: a quarter of a round trip, and a whole one
 RETRY_S = 0.1
 READ_HEDGE_S = 0.1
+SILENT_S = 0.1  # once the committee has been awaited for so long in vain, the next readers go straight to a poll
 REFUTE_S = 2.0
 
 
@@ -42,6 +43,7 @@ class BestReader:
         self._confirmations = Batcher(ctx.spawn, self._confirm, lambda: self._spacing_s(CONFIRM_SHARE))
         self._reads = Batcher(ctx.spawn, self._read, lambda: self._spacing_s(POLL_SHARE) + ctx.members.size / 6000)
         self._forwarded = Batcher(ctx.spawn, self._forward, lambda: FORWARD_SPACING_S)
+        self._is_committee_silent = False
         self._members_changed_at = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(ReadBest, self._on_read)
@@ -85,14 +87,18 @@ class BestReader:
     async def _on_read(self, request: ReadBest, sender: int) -> Reading:
         if request.offer:
             self._register.merge(RunState(best=request.offer))
-        run_state = await self._confirmations.join(None) or await self._reads.join(None)
+        confirmation = self._confirmations.join(None)  # if it is not awaited, it shows when the committee is back
+        run_state = (None if self._is_committee_silent else await confirmation) or await self._reads.join(None)
         if run_state is None or run_state.best_rank == request.confirmed:
             return Reading(run_state is not None, has_changed=False)
         return Reading(True, run_state.best)
 
     async def _confirm(self, wishes: list[None]) -> RunState | None:
         """Where packets are lost, too few would answer the one try."""
-        return None if self._ctx.health.loss_s else await self._register.confirm()
+        health, began = self._ctx.health, now()
+        run_state = None if health.loss_s else await self._register.confirm()
+        self._is_committee_silent = run_state is None and now() - began > SILENT_S and not health.is_crowded
+        return run_state
 
     async def _read(self, wishes: list[None]) -> RunState | None:
         committed = await self._register.read_with_writeback(caught_up=True)

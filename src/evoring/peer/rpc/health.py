@@ -6,6 +6,7 @@ that one slow peer is still found out. Where packets are lost, a verdict on a pe
 
 The median says nothing of a peer in another site. So each peer also has a *distance*: the shorter of its last two round
 trips, which one late answer does not move. A wait for particular peers allows for their distance.
+Load varies and needs a margin, but the way to a far site does not. So polls and reads count that way only once.
 
 Poor links to half of the others raise the slack too. The rest may be a majority, so a read of the best does not pause
 for longer than the quickest answers call for, unless this peer is crowded.
@@ -23,6 +24,7 @@ SAMPLE_LASTS_S = 3.0
 SLACK_PER_DELAY = 4
 MAX_SLACK_S = 4.0
 SLACK_PER_DISTANCE = 2
+FAR_S = 0.02  # a peer that has never answered sooner is in a far site
 MAX_DISTANCE_S = 0.5  # no route on Earth takes longer, so the rest is load
 OVERLOAD_LAG_S = 0.05
 CROWDED_LAG_S = 0.02
@@ -61,6 +63,24 @@ class Health:
         return min(SLACK_PER_DELAY * max(recent_s[(len(recent_s) - 1) // 2], self._lags_s[-1], 0.0), MAX_SLACK_S)
 
     @property
+    def load_slack_s(self) -> float:
+        """The slack, less its margin for the way to a far site."""
+        since, slack_s = now() - SAMPLE_LASTS_S, self.slack_s
+        ways_s = sorted([self._way_s(peer) for peer, (when, _) in self._round_trips.items() if when > since])
+        if self.is_crowded or not ways_s:
+            return slack_s
+        return slack_s - (SLACK_PER_DELAY - 1) * ways_s[(len(ways_s) - 1) // 2]
+
+    @property
+    def longest_way_s(self) -> float:
+        """To a far site, among the peers that answered last."""
+        return 0.0 if self.is_crowded else max(map(self._way_s, self._round_trips), default=0.0)
+
+    def _way_s(self, peer: int) -> float:
+        """The part of a round trip that is due to a far site."""
+        return least_s if FAR_S < (least_s := self._least_s[peer]) < POOR_LINK_S else 0.0
+
+    @property
     def prompt_s(self) -> float:
         """An answer that takes longer has come over a poor link."""
         return math.inf if self.is_crowded else POOR_LINK_S + SLACK_PER_DELAY * max(0.0, min(self._quickest_s))
@@ -85,7 +105,8 @@ class Health:
 
     def load_slack_for(self, peer: int) -> float:
         """The slack, with the way to this peer counted only once. Load varies and needs a margin; the way does not."""
-        return max(self.slack_s - (SLACK_PER_DELAY - 1) * self._least_s.get(peer, 0.0), self.farthest_s)
+        slack_s = self.slack_s - (SLACK_PER_DELAY - 1) * self._least_s.get(peer, 0.0)
+        return max(min(slack_s, self.load_slack_s), self.farthest_s)
 
     def readers_slack_for(self, *peers: int) -> float:
         """A client's read does not wait out a poor link."""

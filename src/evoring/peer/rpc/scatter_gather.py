@@ -26,6 +26,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.ports import BEAT_S
 from evoring.peer.rpc.calls import Asked, Message, Request, raw, reply_decoder, request_decoder
+from evoring.peer.rpc.health import SLACK_PER_DISTANCE
 from evoring.peer.waiting import OVERLOADED, AutoResetEvent, first_successes, in_turn, now, resolve, within
 
 Answer = TypeVar("Answer")
@@ -187,7 +188,9 @@ class ScatterGather:
 
         for peer in peers:
             self._ctx.rpc.ask(peer, query, 2 * WAVES_S[-1], count)
-        return bool(await within(wait_s + self._ctx.health.readers_slack_for(*peers), verdict))
+        health = self._ctx.health
+        slack_s = max(health.load_slack_s, SLACK_PER_DISTANCE * max(map(health.distance_s, peers)))
+        return bool(await within(wait_s + min(slack_s, health.prompt_s), verdict))
 
     def _doubt(self, silent: list[int]) -> None:
         """Between two beats, only the poll calls a peer. A relay's calls soon time out, but direct ones do not."""
@@ -197,7 +200,8 @@ class ScatterGather:
 
     def _wait_s(self, usual_s: float, is_urgent: bool) -> float:
         health = self._ctx.health
-        return usual_s + 2 * max(health.readers_slack_s if is_urgent else health.slack_s, health.farthest_s)
+        slack_s = max(min(health.load_slack_s, health.prompt_s if is_urgent else math.inf), health.farthest_s)
+        return usual_s + 2 * slack_s - (min(slack_s, health.longest_way_s) if usual_s == HASTY_WAVE_S else 0.0)
 
     async def _is_woken(self, wake: AutoResetEvent, began: float, wait_s: Callable[[], float]) -> bool:
         """Before the wave ends. The slack is that of now, since what a pause has caused is soon gone."""
