@@ -406,6 +406,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
 - [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
 - [One leader's unreadable weights cost the whole export](unreadable-weights-cost-the-whole-export.md)
+- [A repeat ended the exact ranks of `top`](repeat-ends-the-exact-ranks.md)
 
 ## Wasted time and room
 

@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.model.record import seal
+from evoring.model import elites
+from evoring.model.record import Traits, seal
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import EXACT_FOR_S, SLOW_S
+from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.poll import HIGHEST, LeaderPoll
 from evoring.peer.archive.promotion import HOLD_UP_THE_FINISH_S, Promoter
 from evoring.peer.archive.store import ArchiveStore
@@ -250,3 +252,20 @@ def test_a_slow_newcomer_waits_for_the_next_poll_before_it_answers():
     watch(replace(scenario, machines=replace(scenario.machines, latency_s=0.03)), look, every_s=0.02)
     assert tops[0].unsure == HIGHEST, "it had heard of no poll"
     assert tops[1].exact_to >= 10
+
+
+@pytest.mark.parametrize("is_repeat", [True, False])
+def test_an_entry_that_the_index_lacks_ends_the_exact_ranks_unless_it_is_a_repeat(monkeypatch, is_repeat):
+    entry = Entry(1e9, bytes(16), 4096, False, (0,), elites.pack(Traits((1e9, 0.0), is_repeat=is_repeat)))
+    on_poll, unsure = LeaderPoll._on_poll, set()
+
+    def report_it(*arguments):
+        findings = on_poll(*arguments)
+        return replace(findings, entries=[*findings.entries, entry])
+
+    def look(stage, machines):
+        unsure.update(node.leader_poll.outcome.unsure for node in evolving(machines).values())
+
+    monkeypatch.setattr(LeaderPoll, "_on_poll", report_it)
+    watch(ring(3, ArchiveSettings(), duration_s=4), look, must_pass=is_repeat)
+    assert (entry[:2] in unsure) != is_repeat

@@ -207,9 +207,10 @@ class LeaderPoll:
                 news = []
         self.missing = missing = [each for each in _not_held(ranking, replies.answer) if index.get(each.id)]
         agreed = peerset.unpack(replies.answer.agreed)
-        under_way = (entry[:2] for entry in first.entries if not index.has(entry[:2]))
+        under_way = (entry.label for entry in first.entries if not index.has(entry[:2]))
         coverage = index.coverage.settled(index.ranking)
-        unsure = max(first.overdue, coverage.gap, *under_way, *(label[:2] for label in missing[:1]))
+        doubtful = (label[:2] for label in (*under_way, *missing) if not label.is_repeat)  # a repeat has no rank
+        unsure = max(first.overdue, coverage.gap, *doubtful)
         has_all_elites = ctx.has_elites and not self._lacks_elites(first, missing)
         if replies.answered != agreed:  # the others have not said which elites they hold
             self.missing = missing = [label for label in missing if label >= run_state.floor.rank]
