@@ -407,6 +407,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
 - [One leader's unreadable weights cost the whole export](unreadable-weights-cost-the-whole-export.md)
 - [A repeat ended the exact ranks of `top`](repeat-ends-the-exact-ranks.md)
+- [A peer that had joined again kept `top` inexact for good](ignored-result-is-expected-for-ever.md)
 
 ## Wasted time and room
 

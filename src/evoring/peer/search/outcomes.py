@@ -57,6 +57,9 @@ class Outcomes:
                 self._state.outbox.expected.pop(output.record.id, None)
                 self._state.islands.note_best(output.record)
                 self._submits.end(output.job, output.record)
+            else:
+                for record in output.kept.values():
+                    self._state.outbox.expected.pop(record.id, None)
         self._take_in(bred)
 
     def _count(self, order: Evaluate, output: Evaluated) -> None:

@@ -126,6 +126,7 @@ class Weights:
                 self._state.outbox.expect(record)
                 self._syncing[output.job] = now() + SYNC_S + bundle.size / SLOWEST_BYTES_PER_S
                 if not await self._sync(bundle):
+                    self._state.outbox.expected.pop(record.id, None)
                     output = Failed(output.job, NOT_SYNCED, "", 0.0, began=False)
                 del self._syncing[output.job]
             if before:
