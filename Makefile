@@ -3,15 +3,21 @@ VENV ?= .venv
 DIR ?= runs/pitch
 BIN := $(VENV)/bin
 BUILD := pyproject.toml $(wildcard src/evoring/pitch/kernel/*.[ch]) src/evoring/pitch/kernel/build.py
+PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist worksteal
 
-.PHONY: run test known-issues lint
+.PHONY: run test test-all known-issues lint
 
 # Runs the built-in pitch search on a local ring. Run again, it resumes; `make run DIR=runs/other` begins anew.
 run: $(VENV)/.installed
 	$(BIN)/evoring run --dir $(DIR)
 
+# Some tests of every promise and every part, in under ten minutes on two cores.
 test: $(VENV)/.installed-dev
-	$(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist worksteal $(ARGS)
+	$(PYTEST) $(ARGS) $$(grep ^tests/ tests/quick.txt)
+
+# Every test, which takes about three hours of CPU. `make test-all ARGS=tests/peer` runs one folder.
+test-all: $(VENV)/.installed-dev
+	$(PYTEST) $(ARGS)
 
 # Each shows a bug that the README lists, and is expected to fail. They run apart, since some overload the machine.
 known-issues: $(VENV)/.installed-dev

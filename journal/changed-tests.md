@@ -108,3 +108,8 @@ It now waits until they differ. Its assertions and its seed are unchanged.
 Another model read these changes, and found two that were looser. In `test_large_weights.py` a fitted default had become a range, and is exact again.
 The flood's bound in `test_claims_in_bulk.py` fell because peers now remember only a sample of a flood. That test was not wrong: the product gave something up for its rate, and the README's Limits say so.
 It accepted the rest, among them `test_install.py`, which now looks for the report's script in the report, and `test_footprint.py`, which provokes its refusal with weights that stay in memory.
+
+## A test that demanded a bug
+
+`test_a_reserved_port_is_open_to_its_peer_and_is_left_once_another_has_it` ended by reserving a port that it still held, which is [the bug](bugs/two-launchers-hold-one-port.md).
+It now lets go first, as a launcher does, and makes the same assertions. A new test demands that a held port is refused.

@@ -210,3 +210,12 @@ def test_only_the_migrator_knows_an_earlier_format():
     names = [".".join(path.relative_to(ROOT.parent).with_suffix("").parts) for path in paths]
     assert "evoring.migrate.format1" in names
     assert [name for name in names if not innermost(name, exempt)] == []
+
+
+def test_the_quick_tests_exist_and_leave_out_no_folder():
+    tests = Path(__file__).parent
+    listed = re.findall(r"^tests/([^:\n]+)(?:::(\w+))?", (tests / "quick.txt").read_text(), re.MULTILINE)
+    for path, name in listed:
+        assert f"def {name}(" in (tests / path).read_text() if name else (tests / path).exists(), (path, name)
+    covered = {(tests / path).parent if path.endswith(".py") else tests / path for path, _ in listed}
+    assert {path.parent for path in tests.rglob("test_*.py")} - covered == {tests / "known_issues"}

@@ -303,6 +303,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [Two launchers held the same port](two-launchers-hold-one-port.md)
 - [A smaller side idled after a bad network](smaller-side-idles-after-a-bad-network.md)
 - [A call to a newcomer went nowhere, try after try](call-to-a-newcomer-goes-nowhere.md)
 - [A comment in a module that was imported late ended a noisy `minimize` for good](a-comment-ends-a-noisy-minimize-for-good.md)
