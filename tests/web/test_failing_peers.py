@@ -69,12 +69,18 @@ def test_a_submit_whose_connection_is_forgotten_is_sent_again(served, monkeypatc
     """A filter that drops all that comes to the socket stands for the firewall."""
 
     drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    attach_filter = socket.SOL_SOCKET, 26, struct.pack("HP", 1, ctypes.addressof(drop_all))  # SO_ATTACH_FILTER
+    try:
+        with socket.socket() as probe:
+            probe.setsockopt(*attach_filter)
+    except PermissionError:
+        pytest.skip("this kernel lets only root filter a TCP socket")
     wait, forgotten = Link._wait_while_alive, []
 
     def forget_the_first(link, sock):
         if not forgotten:
             forgotten.append(sock)
-            sock.setsockopt(socket.SOL_SOCKET, 26, struct.pack("HP", 1, ctypes.addressof(drop_all)))  # SO_ATTACH_FILTER
+            sock.setsockopt(*attach_filter)
             served.loop.call_soon_threadsafe(answer.set)
         wait(link, sock)
 
