@@ -4,6 +4,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [A spare copy was dropped although a holder lacked it](spare-leader-dropped-unconfirmed.md)
 - [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md)
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.archive import writes
 from evoring.peer.archive.writes import Kept, Writer
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Join, Kill, Partition, PowerLoss, Stop
@@ -65,6 +66,32 @@ def test_a_write_that_its_coordinator_gave_too_few_copies_is_not_acknowledged(mo
     monkeypatch.setattr(Writer, "_coordinate", two_copies_of_the_first)
     watch(ring(4, duration_s=8), look, must_pass=False)  # the checker does not know these records
     assert written[0] is None and len(written[1].holders) == 3
+
+
+def test_a_write_is_not_acknowledged_if_the_ring_grows_just_after_its_coordinator_has_answered(monkeypatch):
+    first_successes, writers, written = writes.first_successes, [], []
+
+    async def then_a_third_member_joins(*arguments):
+        successes = await first_successes(*arguments)
+        for task, node in writers:
+            if task is asyncio.current_task() and written:
+                node.register.copies = 3
+        return successes
+
+    async def write(node):
+        writers.append((asyncio.current_task(), node))
+        for number in range(2):
+            written.append(await node.writer.write(seal(bytes([number]) * 16, b"1", (), Result(-1.0)), True, False))
+        node.register.copies = 2
+
+    def look(stage, machines):
+        if round(stage.now()) == 6:
+            node = evolving(machines)[0]
+            stage.clock.post(stage.now(), machines[0].processes[0].loop, lambda: node.ctx.spawn(write(node)))
+
+    monkeypatch.setattr(writes, "first_successes", then_a_third_member_joins)
+    watch(ring(2, duration_s=8), look, must_pass=False)  # the checker does not know these records
+    assert len(written[0].holders) == 2 and written[1] is None
 
 
 @pytest.mark.parametrize("backups", ["files", "snapshots"])

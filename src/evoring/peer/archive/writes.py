@@ -137,8 +137,9 @@ class Writer:
         attempts = (self._ctx.spawn(through(peer)) for peer in coordinators)
         for kept in await first_successes(attempts, 1, 1.5 * _hedge_s(request), lambda: 1.5 * self._slack_s(request)):
             self._note_disks(kept.disk_s)
-            self.offer(record)
-            return kept
+            if self._suffices(record, kept):  # the ring may have grown since that answer
+                self.offer(record)
+                return kept
         return None
 
     def _suffices(self, record: Record, kept: Kept) -> bool:
