@@ -98,3 +98,10 @@ def test_the_disk_that_is_advised_holds_the_bests_of_dead_lineages():
         return footprint.disk_need(replace(HEAVY, islands=IslandSettings(count=1, population=population)), 1).most
 
     assert most(8) - most(4) == pytest.approx(2 * (most(104) - most(100)))  # up to 16, each slot adds a lineage
+
+
+def test_the_disk_that_is_advised_holds_the_known_ids_of_a_long_search():
+    def most(evaluations):
+        return footprint.disk_need(replace(HEAVY, stop=StopRules(evaluations=evaluations)), 1).most
+
+    assert most(10**9) == most(10**8) > most(10**5) + 150e6  # as measured with 16 million

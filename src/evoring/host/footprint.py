@@ -22,6 +22,7 @@ from evoring.peer.archive.budget import Budget, expected_elites
 from evoring.peer.saved.replica import CACHED_OWNERS
 from evoring.peer.saved.replicator import COPIES
 from evoring.peer.search.islands import LINEAGES
+from evoring.peer.search.known import REMEMBERED
 
 PEER_BYTES = 45e6  # the interpreter and its libraries
 TABLES_BYTES = 70e6  # known ids, the index of entries and connections' buffers, as they grow
@@ -32,6 +33,7 @@ SPOOL_BYTES = 67e6  # an evaluator's latest results, at their limit
 SPOOLED_CANDIDATES = 1000
 BUNDLES_IN_HAND = 6  # for each evaluator, as parents, copies of them and results; and as many for the check
 PAGE_SLACK = 1.1
+KNOWN_ID_BYTES = 10  # on disk, with the unused room in its page
 ELITE_BYTES = 3000  # in the index and the store
 NOTABLE_SHARE = 0.25
 ISLANDS_BYTES = 1e9  # on one peer, unless that would hold fewer than the next
@@ -109,7 +111,8 @@ def disk_need(run: Run, evaluators: int) -> Need:
     spools += BUNDLES_IN_HAND * (evaluators + 1) * (run.candidate_bytes - _record_bytes(run))
     history = 2e6 * run.history.disk_mb  # with its copies of others'
     bests = min(LINEAGES, _members(run)) * run.candidate_bytes  # of lineages, which outlast their members
-    most = PAGE_SLACK * (cached * (islands + bests) + archive) + spools + LOGS_BYTES + history
+    known = KNOWN_ID_BYTES * _within_the_budget(run, REMEMBERED)
+    most = PAGE_SLACK * (cached * (islands + bests) + archive) + spools + LOGS_BYTES + history + known
     return Need(copies * islands, most, copies * _leaders(run) * run.candidate_bytes)
 
 
