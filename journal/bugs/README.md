@@ -301,9 +301,13 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [0 and -1 for no data were read as values](zero-for-no-data-is-a-value.md)
 - [The upgrade misjudged whether a fork's import had ended](upgrade-misjudges-a-forks-import.md)
 - [A grant whose answer was lost made a structure count as done](unheard-grant-makes-a-structure-count-as-done.md)
+- [Infeasible repeats decided the best of a noisy search](infeasible-repeats-decide-the-best.md)
+- [A restored search by `minimize` crashed, or mixed the scores of two functions](restored-minimize-mixes-scores.md)
+- [`start_from` took one machine's share of the results in silence](start-from-takes-one-machines-share.md)
 
 ## Hangs, crashes and needless refusals
 
+- [A limit on a measured time passed for a changed function](measured-violation-passes-for-a-change.md)
 - [Two launchers held the same port](two-launchers-hold-one-port.md)
 - [A smaller side idled after a bad network](smaller-side-idles-after-a-bad-network.md)
 - [A call to a newcomer went nowhere, try after try](call-to-a-newcomer-goes-nowhere.md)

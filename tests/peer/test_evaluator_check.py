@@ -268,6 +268,17 @@ def test_a_figure_that_did_not_repeat_at_first_stops_nobody_later(ring, old_run)
     assert not stopped and checks(ring, run, 0, 10)
 
 
+def test_a_violation_that_has_varied_may_be_gone_after_a_restart(ring, old_run):
+    class Timed(Inherits):
+        def evaluate(self, structure, parents):
+            is_slow = ring.calls[-1:] < [(0, 10)]
+            return replace(super().evaluate(structure, parents), violation=is_slow * (1 + len(ring.calls)))
+
+    faults = (Kill(at_s=9, victims=(0,), for_s=3),)
+    run, stopped = ring(lambda *_: 0, peers=1, cost_s=0.02, duration_s=70, problem=Timed(), faults=faults)
+    assert not stopped and checks(ring, run, 0, 12)
+
+
 def test_a_machine_whose_scores_turn_poor_is_found_for_a_thousandth_of_its_time(ring):
     run, stopped = ring(lambda peer, time, _: -0.01 * (peer == 1 and time > 10), peers=2, cost_s=0.02, duration_s=90)
     assert stopped == {1} and 1 < checks(ring, run, 0) <= 1 + evaluations(run, 0) / 1000

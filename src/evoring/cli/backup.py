@@ -36,6 +36,10 @@ def backup(
             with target.connect(run_file, usual_wait_s=10.0) as client:
                 seal, lacks = taking.from_ring(client, writer, PATIENCE_S if target.wait is None else target.wait, warn)
         lacks += writer.add_snapshot()
+        if run.problem.is_a_call and target.dir:
+            from evoring.optimize.outcome import back_up_function  # slow to import
+
+            back_up_function(RingFolder(target.dir), out)
         seal = writer.commit(seal, lacks).seal
     entries, evaluations = len(seal.scores(seal.entries())), seal.progress.totals.evaluations
     if json:
@@ -76,11 +80,16 @@ def restore(backup: Path, /, *, dir: Path, peers: int | None = None, partial: bo
     """
     restored, faults = restoring.restore(backup, folder := RingFolder(dir), peers, partial)
     seal, taken = restored.seal, time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(restored.contents.began))
+    problem = folder.load_run().problem
+    how = (
+        f"Your call of minimize or maximize goes on with it, given dir={str(dir)!r}."
+        if problem.is_a_call and not problem.has_project
+        else f"`evoring run --dir {dir}` goes on with it here. On a cluster, launch {folder.run_file} on every "
+        f"machine, with `--dir {dir}` on this one, and start it."
+    )
     say(
         f"Wrote {dir} from the backup of {taken}: {len(seal.results):,} results, after "
-        f"{seal.progress.totals.evaluations:,} evaluations. The run has a new id and new keys.\n"
-        f"`evoring run --dir {dir}` goes on with it here. On a cluster, launch {folder.run_file} on every machine, "
-        f"with `--dir {dir}` on this one, and start it."
+        f"{seal.progress.totals.evaluations:,} evaluations. The run has a new id and new keys.\n{how}"
     )
     for fault in faults:
         warn(f"the restored run lacks some of the old one: {fault}")

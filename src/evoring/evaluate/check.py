@@ -32,7 +32,7 @@ import msgspec
 from evoring.evaluate import clashes
 from evoring.evaluate.contents import Digests
 from evoring.evaluate.drafts import LACKS_WEIGHTS, CheckedBundles
-from evoring.evaluate.figures import steady_change, unrepeated
+from evoring.evaluate.figures import VIOLATION, steady_change, unrepeated
 from evoring.evaluate.fingerprints import Fingerprints, changed, is_torn, last_states
 from evoring.evaluate.hashing import (
     BROKEN_ADVICE,
@@ -537,6 +537,9 @@ class Check:
         if not was_untried and (change := await other_traits(worker, sample, again, tolerance, self._varying)):
             return change
         self._varying |= unrepeated(sample[0].traits, [again], tolerance)
+        if VIOLATION in self._varying and self._samples.drop_violations():  # for later processes and for newcomers
+            self._is_saved = False
+            self.save()
         return None
 
     async def _repeats(self, worker: Subject, sample: Sample, scale: float, insist: bool) -> list[Repeat] | None:

@@ -5,8 +5,12 @@ Only the fitness has to repeat. A figure may vary, as a measured time does.
 
 from collections.abc import Container, Sequence
 
+from msgspec.structs import replace
+
 from evoring.evaluate.problem import is_close
 from evoring.model.record import Record, Traits
+
+VIOLATION = "the violation"
 
 
 def beside_repeats(old: Traits | None, repeats: Sequence[Record]) -> dict[str, tuple[float, list[float]]]:
@@ -36,10 +40,18 @@ def steady_change(
     return None
 
 
+def without_violation(old: Traits | None) -> Traits | None:
+    """What to compare repeats with, if the violation may be a measured one.
+
+    Every repeat within the limit gives exactly 0, which would pass for a steady change. Those beyond it still vary.
+    """
+    return old and replace(old, violation=0.0)
+
+
 def _figures(traits: Traits | None) -> dict[str, float]:
     traits = traits or Traits()
     return {
         **{f"objective {at}": each for at, each in enumerate(traits.objectives[1:], 2)},
         **{f"niche.{at}": each for at, each in enumerate(traits.niche)},
-        "the violation": traits.violation,
+        VIOLATION: traits.violation,
     }

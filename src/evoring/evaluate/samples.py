@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from evoring.evaluate.culprits import Attempts
+from evoring.evaluate.figures import without_violation
 from evoring.model.candidate import Result
 from evoring.model.record import Bundle, Record, seal
 from evoring.peer.ports import Network
@@ -62,6 +63,12 @@ class Samples(msgspec.Struct, array_like=True):
         self.best = sorted([*self.best, sample], key=lambda each: -each[0].fitness * sign)[:BEST]
         return True
 
+    def drop_violations(self) -> bool:
+        """From the typical ones, once violations have been seen to vary. Whether there were any."""
+        if had_any := any(sample[0].violation for sample in self.first):
+            self.first = [(_as_feasible(result), *parents) for result, *parents in self.first]
+        return had_any
+
 
 def _size(sample: Sample) -> int:
     return sum(len(record.body) for record in sample)
@@ -74,6 +81,12 @@ def _bundled_bytes(sample: Sample) -> int:
 def _without_weights(record: Record) -> Record:
     body = record.open()
     return seal(record.id, body.structure, body.parents, Result(record.fitness), body.origin, body.traits)
+
+
+def _as_feasible(record: Record) -> Record:
+    body = record.open()
+    result, traits = Result(record.fitness, body.weights, body.metrics), without_violation(body.traits)
+    return seal(record.id, body.structure, body.parents, result, body.origin, traits, body.bundle)
 
 
 class Ask(msgspec.Struct, array_like=True, tag=0):

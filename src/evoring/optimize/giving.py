@@ -83,7 +83,7 @@ def _from_earlier(
         kept, rest = _kept(earlier, count, run.problem.sign), earlier.results[count:]
         _inherit_files(folder, old := RingFolder(Path(earlier.dir).absolute()))
         note(f"keeping {len(earlier.results):,} results of {earlier.dir}")
-        sources = [str(each) for each in (gathered.backup_in(old), *old.all_data()) if each]
+        sources = [str(each) for each in (gathered.backup_to_read(old), *old.all_data()) if each]
         return Batch(kept, [structure_id(structure) for structure, _, _ in rest], sources)
     budget = request.search.stop.evaluations
     leaders = earlier.leaders[: max(1, budget // SHARE_OF_THE_BUDGET) if budget else None]

@@ -213,6 +213,8 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
         ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
         _require_unchanged(read)
+        if failures := ranking[0].failures:
+            _note(f"the best failed or was infeasible in {failures:,} of its repeats, which are not in its mean")
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
 
 
@@ -266,7 +268,8 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         with Supervisor(Plan(folder, saved.run_id, folder.remaining(saved), is_local=True), _ignore, _ignore).running():
             pass
         _let_caller_interrupt()
-    run = with_snapshot(replace(saved, problem=request.search.problem))
+    peers = saved.peers or request.peers or 1  # a restored run has none until it first runs
+    run = with_snapshot(replace(saved, problem=request.search.problem, peers=peers))
     run = replace(run, reference=Reference(seconds=sameness.training_s(folder, run)))
     if giving.has_news(folder, run, request) and _is_spent(folder, run, request):
         reason = f"the search in {folder.path} has finished without this start_from or these points"

@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
-from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
 from evoring.model.candidate import WEIGHTS_NOT_KEPT, Candidate, Structure
@@ -25,6 +24,7 @@ from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
 from evoring.results import gathered
+from evoring.results.backup.mark import FUNCTION
 from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of
 from evoring.results.held import with_held_records
@@ -36,7 +36,7 @@ if TYPE_CHECKING:
     import optuna
     import pandas
 
-RANKING, FUNCTION = "reevaluated.json", "function.json"
+RANKING = "reevaluated.json"
 MIXTURE = "mixed"  # in a folder whose scores cannot be trusted, as its evaluations clashed
 DOUBT = "doubted"  # in one where a score did not repeat, until a later call has repeated its best and some others
 PLAIN_COLUMNS = [name for name in COLUMNS if name not in ("structure", "metrics", "objectives", "niche", "violation")]
@@ -145,6 +145,13 @@ def save_function(folder: RingFolder, function: Function) -> None:
     write_private(folder.path / FUNCTION, msgspec.json.encode(function), overwrite=True)
 
 
+def back_up_function(folder: RingFolder, backup: Path) -> None:
+    """After the results have been read, so that it names every file that they depend on."""
+    if (folder.path / FUNCTION).exists():
+        known = msgspec.structs.replace(saved_function(folder), mixture=mixture(folder) or "")
+        write_private(backup / FUNCTION, msgspec.json.encode(known), overwrite=True)
+
+
 class Ranking(msgspec.Struct):
     evaluations: int  # of the search, when its leaders were evaluated again
     budget: int
@@ -212,7 +219,8 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
         collected = from_seal(run, source, top=1)
     run = configured(run, collected.settings)
     ranked, notes, *_ = with_held_records(completed(collected, run, folder), run, disks) if whole else collected
-    for note in notes if whole or not folder.contacts().peers else ():
+    warns = whole or not folder.contacts().peers
+    for note in notes if warns else ():
         warnings.warn(note, stacklevel=2)
     if not ranked:
         reason = nothing_feasible(gathered.history_in(run, folder))
@@ -220,18 +228,18 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
     evaluations, failures = counts(folder)
     reevaluated = saved.leaders if (saved := saved_ranking(folder, evaluations)) else []
     names, top = tuple(run.problem.objectives), ranked[: run.archive.size]
-    front = _elites(run, folder, "front") if len(names) > 1 else []
-    cells = _elites(run, folder, "niches") if run.problem.niches else []
+    front = _elites(run, folder, "front", warns) if len(names) > 1 else []
+    cells = _elites(run, folder, "niches", warns) if run.problem.niches else []
     niches = {each.niche: each for each in sorted(cells, key=lambda each: each.niche)}
     return SearchResult(
         top[0], evaluations, failures, dir, top, reevaluated, front=front, niches=niches, objectives=names
     )
 
 
-def _elites(run: Run, folder: RingFolder, kind: Kind) -> list[Candidate]:
+def _elites(run: Run, folder: RingFolder, kind: Kind, warns: bool) -> list[Candidate]:
     with gathered.source_of(run, folder) as source:
         found = elites_of(run, source, kind)
-    for doubt in doubts_about(found):
+    for doubt in doubts_about(found) if warns else ():
         warnings.warn(doubt, stacklevel=3)
     return [
         Candidate(
@@ -244,7 +252,7 @@ def _elites(run: Run, folder: RingFolder, kind: Kind) -> list[Candidate]:
 
 def counts(folder: RingFolder) -> tuple[int, int]:
     """Of evaluations and failures."""
-    if not any((data / DATABASE).is_file() for data in folder.all_data()):
+    if not (gathered.has_disks(folder) or gathered.backup_to_read(folder)):
         return 0, 0
     with gathered.source_of(folder.load_run(), folder) as source:
         return source.seal.progress.totals.evaluations, source.seal.progress.totals.failures

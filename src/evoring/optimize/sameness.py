@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.check import AFFORDABLE_S, VARYING_ADVICE
 from evoring.evaluate.contents import differing, some_of
-from evoring.evaluate.figures import beside_repeats, steady_change
+from evoring.evaluate.figures import VIOLATION, beside_repeats, steady_change, without_violation
 from evoring.evaluate.problem import is_close
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import TRIALS
@@ -30,6 +30,7 @@ from evoring.optimize.identities import run_in
 from evoring.optimize.reports import Request
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
+from evoring.results.backup.mark import FUNCTION
 from evoring.results.reevaluate import Evaluator, evaluators
 
 SAMPLES = 4
@@ -46,7 +47,7 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
         return changed
     if run.reference.seconds:
         rounds = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers)
-        read, saved_ns = outcome.saved_function(folder).read, inputs.time_of(folder.path / outcome.FUNCTION)
+        read, saved_ns = outcome.saved_function(folder).read, inputs.time_of(folder.path / FUNCTION)
         if rounds * run.reference.seconds > AFFORDABLE_S and not inputs.is_any_unsure_touched(read, saved_ns):
             note("the code and the files that it is seen to use are the same. Evaluating old results takes too long")
             return None
@@ -149,8 +150,8 @@ def _exact_difference(
                 raise InvalidInput(f"the function scores one structure differently each time. {VARYING_ADVICE}")
             return f"it now gives {now:.6g} where it gave {fitness:.6g}"
     for sample, old, (new,) in zip(samples, traits, found, strict=False):
-        repeats = _results(again, [sample], 2)[0] if steady_change(old, [new], tolerance) else []
-        if repeats and steady_change(old, [new, *repeats], tolerance):
+        repeats = _results(again, [sample], 2)[0] if _has_changed(old, [new], tolerance) else []
+        if repeats and _has_changed(old, [new, *repeats], tolerance):
             return OTHER_TRAITS
     return _moved_figure(again, samples, traits, found, tolerance)
 
@@ -165,7 +166,7 @@ def _noisy_difference(
     def finding(at: int) -> str | None:
         fitness, draws = samples[at][1], [each.fitness for each in doubted[at]]
         if draws and could_draw(fitness, draws, tolerance):
-            return OTHER_TRAITS if traits and steady_change(traits[at], doubted[at], tolerance) else None
+            return OTHER_TRAITS if traits and _has_changed(traits[at], doubted[at], tolerance) else None
         now = f"{min(draws):.6g} to {max(draws):.6g}" if draws else "no fitness"
         return f"it now gives {now} where it gave {fitness:.6g}"
 
@@ -178,6 +179,11 @@ def _noisy_difference(
     return finding(min(doubted))
 
 
+def _has_changed(old: Traits | None, repeats: list[Record], tolerance: float) -> bool:
+    """A violation that has gone is no evidence, as the old one was measured only once, perhaps on a busier machine."""
+    return bool(steady_change(old if repeats[0].violation else without_violation(old), repeats, tolerance))
+
+
 def _moved_figure(
     again: Evaluator,
     samples: list[Sample],
@@ -188,7 +194,9 @@ def _moved_figure(
     """A figure that varies has changed if, in every sample, neither its noise nor the machine's speed explains it."""
 
     def moved(old: Traits | None, results: list[Record]) -> set[str]:
-        return {name for name, each in beside_repeats(old, results).items() if not _could_measure(*each, tolerance)}
+        figures = beside_repeats(old, results)
+        figures.pop(VIOLATION, None)  # a time's excess over a limit can change by any factor
+        return {name for name, each in figures.items() if not _could_measure(*each, tolerance)}
 
     if not (traits and set.intersection(*map(moved, traits, found))):
         return None

@@ -3,12 +3,14 @@
 import inspect
 import itertools
 import random
+import warnings
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from evoring.launch.folder import RingFolder
+from evoring.launch.hosting import has_joiners
 from evoring.model.candidate import Candidate, Metrics, Structure, structure_id
 from evoring.model.elites import Elites, pack
 from evoring.model.errors import InvalidInput, NotFound
@@ -22,6 +24,10 @@ from evoring.optimize.reports import Earlier
 from evoring.results import gathered
 
 Results = dict[str, tuple[float, Structure, Metrics, Traits]]  # by id
+_ONLY_A_SHARE = (
+    "lacks results that only other machines have, perhaps the best. To gather them, let its own call finish, "
+    "as with a smaller budget, and then start from it in a new dir"
+)
 
 
 def points_in(encoding: Encoding, points: Iterable[Any], budget: int | None) -> list[Structure]:
@@ -63,6 +69,8 @@ def earlier_search(
     if not (outline := outcome.saved_function(folder).outline):
         raise InvalidInput(f"start_from: {dir} holds no search by minimize or maximize of this version; resume it once")
     run, old_encoding = folder.load_run(), Encoding(space_of(outline))
+    if has_joiners(folder) and not gathered.is_whole(folder):
+        warnings.warn(f"start_from: {dir} {_ONLY_A_SHARE}", stacklevel=5)
     leaders: list[Candidate] = []
     try:
         stored = outcome.stored(folder)

@@ -11,6 +11,7 @@ import msgspec
 
 from evoring.client import Client
 from evoring.evaluate import updates
+from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate
 from evoring.model.errors import NotFound
@@ -20,6 +21,7 @@ from evoring.model.syncing import sync
 from evoring.peer.quorum.run_state import Best
 from evoring.results import held
 from evoring.results.backup.folder import Backup
+from evoring.results.backup.mark import RESTORED
 from evoring.results.collect import one_of_seal, top_of
 from evoring.results.finished import FinishedRing
 from evoring.results.history import history_of
@@ -63,8 +65,19 @@ def is_whole(folder: RingFolder) -> bool:
     return bool((path := backup_in(folder)) and not Backup.open(path, latest=True).notes)
 
 
+def backup_to_read(folder: RingFolder) -> Path | None:
+    """Instead of the disks: the gathered one, or a restored one that no peer has begun to import."""
+    if (folder.path / RESTORED).exists() and not has_disks(folder):
+        return folder.path / RESTORED
+    return backup_in(folder)
+
+
+def has_disks(folder: RingFolder) -> bool:
+    return any((data / DATABASE).is_file() for data in folder.all_data())
+
+
 def source_of(run: Run, folder: RingFolder) -> AbstractContextManager[Sealed]:
-    path = backup_in(folder)
+    path = backup_to_read(folder)
     return nullcontext(Backup.open(path, latest=True)) if path else Folders(run, folder.all_data())
 
 
@@ -75,7 +88,7 @@ def history_in(run: Run, folder: RingFolder) -> History:
 
 def candidates_in(folder: RingFolder, results: Iterable[tuple[str, float]]) -> Iterator[Candidate | None]:
     """Of each id with its fitness. None if the folder lacks it."""
-    if not (path := backup_in(folder)):
+    if not (path := backup_to_read(folder)):
         yield from held.candidates_of(folder.all_data(), results)
         return
     backup = Backup.open(path, latest=True)

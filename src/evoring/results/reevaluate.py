@@ -64,11 +64,16 @@ def reevaluate(
     workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
     with evaluators(run, workers, leaders[0], disks) as evaluate:
 
+        def score(output: Output) -> float | None:
+            if isinstance(output, Evaluated) and not output.record.violation:
+                return output.record.fitness * sign
+            errors.append(output.error if isinstance(output, Failed) else "its result had a violation")
+            return None
+
         def sample(indices: list[int]) -> list[float | None]:
             report(f"{len(indices):,} evaluations of the best {len(set(indices)):,}")
             outputs = evaluate([(bytes.fromhex(leaders[index].id), leaders[index].structure) for index in indices])
-            errors.extend(each.error for each in outputs if isinstance(each, Failed))
-            return [each.record.fitness * sign if isinstance(each, Evaluated) else None for each in outputs]
+            return list(map(score, outputs))
 
         arms = [arm for arm in successive_halving(len(leaders), budget - measuring, sample) if arm.scores]
         if arms and measuring:

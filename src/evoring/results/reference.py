@@ -10,11 +10,13 @@ from contextlib import closing, suppress
 from msgspec.structs import replace
 
 from evoring.evaluate.check import TRIES, VARYING_ADVICE
+from evoring.evaluate.figures import VIOLATION, unrepeated, without_violation
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.protocol import Hash
 from evoring.evaluate.workspace import Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
+from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
 from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Output
 from evoring.results.trial import do, inputs_in_words, one_evaluator, reference_from
@@ -56,10 +58,12 @@ async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
     reference, body = replace(reference, seconds=result.seconds[0]), result.record.open()
     weights = body.weights if process.loaded.rescores else b""
     fits = len(weights) <= WEIGHTS_BYTES and not (body.bundle and process.loaded.rescores)
-    if not run.problem.noisy and await _repeats(run.problem, workspace, data, result) and fits:
-        structure = body.structure.decode()
+    if not run.problem.noisy and (again := await _repeated(run.problem, workspace, data, result)) and fits:
+        structure, traits = body.structure.decode(), body.traits
+        if VIOLATION in unrepeated(traits, [again], run.problem.tolerance):
+            traits = without_violation(traits)
         reference = replace(
-            reference, structure=structure, fitness=result.record.fitness, weights=weights, traits=body.traits
+            reference, structure=structure, fitness=result.record.fitness, weights=weights, traits=traits
         )
     return replace(run, reference=reference)
 
@@ -80,8 +84,8 @@ async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
     return outputs, True
 
 
-async def _repeats(settings: ProblemSettings, workspace: Workspace, data: str, result: Evaluated) -> bool:
-    """In another process, as every peer will. False if there is no telling."""
+async def _repeated(settings: ProblemSettings, workspace: Workspace, data: str, result: Evaluated) -> Record | None:
+    """In another process, as every peer will. None if there is no telling."""
     record, scores = result.record, []
     async with one_evaluator(settings, workspace, data) as (pool, _):
         for _attempt in range(TRIES - 1):
@@ -89,12 +93,12 @@ async def _repeats(settings: ProblemSettings, workspace: Workspace, data: str, r
                 async with asyncio.timeout(1 + 3 * result.seconds[0] + QUICK_S * STRUCTURES):
                     again = await pool.first_worker.repeat((record,), abs(record.fitness))
             except TimeoutError:
-                return False
+                return None
             if isinstance(again, Failed) or again.agrees:
-                return not isinstance(again, Failed)
+                return None if isinstance(again, Failed) else again.record
             scores.append(again.record.fitness)
     if scores[0] == scores[1]:  # the first was a fluke
-        return False
+        return None
     raise InvalidInput(
         f"one structure scored {record.fitness!r}, then {scores[0]!r} and {scores[1]!r}. {VARYING_ADVICE}"
     )

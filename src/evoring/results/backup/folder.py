@@ -7,6 +7,7 @@
     files/SHA256           a file of the history
     bundles/NAME           large weights, as in a peer's folder
     evoring-snapshots/     the project's snapshots, as beside a run file
+    function.json          what a search by `minimize` compares before it resumes
 
 A pack or a file is synced before any seal names it, never changes, and is deleted only when no seal names it any more.
 A seal is replaced by a rename. So a backup that is killed, or finds the disk full, leaves the last one as it was.

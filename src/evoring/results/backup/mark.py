@@ -8,6 +8,8 @@ from evoring.system.terminal import warn
 MARK, WHOLE, INCOMPLETE, PACKS = "backup.json", "seal", "incomplete", "packs"
 FORMAT = 4
 IS_NO_RING = "is a backup. `export` and `history` read it, and `evoring restore` makes a ring's folder of it"
+RESTORED = "restored"  # in the ring's folder: its own copy of the backup, since the original may go on changing
+FUNCTION = "function.json"  # in the folder of a search by `minimize`, and in its backup
 
 
 def is_backup(path: Path | None) -> bool:

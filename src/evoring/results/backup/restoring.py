@@ -20,13 +20,13 @@ from evoring.model.history import catalogue, order_of
 from evoring.model.search import Fork, Restored, Run, configured
 from evoring.model.syncing import sync_content
 from evoring.results.backup.folder import TAKE_WHAT_IS_LEFT, Backup, locked
-from evoring.results.backup.mark import is_backup
+from evoring.results.backup.mark import FUNCTION, RESTORED, is_backup
 from evoring.results.backup.writer import writing
 from evoring.results.fork.folders import REMEMBERED
 from evoring.results.seal.seal import Seal
 
-RESTORED = "restored"  # in the ring's folder: its own copy of the backup, since the original may go on changing
 NAMED = 10
+_HARMLESS = {RESTORED, REMEMBERED, STORE, FUNCTION, "lost+found"}  # left by a killed restore, or by the file system
 
 
 def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) -> tuple[Backup, list[str]]:
@@ -34,7 +34,7 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
     if not is_backup(path):
         raise InvalidInput(f"{path} is not a folder that `evoring backup` has written")
     try:
-        if folder.path.exists() and set(os.listdir(folder.path)) - {RESTORED, REMEMBERED, STORE, "lost+found"}:
+        if folder.path.exists() and set(os.listdir(folder.path)) - _HARMLESS:
             raise InvalidInput(f"{folder.path} is not empty, and a restore never replaces anything; give a new --dir")
         with locked(path, to_write=False):
             backup = Backup.open(path, latest=partial)
@@ -47,6 +47,8 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
                 writer.add_history(catalogue(backup.history()))
                 seal = _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer])
                 backup.seal = writer.commit(seal, []).seal
+            if (path / FUNCTION).exists():
+                write_private(folder.path / FUNCTION, (path / FUNCTION).read_bytes(), overwrite=True)
             with suppress(*(InvalidInput,) * partial):  # the peers then name the files that they lack
                 store(run, folder.path)
         sync_content(folder.path)
