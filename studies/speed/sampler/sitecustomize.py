@@ -50,3 +50,4 @@ class Sampler:
 
 if role := "peer" if "peer" in sys.orig_argv else "worker" if "evoring.evaluate.worker_main" in sys.orig_argv else "":
     Sampler(f"{os.environ['SAMPLES']}/{role}-{os.getpid()}")
+    os.register_at_fork(after_in_child=lambda: Sampler(f"{os.environ['SAMPLES']}/{role}-{os.getpid()}"))
