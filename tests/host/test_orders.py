@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import sys
+import time
 from collections import Counter
 
 import msgspec
@@ -17,7 +18,7 @@ from evoring.evaluate import pool as pool_module
 from evoring.evaluate import rows, slot
 from evoring.evaluate.margins import Margins
 from evoring.evaluate.problem import copier
-from evoring.evaluate.protocol import CALLED, Hash
+from evoring.evaluate.protocol import CALLED, NEXT_LOOK, Hash
 from evoring.evaluate.spool import Spool
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
@@ -144,6 +145,22 @@ async def test_a_leader_waits_neither_for_a_look_nor_for_the_end_of_its_order(tm
         await asyncio.sleep(0.3)
         pool.submit([order(0, ["Result(0)", "Result(5)", f"gate('{tmp_path}/a')"], floor=1.0)])
         assert await outcomes(pool, 2) == {0: 0, 1: 5}
+
+
+@on_uvloop
+async def test_workers_are_told_of_the_next_look_and_count_on_none_that_has_begun(tmp_path, monkeypatch):
+    monkeypatch.setattr(pool_module, "batch_s", lambda _: 10**10)
+    with a_pool(tmp_path) as pool:
+        pool.submit([order(0, ["Result(5)", f"gate('{tmp_path}/a')"], floor=1.0)])
+        await outcomes(pool, 1)
+        await until(lambda: pool._soon is None)
+        board, told = pool._queue._figures, []
+        assert board[NEXT_LOOK] > time.monotonic()
+        monkeypatch.setattr(slot.Slot, "look", lambda *_: told.append(board[NEXT_LOOK]))
+        pool._timer.cancel()
+        pool._look(0.0)
+        assert told == [0.0]
+        assert board[NEXT_LOOK] > time.monotonic()
 
 
 @on_uvloop

@@ -53,6 +53,7 @@ class WorkerPool:
         self._soon: asyncio.TimerHandle | None = None
         self._pass: asyncio.TimerHandle | None = None
         self._next_pass = 0.0
+        self._next_look = 0.0  # when `_timer` is due, by the monotonic clock; 0 if it is not set
         self._queue = JobQueue(self.slots)
         self.ended_trials: list[bytes] = []  # the ids of evaluations that may have left checkpoints
         self.repeats = Repeats()
@@ -211,14 +212,14 @@ class WorkerPool:
     def _collect_ended_orders(self) -> None:
         """One more look follows soon, so that a rush of leaders rings only a few times a second."""
         self._pass, self._next_pass = None, (now := time.monotonic()) + self.slots * PASS_EVERY_S
-        if self._soon is None:
+        if self._soon is None and not 0 < self._next_look - now < LEADER_S:
             self._soon = self._loop.call_later(LEADER_S, self._look_soon)
             self._queue.set_next_look(now + LEADER_S)
         self._collect_all(ROWS_OF_ORDERS)
 
     def _look_soon(self) -> None:
         self._soon = None
-        self._queue.set_next_look(0.0)
+        self._queue.set_next_look(self._next_look)
         self._collect_all(ROWS_WRITTEN)
 
     def _collect_all(self, word: int) -> None:
@@ -237,9 +238,17 @@ class WorkerPool:
         if self._timer is None and (self._queue.pending or any(slot.is_busy for slot in self._slots)):
             wait_s = (tick_s := batch_s(self._evaluation_s)) - (time.time() + EARLY_S) % tick_s + EARLY_S
             self._timer = self._loop.call_later(wait_s, self._look, self._loop.time())
+            self._announce_look(time.monotonic() + wait_s)
+
+    def _announce_look(self, monotonic_s: float) -> None:
+        """A worker does not ring for a leader that this look will collect in time."""
+        self._next_look = monotonic_s
+        if self._soon is None:
+            self._queue.set_next_look(monotonic_s)
 
     def _look(self, last_look: float) -> None:
         self._timer = None
+        self._announce_look(0.0)  # first, since the timer may be early, and a later leader must not count on it
         elapsed_s = min(self._loop.time() - last_look, LONGEST_LOOK_S)
         self._queue.answer_calls()
         for slot in self._slots:
