@@ -3,7 +3,9 @@
 import contextlib
 import signal
 import sys
+from types import SimpleNamespace
 
+from evoring.host import upkeep
 from tests.host.support import wait_for
 from tests.host.test_process import OnePeer
 
@@ -49,3 +51,15 @@ def test_the_islands_of_a_node_that_another_has_followed_are_freed(tmp_path):
             wait_for(lambda n=rebuilds: len(one.events("restart")) > n and one.ask("best"))
             process.send_signal(signal.SIGUSR1)
             wait_for(lambda n=rebuilds: count("begun") == n + 1 and count("freed") == n)
+
+
+def test_a_process_collects_at_once_if_it_has_grown_and_otherwise_at_every_tenth_turn(monkeypatch):
+    chores, collected, held_mb = [], [], [100]
+    monkeypatch.setattr(upkeep, "_repeating", lambda chore, every_s: contextlib.nullcontext(chores.append(chore)))
+    monkeypatch.setattr(upkeep, "resident_bytes", lambda statm: held_mb[-1] * 10**6)
+    monkeypatch.setattr(upkeep, "gc", SimpleNamespace(collect=lambda: collected.append(len(held_mb) - 2)))
+    with upkeep.collect_garbage():
+        for each in [*[100] * 12, 101, 103, 103, 80, 90]:
+            held_mb.append(each)
+            chores[0]()
+    assert collected == [0, 10, 13, 16]

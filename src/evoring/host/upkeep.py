@@ -5,14 +5,18 @@ import contextlib
 import ctypes
 import faulthandler
 import gc
+import os
 import signal
 import time
 from collections.abc import Callable, Iterator
 
+from evoring.evaluate.leaks import resident_bytes
 from evoring.peer.ports import until_tick
 
 EVERY_S = 10.0
 COLLECT_EVERY_S = 60.0
+GROWTH_BYTES = 2_000_000
+MOST_SKIPPED = 9  # collections in a row
 SPIN_CPU_S = 120.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
@@ -49,12 +53,28 @@ def compact_heap() -> contextlib.AbstractContextManager[None]:
     return _repeating(lambda: libc.malloc_trim(0), EVERY_S)
 
 
-def collect_garbage() -> contextlib.AbstractContextManager[None]:
+@contextlib.contextmanager
+def collect_garbage() -> Iterator[None]:
     """Python collects by the count of new objects, whatever they weigh, and a peer's count hardly grows.
 
     So days may pass before it frees a node that another has followed, or the weights in a failed request's traceback.
+    But a collection costs as much as seconds of a calm peer's work, so a process that has not grown makes fewer.
     """
-    return _repeating(gc.collect, COLLECT_EVERY_S)
+    least_bytes, skipped = 0, MOST_SKIPPED  # both since the last collection
+
+    def held_bytes() -> int:
+        return resident_bytes(os.pread(statm.fileno(), 128, 0))
+
+    def collect_if_due() -> None:
+        nonlocal least_bytes, skipped
+        if skipped < MOST_SKIPPED and held_bytes() < least_bytes + GROWTH_BYTES:
+            least_bytes, skipped = min(least_bytes, held_bytes()), skipped + 1
+        else:
+            gc.collect()
+            least_bytes, skipped = held_bytes(), 0
+
+    with open("/proc/self/statm", "rb", buffering=0) as statm, _repeating(collect_if_due, COLLECT_EVERY_S):
+        yield
 
 
 @contextlib.contextmanager
