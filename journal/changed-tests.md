@@ -113,3 +113,7 @@ It accepted the rest, among them `test_install.py`, which now looks for the repo
 
 `test_a_reserved_port_is_open_to_its_peer_and_is_left_once_another_has_it` ended by reserving a port that it still held, which is [the bug](bugs/two-launchers-hold-one-port.md).
 It now lets go first, as a launcher does, and makes the same assertions. A new test demands that a held port is refused.
+
+## The campaigns before 0.4.0
+
+Six checks of the simulator demanded what is not promised. [Their page](bugs/false-alarms-with-bundles-zones-and-elites.md) gives each correction, and the test that still catches the real breach.

@@ -438,6 +438,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Tests
 
 - [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
+- [The checker raised false alarms over bundles, zones and elites](false-alarms-with-bundles-zones-and-elites.md)
 - [Seventeen simulated scenarios failed through faults of the checker and the audit](false-alarms-after-lost-disks.md)
 - [Eleven simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
 - [The checker demanded a result whose function had not yet returned](kill-finds-a-result-between-its-log-line-and-the-spool.md)
