@@ -304,6 +304,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Infeasible repeats decided the best of a noisy search](infeasible-repeats-decide-the-best.md)
 - [A restored search by `minimize` crashed, or mixed the scores of two functions](restored-minimize-mixes-scores.md)
 - [`start_from` took one machine's share of the results in silence](start-from-takes-one-machines-share.md)
+- [A restart dated its state after results that it lacked](state-is-dated-after-refused-results.md)
 
 ## Hangs, crashes and needless refusals
 

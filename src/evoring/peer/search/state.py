@@ -64,6 +64,7 @@ class State:
         self.reported = Watermark()
         self.folder = ctx.session  # names the folder that it runs in, unless that already has a name
         self.borrowed: set[bytes] = set()  # the bundles of migrants, which other peers answer for
+        self.unsynced: dict[int, float] = {}  # by job: since when its result has waited for its bundle's sync
         self._spooled: deque[tuple[int, Bundle]] = deque()  # of results, each with the last step that lacks it
         self._ctx = ctx
         self._tallies = Tallies()
@@ -171,7 +172,8 @@ class State:
             for ref, record in zip(each.parents, child.parents, strict=True)
         }
         other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
-        stamp = Stamp(self.vector, self._ctx.wall_clock(), holders, self.losses, self.reported, self.folder)
+        as_of = min([self._ctx.wall_clock(), *self.unsynced.values()])  # a restart says that later work is lost (P2)
+        stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
         bundled = _by_bundle(members.values()) if self.borrowed else {}
         head = Head(

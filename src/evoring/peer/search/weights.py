@@ -125,10 +125,11 @@ class Weights:
             if record and bundle:
                 self._state.outbox.expect(record)
                 self._syncing[output.job] = now() + SYNC_S + bundle.size / SLOWEST_BYTES_PER_S
+                self._state.unsynced[output.job] = self._ctx.wall_clock()
                 if not await self._sync(bundle):
                     self._state.outbox.expected.pop(record.id, None)
                     output = Failed(output.job, NOT_SYNCED, "", 0.0, began=False)
-                del self._syncing[output.job]
+                del self._syncing[output.job], self._state.unsynced[output.job]
             if before:
                 await before
             self._state.note_spooled(bundle)
