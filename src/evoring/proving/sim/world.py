@@ -22,7 +22,7 @@ from evoring.proving.check.facts import QUIET_S
 from evoring.proving.check.fork import unfinished_imports
 from evoring.proving.clients import AUDIT_WEIGHTS
 from evoring.proving.faults import Stop
-from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Unmatched, Usage
+from evoring.proving.history import Call, Evaluation, History, Mark, NotApplied, Setup, Unmatched, Usage
 from evoring.proving.holdings import read_copies, read_holdings
 from evoring.proving.scenario import Scenario
 from evoring.proving.schedule import Action, expand
@@ -203,6 +203,7 @@ class _World:
         await self._clients.wait_until_finished(self._live(), scenario.finish_within_s)
         attending.cancel()
         await within(scenario.finish_within_s, self._await_late_results())
+        await self._await_the_newcomers_bundles()
         await asyncio.sleep(REPAIR_BEFORE_AUDIT_S)
         live = self._live()
         self._mark("audit")
@@ -253,6 +254,18 @@ class _World:
         for peer in [process.peer for process in processes if process.peer]:
             while peer.node.serving and peer.node.register.finished and peer.node.breeder.is_evaluating:
                 await asyncio.sleep(1.0)
+
+    async def _await_the_newcomers_bundles(self) -> None:
+        """For at most as long as one link needs to carry every copy of the leaders."""
+        stage, archive = self._stage, self._stage.scenario.search.archive
+        until = stage.now() + archive.size * archive.copies * stage.history.all(Setup)[0].bundle_crossing_s
+
+        def is_fetching() -> bool:
+            contexts = (each.peer.node.ctx for machine in self._machines for each in machine.processes if each.peer)
+            return any(ctx.bundles.held and ctx.me in ctx.config.staying - ctx.config.voters for ctx in contexts)
+
+        while stage.now() < until and is_fetching():
+            await asyncio.sleep(1.0)
 
     async def _attend(self) -> None:
         await asyncio.sleep(self._stage.scenario.duration_s + ATTEND_AFTER_HEAL_S)

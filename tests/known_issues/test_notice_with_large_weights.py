@@ -1,0 +1,13 @@
+"""Seed 440200583 of journal/open-failures.md."""
+
+from evoring.proving.elastic import generate_elastic
+from evoring.proving.generate import LAB_CHURN
+from evoring.proving.zoned import with_zones
+from tests.known_issues.verdict import demand, known
+from tests.peer.watched import watch
+
+
+@known("newcomers become holders during a hand-over, and the weights then do not all arrive in time", strict=False)
+def test_peers_with_large_weights_leave_within_a_short_notice_while_others_join():
+    run = watch(with_zones(generate_elastic(440200583, 4, 24, LAB_CHURN)), must_pass=False)
+    demand("did not leave" not in run.failure, run.failure)
