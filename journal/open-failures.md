@@ -3,7 +3,11 @@
 All campaigns are simulated. One of a few hundred seeds often passes with a failure rate of 1 in 1,000, and so shows little. Any change to a peer shifts the timing, so replay a seed
 on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--elastic` for changing members.
 
-## The last campaign
+## Before 0.4.0
+
+Seeds from 440000000 were used.
+
+## The largest campaign
 
 On `35cc440`, whose product code is that of `3d17761`, 9 of 29,827 seeds with a fixed roster fail (from 42500000), and 12 of 30,000 with `--elastic` (from 42000000). None is unjudged. The checker was corrected about 60
 times since `b69b13e`, in both directions, so the fall from 1 in 1,000 and 1 in 440 is not all the ring's.
