@@ -14,6 +14,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The best fell under "healthy" after most disks were wiped](best-falls-after-wiped-majority.md)
 - [The best fell when most disks had lost their write-ahead logs](best-falls-when-most-logs-are-lost.md)
 - [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
+- [A peer that kept restarting outran its copies, and its holders then dropped them](restart-loop-outruns-its-copies.md)
 - [A congested link starved the other zone of islands](congested-link-starves-the-other-zone.md)
 - [A timeout that `configure` had changed kept the check from passing](changed-timeout-keeps-the-check-from-passing.md)
 - [A holder whose disk hung kept repair from using the healthy holder](hung-holder-blocks-repair.md)

@@ -116,6 +116,7 @@ class Node:
             self.offers,
             self.transfer.uplink,
             self.history.is_falling_behind,
+            self.restart.uncopied_commits,
         )
         self.replica = SavedStateReplica(
             ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching, self.offers, self.transfer

@@ -122,6 +122,11 @@ class Restart:
         """Whether the peer is idle until a copy of its own state has arrived."""
         return bool(self._fetched) and self.reporter.latest is None
 
+    def uncopied_commits(self) -> int:
+        """How many commits of earlier sessions the newest copy lacks, if this start has found any copy."""
+        earlier = self._state.vector.earlier
+        return min((sum(map(copy.stamp.vector.commits_lacking, earlier)) for copy in self.evidence.copies), default=0)
+
     def _wait_s(self, usual_s: float) -> float:
         return usual_s + WAIT_PER_SLACK * self._ctx.health.slack_s
 

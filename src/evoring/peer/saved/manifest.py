@@ -70,6 +70,13 @@ class VersionVector(Message, frozen=True):
         """Whether it holds that work, or the session is too old to tell."""
         return self.includes(other) or self._has_forgotten(other)
 
+    def commits_lacking(self, other: Session) -> int:
+        """How many commits of that session this state lacks. They count only if it lacks some of their results."""
+        held = [each for each in (self.current, *self.earlier, *self.late) if each.session == other.session]
+        if self.is_past(other) or other.evaluations <= max((each.evaluations for each in held), default=0):
+            return 0
+        return max(1, other.step - max((each.step for each in held), default=0))
+
     def _has_forgotten(self, other: Session) -> bool:
         is_named = any(each.session == other.session for each in (self.current, *self.earlier))
         return not is_named and self.watermark.hides(other)

@@ -21,12 +21,11 @@ from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.offers import UNSYNCED_BYTES, Answer, Offers, Stored
 from evoring.peer.copies.records import intact_records
 from evoring.peer.copies.transfer import Blob, Transfer, Wanted
-from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.saved.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
+from evoring.peer.saved.manifest import Manifest, SavedState, Session
 from evoring.peer.saved.messages import ISLANDS, Delta, GetManifest, Holding, Whole
 from evoring.peer.saved.passing import Copy, PassedOn
-from evoring.peer.saved.replicator import COPIES, Replicator
+from evoring.peer.saved.replicator import CACHED_INCARNATIONS, COPIES, Replicator
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import now
@@ -37,7 +36,6 @@ UNFINISHED_S = 600.0
 UNREADABLE_S = 20.0
 CACHED_OWNERS = 5
 KEPT_AT_LEAST_S = 15.0  # after its last change, as the owner may still count on this holder (P2)
-CACHED_INCARNATIONS = SESSIONS_KEPT // 2 << TIE_BREAK_BITS
 
 
 class SavedStateReplica(PassedOn):

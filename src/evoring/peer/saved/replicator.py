@@ -20,7 +20,7 @@ say so afterwards, so the peer evaluates only while saving keeps up.
 It also begins no more evaluations than the link can copy in time (`admission.py`), and none while any copy or the
 history is about to be 15 s behind. That lasts for as long as the holder is healthy: up, answering, and with a disk that
 is neither failing nor very slow. A side without a majority waits only for the first copy, and a peer that is cut off
-for none (P7).
+for none (P7). Work that earlier sessions left uncopied counts too, or each restart would allow another 15 s.
 
 While the link to the other zones is congested, it begins none if those lack results that are 1 s old (P9).
 """
@@ -40,13 +40,14 @@ from evoring.peer.copies.credit import Priority, Uplink
 from evoring.peer.copies.offers import Offers, Stored
 from evoring.peer.copies.records import first_that_fit
 from evoring.peer.copies.transfer import Blob, Wanted
+from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.ports import BEAT_S
 from evoring.peer.rpc.calls import transfer_timeout_s
 from evoring.peer.saved import witness
 from evoring.peer.saved.admission import Admission
-from evoring.peer.saved.manifest import Manifest, SavedState, Session
+from evoring.peer.saved.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
 from evoring.peer.saved.messages import Delta, Holding, Whole
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.waiting import AutoResetEvent, now, resolve
@@ -72,6 +73,7 @@ OUTDATED_S = 5.0
 FIRST_COPY_S = 3.5
 CROSSING_S = 1.0
 LOSSY_IDLE_S = 2.0
+CACHED_INCARNATIONS = SESSIONS_KEPT // 2 << TIE_BREAK_BITS  # a holder drops an older version once its owner allows it
 
 
 class _Taken(NamedTuple):
@@ -97,6 +99,7 @@ class Replicator:
         offers: Offers,
         uplink: Uplink,
         is_history_behind: Callable[[], bool],
+        uncopied_commits: Callable[[], int],
     ) -> None:
         """`take_from(holder, version)` merges what a holder has before its copy is replaced."""
         self.is_running = False
@@ -112,6 +115,7 @@ class Replicator:
         self._admission = Admission(uplink)
         self._last_room = 0, math.inf  # what `room` was last asked, and gave
         self._is_history_behind = is_history_behind
+        self._uncopied_commits = uncopied_commits
         self._committed: _Taken | None = None
         self._tried: _Taken | None = None  # the last version whose commit has ended, one way or the other
         self._batches = self._saved_batches = 0
@@ -198,6 +202,8 @@ class Replicator:
         if confirmed and confirmed.batches == self._batches:
             return False
         since = confirmed.taken_at if confirmed else self._sending[holder][0].time
+        if not self._confirmed:
+            since -= self._uncopied_commits() * COMMIT_EVERY_S
         return now() - since > FALLING_BEHIND_S and self._is_healthy(holder) and not self._ctx.health.is_mute(holder)
 
     def _is_outrunning_the_other_zones(self) -> bool:
@@ -415,8 +421,12 @@ class Replicator:
         return min(sum(record.size for record in records) / WAIT_BYTES_PER_S, LONGEST_WAIT_S)
 
     async def _on_holding(self, request: Holding, holder: int) -> bool:
+        """Whether the holder may drop that version."""
         if not await self._take_from(holder, request.version):
             return False
+        restarts = self._ctx.members.incarnation_of(self._ctx.me) - request.version.incarnation
+        if restarts >= CACHED_INCARNATIONS and not self._confirmed:
+            return False  # that version may be the only copy outside this peer's disk
         return bool(self.committed and self.committed.manifest.dominates(request.version)) or await self.commit()
 
     def _is_far(self, peer: int) -> bool:

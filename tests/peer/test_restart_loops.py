@@ -1,0 +1,31 @@
+"""A peer on a narrow link keeps being killed before a copy of its state arrives, and then loses its disk (P2)."""
+
+from msgspec.structs import replace
+
+from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.restart.restore import Restart
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.restarts import FRESH_S, restarts
+from evoring.proving.faults import Kill
+from tests.peer.test_narrow_uplinks import busy_ring
+from tests.peer.watched import watch
+
+
+def last_outcome_and_work_lost_s(kills, every_s):
+    disks = ["intact"] * kills + ["empty"]
+    faults = [Kill(at_s=15 + at * every_s, for_s=1, victims=(0,), disk=disk) for at, disk in enumerate(disks)]
+    search = IslandSettings(count=1, population=20, founders=20), ArchiveSettings(size=1)
+    scenario = busy_ring(*search, *faults, duration_s=faults[-1].at_s + 20, mb_s=1.5)
+    facts = Facts(watch(replace(scenario, settle_s=1)).history)
+    _, report, rollbacks = [each for each in restarts(facts) if each[0].peer == 0][-1]
+    return report.fields["outcome"], sum(each.process.end - each.since for each in rollbacks)
+
+
+def test_the_work_that_no_copy_has_is_bounded_across_restarts():
+    outcome, lost_s = last_outcome_and_work_lost_s(kills=16, every_s=3)
+    assert outcome == "recovered" and lost_s < FRESH_S
+
+
+def test_holders_keep_an_old_copy_until_a_newer_one_has_arrived_somewhere(monkeypatch):
+    monkeypatch.setattr(Restart, "uncopied_commits", lambda _: 0)  # the peer keeps its link full
+    assert last_outcome_and_work_lost_s(kills=10, every_s=4)[0] == "recovered"
