@@ -195,3 +195,10 @@ def test_only_a_member_must_call_ranks_exact(asked, outcome):
     story.launch(1, 7, "empty")
     story.call(26, asked, "top", [BEST], exact_to=1)
     assert story.outcome("P8") == outcome
+
+
+def test_a_finder_whose_link_is_always_busy_must_still_copy_its_leaders():
+    story = found(BEST, SECOND, THIRD, bundle_bytes=1000, bundle_crossing_s=1)
+    for time in range(25, 200, 5):
+        story.evaluate(time, 0)
+    assert top(story, 100, [BEST], exact_to=1) == "breached"

@@ -145,7 +145,10 @@ def _merged(ordered: list[Evaluation], new: list[Evaluation], key: Callable[[Eva
 
 
 def _bundles_due(facts: Facts) -> Iterator[tuple[Evaluation, float]]:
-    """When each result must be listed. Islands go first, so a leader may wait until its finder's link has caught up."""
+    """When each result must be listed. Islands go first, so a leader may wait until its finder's link has caught up.
+
+    Results that are made over BUNDLE_S after it excuse nothing, or a busy peer would never have to copy a leader.
+    """
     result_s = 2 * facts.setup.copies * facts.setup.bundle_crossing_s  # to the holders of its island and of its entry
     for process in facts.machines.processes if facts.setup.bundle_bytes else ():
         backlogs: list[tuple[float, list[Evaluation]]] = []  # each with its end
@@ -154,7 +157,9 @@ def _bundles_due(facts: Facts) -> Iterator[tuple[Evaluation, float]]:
             results.append(each)
             backlogs.append((until + result_s, results))
         for until, results in backlogs:
-            yield from ((each, max(each.end + BUNDLE_S, until + BEHIND_S)) for each in results)
+            for each in results:
+                later = len(results) - bisect(results, each.end + BUNDLE_S, key=attrgetter("end"))
+                yield each, max(each.end + BUNDLE_S, until - later * result_s + BEHIND_S)
 
 
 class Truth:
