@@ -110,10 +110,11 @@ class Client:
         ).ticket
 
     def start(self, min_peers: int | None = None, ticket: str | None = None, *, anew: bool = False) -> None:
-        """With `min_peers`, the run begins with the peers that are there, once there are that many.
+        """Begins the run.
 
-        Unless a `ticket` is given, one is kept in `folder`. Raises Conflict if the run was started before and these
-        peers know nothing of that; with `anew`, it then begins again.
+        With `min_peers`, it begins with the peers that are there, once there are that many. Unless a `ticket` is given,
+        one is kept in `folder`. Raises Conflict if the run was started before and these peers know nothing of that;
+        with `anew`, the run then begins again.
         """
         if ticket or not self.folder:
             self._call(Request("POST", "/v1/start", _encode({"min_peers": min_peers, "ticket": ticket, "anew": anew})))
@@ -137,7 +138,10 @@ class Client:
         self._call(_change("POST", "/v1/retire", {"peers": [peer, *others]}))
 
     def drain(self, peer: int, *others: int) -> None:
-        """Returns once the peers have begun to leave. They have left when `status().members` lacks them."""
+        """Asks peers to hand over their data and leave.
+
+        It returns once they have begun; they have left when `status().members` lacks them.
+        """
         self._call(_change("POST", "/v1/drain", {"peers": [peer, *others]}))
 
     def recover(self, *, confirm: bool = False) -> views.Recovery:
@@ -180,7 +184,7 @@ class Client:
         return self._read("/v1/best", views.Best)
 
     def top(self, k: int = 10, *, partial: bool = False) -> views.Top:
-        """With `partial`, a peer without a majority answers too, and calls no rank exact."""
+        """The best k candidates. With `partial`, a peer without a majority answers too, and calls no rank exact."""
         return self._read(f"/v1/top?k={_count(k)}{_PARTIAL * partial}", views.Top)
 
     def front(self, *, partial: bool = False) -> views.Elites:
@@ -219,7 +223,7 @@ class Client:
         return self._pages(_PARTIAL * partial, views.Page)
 
     def full_pages(self, *, partial: bool = False) -> Iterator[views.FullPage]:
-        """The same, with each entry's structure, metrics and parents."""
+        """Like `pages`, with each entry's structure, metrics and parents."""
         return self._pages("&full=true" + _PARTIAL * partial, views.FullPage)
 
     def archive(self) -> Iterator[views.Listed]:
@@ -234,17 +238,17 @@ class Client:
         return self._call(Request("GET", _candidate_path(id, "/weights", local), is_slow=True))
 
     def candidate(self, id: str, local: bool = False) -> Candidate:
-        """Its `weights` or its `files`, if they are large, are fetched when they are first asked for."""
+        """The candidate with this id. Large `weights` or `files` are fetched when they are first used."""
         encoded = self._call(Request("GET", _candidate_path(id, "/record", local)))
         record = msgspec.msgpack.decode(encoded, type=Record)
         return candidate_of(record, lambda bundle: self._copies_of(record, bundle))
 
     def save_weights(self, id: str, path: str | os.PathLike[str]) -> None:
-        """To a file, without holding them in memory."""
+        """Writes a candidate's weights to a file, without holding them in memory."""
         save_current(save_weights, lambda: self.candidate(id), Path(path))
 
     def save_files(self, id: str, path: str | os.PathLike[str]) -> None:
-        """To a new or empty folder."""
+        """Writes a candidate's files to a new or empty folder."""
         save_current(save_files, lambda: self.candidate(id), Path(path))
 
     def _copies_of(self, record: Record, bundle: Bundle, query: str = "") -> Copies:
@@ -259,17 +263,26 @@ class Client:
         return Copies(bundle, [read])
 
     def submit(self, structure: Structure) -> views.Acknowledged:
-        """Waits for the evaluation, however long, while the peer shows that it is alive."""
+        """Has the ring evaluate and archive a structure.
+
+        The call waits for as long as the peer shows that it is alive.
+        """
         canonical(structure)  # refuses what JSON would silently change, such as NaN
         body = msgspec.json.encode({"structure": structure}, enc_hook=_built_in)
         return _decode(self._call(Request("POST", "/v1/candidates", body, evaluates=True)), views.Acknowledged)
 
     def status(self, *, member: bool = False) -> views.Status:
-        """With `member`, peers that have not joined are passed over. They know nothing of the ring's work."""
+        """The state of the run.
+
+        With `member`, peers that have not joined are passed over, as they know nothing of it.
+        """
         return self._read("/v1/status" + _MEMBER * member, views.Status)
 
     def status_at_the_finish(self, within_s: int) -> views.Status:
-        """Or after that many seconds, up to 60. A peer answers it before it exits. `timeout_s` must be longer."""
+        """The status once the run has finished, or after `within_s`, which is at most 60.
+
+        A peer answers this call before it exits. The client's `timeout_s` must be longer than `within_s`.
+        """
         return self._read(f"/v1/overview?wait_s={within_s}", _Overview).status
 
     def ring(self, *, member: bool = False) -> views.Ring:
@@ -280,7 +293,7 @@ class Client:
         return self._read("/v1/failures", views.Failures)
 
     def history(self) -> History:
-        """Iterate it for every evaluation, streaming. Afterwards its `notes` say what is missing."""
+        """The history, which streams every evaluation when iterated. Afterwards its `notes` say what is missing."""
         total = self.status(member=True).evaluations
         members = sorted(self.ring(member=True).members, key=lambda each: each.id)
         counts = {each.id: Count(each.evaluations, each.session, each.session_evaluations) for each in members}
@@ -307,7 +320,7 @@ class Client:
         return self._call(Request("GET", "/metrics")).decode()
 
     def answering(self, members: list[views.Member]) -> views.Member | None:
-        """One of a sample of these that is up, as seen from here."""
+        """Asks a sample of these members directly, and gives one that answers."""
         from concurrent.futures import ThreadPoolExecutor
 
         def answers(member: views.Member) -> bool:
@@ -420,7 +433,7 @@ def _encode(body: object) -> bytes:
 
 
 def _built_in(value: object) -> object:
-    """For numbers and strings of other types, such as numpy's."""
+    """Converts a number or a string of another type, such as numpy's, to the built-in type."""
     if isinstance(value, numbers.Real):
         return int(value) if isinstance(value, numbers.Integral) else float(value)
     if isinstance(value, str):

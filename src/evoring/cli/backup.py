@@ -1,4 +1,4 @@
-"""`evoring backup` and `evoring restore`."""
+"""`evoring backup` and `evoring restore`, which save a whole run to a folder and make a new ring from it."""
 
 import time
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""`evoring front` and `evoring niches`."""
+"""`evoring front` and `evoring niches`, which list the Pareto front and the best of each niche."""
 
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial

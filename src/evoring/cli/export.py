@@ -1,4 +1,4 @@
-"""`evoring export`."""
+"""`evoring export`, which writes the best candidates and their weights to a folder."""
 
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""`evoring fork`."""
+"""`evoring fork`, which makes a new run that begins with an old one's results."""
 
 from collections.abc import Sequence
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""`evoring launch`."""
+"""`evoring launch`, which runs this machine's peers of a ring."""
 
 import os
 import time

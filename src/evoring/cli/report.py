@@ -1,4 +1,4 @@
-"""`evoring report`."""
+"""`evoring report`, which draws a search on one page that works offline."""
 
 import os
 from pathlib import Path

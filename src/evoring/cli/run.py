@@ -1,4 +1,4 @@
-"""`evoring run`."""
+"""`evoring run`, which starts or resumes a whole search on this machine."""
 
 import time
 from collections.abc import Mapping

@@ -1,4 +1,4 @@
-"""`evoring update`."""
+"""`evoring update`, which gives a run an edited snapshot of its project."""
 
 from collections.abc import Sequence
 from contextlib import nullcontext, suppress

@@ -1,4 +1,4 @@
-"""The worker's end of what `protocol` describes."""
+"""The worker's end of its connection to the peer. `protocol` has the messages."""
 
 import io
 import os

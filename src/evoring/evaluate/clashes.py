@@ -1,4 +1,4 @@
-"""Decides which results to repeat, of evaluations that share a file, and when their scores have shown a clash.
+"""Finds out whether evaluations that share a file disturb each other, by repeating some of their results.
 
 Files alone cannot show one, as a lock or equal contents make sharing right. But a right function repeats its score.
 So the first such results are repeated, and then a few. A score that differs is kept out. It may be a fluke, so for a

@@ -1,4 +1,4 @@
-"""Settles an outcome that a worker has kept back, as its inputs are new, its score is wild or it has shared a file."""
+"""Judges an outcome that a worker has held back for its new inputs, its wild score or a file that it shared."""
 
 from evoring.evaluate.check import Check
 from evoring.evaluate.protocol import Doubted, Raised, Resume, Scored, settled

@@ -1,4 +1,4 @@
-"""A fork begins with its parent's random generators, and must not repeat the draws of another fork."""
+"""Keeps forked workers, which begin with their parent's random generators, from making the same draws."""
 
 import os
 import random

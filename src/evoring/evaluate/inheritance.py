@@ -1,4 +1,4 @@
-"""What a fork must not share with its parent, or with other forks.
+"""The state that a forked worker must not share with its parent, or with other workers.
 
 A fork has its parent's memory, but none of its other threads, and its descriptors are the parent's own. Left alone,
 forks would move each other's place in a file and read each other's replies from a server, and so give wrong values.

@@ -1,4 +1,4 @@
-"""The interpreter from which fork servers start, so that slots with a server each share evoring's code and its start.
+"""One interpreter from which all fork servers start, so that they share evoring's code and import it only once.
 
 A request is a packet with the two descriptors of a `Server`. The nursery never loads a problem.
 """

@@ -1,4 +1,4 @@
-"""Tells the peer which evaluations have passed data through a file that another worker's do too; see `clashes`.
+"""Reports evaluations that pass data through a file that another worker also uses; see `clashes`.
 
 Data may pass through a file that an evaluation writes and then has read, and through one that is written during the
 evaluation and that it reads or names to a program. A log to which it appends is no such file.

@@ -1,4 +1,4 @@
-"""`evoring.trial()`: what a long evaluation can learn of its machine, keep, and tell.
+"""`evoring.trial()`, through which a long evaluation keeps checkpoints, reports progress and learns of notice.
 
 Nothing is made until an evaluation asks for it. A worker and its ring process say all this in their shared words, so a
 report costs no message.
@@ -83,12 +83,15 @@ class Trial:
 
     @property
     def stopping(self) -> bool:
-        """Whether the machine has notice. Then finish, or save. An exception leaves the evaluation for later."""
+        """Whether the machine has notice, in which case the evaluation should finish or save a checkpoint.
+
+        An evaluation that then raises an exception is run again later.
+        """
         self._expects_time = not self._shared.deadline
         return not self._expects_time
 
     def report(self, step: SupportsFloat, value: SupportsFloat) -> None:
-        """Say how far it has come, and its fitness so far. Save first, as this raises `Pruned` to end it."""
+        """Reports the evaluation's step and its fitness so far. Save first, as this may raise `Pruned`."""
         step, value = float(step), float(value)
         if not math.isfinite(step):
             raise InvalidInput(f"the step of a report must be a finite number, not {step}")

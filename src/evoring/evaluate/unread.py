@@ -1,4 +1,4 @@
-"""Tells a report beside listed cases from a case that native code reads. inotify shows reads by any process."""
+"""Tells which of the listed files are read, even by native code, since inotify shows reads by any process."""
 
 import os
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""Word of the finish for a peer that comes after the others have exited.
+"""Leaves a record of the finish for a peer that starts after the others have exited.
 
 Such a peer hears the same silence as one whose ring is down for a while, and that ring needs it. Only a file can tell
 it more. Machines with their data on local disks often still share the problem's folder, so if some peer may have missed

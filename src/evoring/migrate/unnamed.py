@@ -25,7 +25,7 @@ def refusal(version: int, folder: Path, format_at_init: int) -> str:
 
 
 def adopt(database: Path, label: Path) -> None:
-    """Before a folder gets its first label. A database that it came with is taken for that run's."""
+    """Vouches for a database that a folder came with, as the run's own. Call it before the folder's first label."""
     if database.exists():
         label.with_name(_old_label(label.name)).touch(0o600)
 

@@ -97,7 +97,10 @@ def too_coarse(problem: ProblemSettings, front: Sequence[Sequence[float]]) -> tu
 
 
 class Elites:
-    """Results are given by their score, their id and their packed traits. An id must be discarded before it returns."""
+    """Keeps the elites of the results that are added.
+
+    A result is given by its score, its id and its packed traits. An id must be discarded before it is added again.
+    """
 
     def __init__(self, signs: Sequence[float], steps: Sequence[float] = ()) -> None:
         """An objective times its sign is better when higher. There is no front with fewer than two."""
@@ -118,7 +121,7 @@ class Elites:
         return bool(self.niches or self.front)
 
     def would_keep(self, score: float, id: bytes, traits: bytes) -> bool:
-        """Whether it is a member, or would become one."""
+        """Whether this result is a member, or would become one."""
         if not (traits and self):
             return bool(traits)
         point, cell = self._place(score, id, traits)
@@ -127,7 +130,7 @@ class Elites:
         return len(point) > 1 and (self.front.get(id) == point or not self._maxima.covers(point))
 
     def add(self, score: float, id: bytes, traits: bytes) -> list[bytes]:
-        """Returns the ids that are members no longer."""
+        """Offers a result, and returns the ids that are members no longer."""
         if not traits or id in self:
             return []
         (point, cell), beaten = self._place(score, id, traits), []
@@ -179,7 +182,7 @@ def _ordered(value: float) -> int:
 
 
 def _fingerprint(score: float, id: bytes, traits: bytes) -> bytes:
-    """A result and its repeat have the same."""
+    """A hash of a result, which its repeat shares."""
     return hashlib.blake2b(struct.pack("<d", score + 0.0) + id[:_KEY_BYTES] + traits[1:], digest_size=8).digest()
 
 

@@ -52,7 +52,10 @@ class Exported(msgspec.Struct):
 
     @property
     def reproduces_as_a_share(self) -> bool:
-        """For a fitness that is one less a ratio, as pitch's is. Near zero it has the rounding of one."""
+        """Like `reproduces`, for a fitness that is 1 minus a ratio, as pitch's is.
+
+        Such a fitness has the rounding error of 1 even when it is near zero.
+        """
         return self.reproduces or (self.rescored is not None and abs(self.rescored - self.fitness) < _TOLERANCE / 10)
 
 
@@ -77,7 +80,7 @@ class Reevaluated(msgspec.Struct, frozen=True):
 
 
 class Manifest(msgspec.Struct):
-    """It holds no secret and no token."""
+    """Describes an export. It holds no secret and no token, so an export can be shared."""
 
     run_id: str
     problem: ProblemSettings

@@ -90,7 +90,10 @@ def load_run(path: Path) -> Run:
 
 
 def load_run_as_written(path: Path) -> Run:
-    """For whoever writes it again. A folder that is missing may be mounted later, or be there on other machines."""
+    """Loads a run file for a caller that will write it again.
+
+    The folders that it names need not exist, since they may be mounted later or be on other machines.
+    """
     document = _read(path)
     if "run_id" not in document:
         raise InvalidInput(f"{path} is not a run file; `evoring init {path} --out RUN.toml` makes one")

@@ -254,7 +254,7 @@ def _unless_damaged(lines: bytes) -> bytes | None:
 
 
 def _ahead(work: Callable[[A], T], items: Iterable[A]) -> Iterator[tuple[A, T]]:
-    """In order, with a few under way and no more in memory."""
+    """Maps `work` over the items in threads, in order. Only a few run ahead, which bounds the memory."""
     with ThreadPoolExecutor(READ_AHEAD) as pool:
         begun: deque[tuple[A, Future[T]]] = deque()
         for item in items:

@@ -32,7 +32,7 @@ class Traits(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 def shown(traits: Traits | None) -> tuple[tuple[float, ...], tuple[int, ...], float]:
-    """As candidates have them."""
+    """The objectives, the niche and the violation, as a `Candidate` has them."""
     return (traits.objectives, traits.niche, traits.violation) if traits else ((), (), 0.0)
 
 
@@ -110,7 +110,10 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     @property
     def size(self) -> int:
-        """In bytes. Even an empty folder adds one, since the archive finds its bundles by their sizes."""
+        """The bytes of the body and the bundle.
+
+        Even an empty folder adds one, since the archive tells by an entry's size whether it has a bundle.
+        """
         return len(self.body) + (max(bundle.size, 1) if (bundle := self.bundle) else 0)
 
     def is_intact(self) -> bool:
@@ -120,7 +123,7 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
         return _decode_body(self.body)
 
     def candidate(self) -> Candidate:
-        """Not for one with a bundle; see `system.bundles.unread`."""
+        """Decodes a record that has no bundle. For any other, see `system.bundles.unread`."""
         if (body := self.open()).bundle:
             raise ValueError(f"the weights of {self.id.hex()} are a bundle, which its record only names")
         return self._candidate(body, body.weights)

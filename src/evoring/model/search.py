@@ -290,7 +290,7 @@ CONFIGURABLE = (
 
 
 def configured(run: Run, settings: Mapping[str, Any]) -> Run:
-    """With settings replaced, each by its dotted name. Raises msgspec.ValidationError."""
+    """The run with some settings replaced, each by its dotted name. Raises msgspec.ValidationError."""
     fields = msgspec.to_builtins(run)
     for name, value in settings.items():
         section, key = name.split(".")

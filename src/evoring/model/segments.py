@@ -70,7 +70,7 @@ def read_trailer(end_of_file: bytes) -> tuple[int, bool] | None:
 
 
 def in_order(frames: Iterable[Frame], held: int = 0) -> list[Frame]:
-    """Without those that add no row to the others, or to the first so many."""
+    """Sorts frames by their first row, and drops those that add nothing to the others or to the first `held` rows."""
     needed = []
     for frame in sorted(frames, key=lambda each: (each.first, -each.end)):
         if frame.end > held:
@@ -84,7 +84,7 @@ def joined(frames: Iterable[Frame]) -> bytes:
 
 
 def count_rows(frames: list[Frame]) -> int:
-    """These and the next two take frames that are `in_order`."""
+    """How many distinct rows the frames hold. This function and the next two take frames that are `in_order`."""
     return sum(frame.end - frame.first - repeated for frame, repeated in _overlaps(frames))
 
 

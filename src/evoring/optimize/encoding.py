@@ -66,7 +66,7 @@ class Encoding:
         return self.root.decode(point)
 
     def value(self, structure: Structure) -> Any:
-        """With the types that the space was written with."""
+        """Converts a structure to the function's argument, with the types that the space was written with."""
         return self.root.value(structure)
 
     def mutable_objects(self, structure: Structure) -> list[object]:

@@ -35,7 +35,10 @@ def without_passing_files(known: Digests, before: Digests, began_ns: int) -> Dig
 
 
 def with_present_listings(known: Digests) -> Digests:
-    """For the end of a search, whose peers have found that no evaluation has read another list of files."""
+    """Brings the digests of folders' listings up to date.
+
+    That is safe at the end of a search, whose peers have found that no evaluation has read another list of files.
+    """
     names = {name: contents.names_in(os.path.abspath(name)) for name in comparable(known) if is_listing(name)}
     return known | {name: contents.names_digest(each) for name, each in names.items() if each}
 
@@ -46,7 +49,10 @@ def _missed(known: Digests) -> list[str]:
 
 
 def changed(known: Digests, home: str) -> list[str]:
-    """In words. A file that has not moved with the project is looked for from the project's earlier `home`."""
+    """Describes each input that has changed.
+
+    A file that has not moved with the project is looked for from the project's earlier `home`.
+    """
     found = [f"the file {os.path.abspath(name)}" for name in _missed(known) if os.path.isfile(name)]
     for name, digest in comparable(known).items():
         if name.endswith(SUBFOLDERS):  # only an evaluation shows whether a new one is read

@@ -126,7 +126,7 @@ class Function(msgspec.Struct):
 
 
 def saved_function(folder: RingFolder) -> Function:
-    """With what a kill has left only in the peers' folders."""
+    """Reads what the folder knows of its function, including what a kill has left only in the peers' folders."""
     known = Function()
     with suppress(FileNotFoundError, msgspec.DecodeError):
         upgrade_function(document := msgspec.json.decode((folder.path / FUNCTION).read_bytes(), type=dict[str, Any]))
@@ -135,7 +135,7 @@ def saved_function(folder: RingFolder) -> Function:
 
 
 def mixture(folder: RingFolder) -> str | None:
-    """Why its scores are of two functions, if they are."""
+    """Why the folder's scores are of two functions, if they are."""
     with suppress(FileNotFoundError):
         return (folder.path / MIXTURE).read_text()
     return saved_function(folder).mixture or None
@@ -159,7 +159,7 @@ class Ranking(msgspec.Struct):
 
 
 def saved_ranking(folder: RingFolder, evaluations: int) -> Ranking | None:
-    """None if the search has gone on since."""
+    """The ranking that the folder has saved, or None if the search has gone on since."""
     with suppress(FileNotFoundError, msgspec.DecodeError):
         saved = msgspec.json.decode((folder.path / RANKING).read_bytes(), type=Ranking)
         return saved if saved.evaluations == evaluations else None
@@ -181,7 +181,7 @@ def load(dir: str | os.PathLike[str]) -> SearchResult:
 
 
 def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchResult:
-    """With its structures as the function gets them."""
+    """The result of the search in a folder, with its structures as the function gets them."""
     folder = RingFolder(Path(dir))
     raw = stored(folder, whole=True)
 
@@ -210,7 +210,10 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
 
 
 def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
-    """As the ring has it. The `whole` also has the records that it has yet to confirm, and those it had no room for."""
+    """The result as the ring stores it.
+
+    With `whole`, it includes the records that the ring has yet to confirm or had no room for.
+    """
     run, dir = folder.load_run(), folder.path
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
@@ -251,7 +254,7 @@ def _elites(run: Run, folder: RingFolder, kind: Kind, warns: bool) -> list[Candi
 
 
 def counts(folder: RingFolder) -> tuple[int, int]:
-    """Of evaluations and failures."""
+    """How many evaluations the search has made, and how many of them failed."""
     if not (gathered.has_disks(folder) or gathered.backup_to_read(folder)):
         return 0, 0
     with gathered.source_of(folder.load_run(), folder) as source:
@@ -259,7 +262,10 @@ def counts(folder: RingFolder) -> tuple[int, int]:
 
 
 def _frame(rows: Iterable[dict[str, object]], otherwise: str) -> "pandas.DataFrame":
-    """pandas would turn a parameter's None into NaN, and the integers beside it or beside a gap into floats."""
+    """Makes a data frame that keeps the parameters' types.
+
+    By itself, pandas would turn None into NaN, and the integers beside it or beside a gap into floats.
+    """
     try:
         import pandas
     except ModuleNotFoundError:

@@ -86,7 +86,7 @@ class Number(Part):
 
 @dataclass
 class Stepped(Part):
-    """In decimals, so that three steps of 0.1 are 0.3."""
+    """A number with a step. It is computed in decimals, so that three steps of 0.1 are 0.3."""
 
     space: Float | Int
     index: Number

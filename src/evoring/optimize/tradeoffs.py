@@ -162,7 +162,7 @@ class _Volume:
         self._reached, self.furthest = reach.max(0), reach.argmax(0)
 
     def gains(self, points: Array) -> Array:
-        """For a point that adds nothing, how far it falls short."""
+        """How much each point would add to the front. One that adds nothing gets its shortfall, as a negative gain."""
         beyond = self._reach(points) - self._reached
         return np.asarray(np.maximum(beyond, 0).sum(1) + np.minimum(beyond.max(1), 0))
 

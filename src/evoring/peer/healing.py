@@ -1,4 +1,4 @@
-"""Notes on the disk which losses the ring has made up for, so that a backup need not fear them for ever.
+"""Notes on the disk which losses the ring has repaired, so that later backups need not allow for them.
 
 A lost disk or a retired member leaves entries with fewer copies, perhaps only on a member that is down. That doubt ends
 once every member has been up, and none has lacked a copy, for longer than it takes to offer a segment and report on it.

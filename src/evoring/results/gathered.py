@@ -34,7 +34,7 @@ PATIENCE_S = 20.0
 
 
 def outdate(folder: RingFolder) -> None:
-    """Before any peer starts."""
+    """Marks the gathered result as out of date. Call it before any peer starts."""
     if backup_in(folder):
         (folder.path / IS_CURRENT).unlink()
         sync(folder.path)

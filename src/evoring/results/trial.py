@@ -1,4 +1,4 @@
-"""A few evaluations in a real evaluator process, and the first of them again in another."""
+"""Tries a problem out: a few evaluations in a real evaluator process, and the first of them again in another."""
 
 import asyncio
 import itertools

@@ -29,7 +29,10 @@ class Relay:
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
-        """Until then the pipe holds what is printed. What `logging` has to say in the block goes this way too."""
+        """Starts relaying; until now the pipe has held what was printed.
+
+        During the block, the output of `logging` is relayed too.
+        """
         self._start()
         logging.root.addHandler(handler := logging.StreamHandler(self))
         try:
@@ -46,7 +49,10 @@ class Relay:
         self._put(text.encode(errors="backslashreplace"))
 
     def close(self) -> None:
-        """After the evaluators have ended. A program that they started may have the pipe still."""
+        """Passes on what is left, once the evaluators have ended.
+
+        The wait is bounded, since a program that they started may still have the pipe open.
+        """
         self._start()
         os.close(self.inlet)
         self._reader.join(CLOSE_S / 4)

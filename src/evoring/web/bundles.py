@@ -18,7 +18,10 @@ if TYPE_CHECKING:
 
 
 async def send_weights(request: web.BaseRequest, api: "PeerApi", budget: Budget, record: Record) -> web.StreamResponse:
-    """If it fails midway it hangs up, and the length that it has announced tells the client so."""
+    """Streams a record's large weights.
+
+    On a failure it hangs up, and the client can tell by the length that was announced.
+    """
 
     async def part(offset: int, size: int) -> io.BytesIO:
         while not (content := await api.part_of(record, offset, size)):

@@ -1,4 +1,4 @@
-"""What a process does whose id another has taken: it gives the ring all that it holds, and says whether that worked.
+"""Hands all that a process holds to the ring after another has taken its id, and says whether that worked.
 
 It may hold the only copy of hours of work, if it was cut off. It cannot go on as that id, since calls to the id reach
 its successor. So it is a *courier*: it has no id, and takes, votes on and answers nothing. It offers all its sets as

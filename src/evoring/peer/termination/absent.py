@@ -1,4 +1,4 @@
-"""Keeps a group counted that is down as a whole, once a newcomer has joined it or the groups are cut anew.
+"""Keeps the counts of a group whose peers are all down, when a newcomer joins it or the groups are redrawn.
 
 Only its own peers had its rows. Its last sum is therefore set apart, with the members that it covers. Each census adds
 what that sum has beyond their rows and credits, until every one of them has a row again or has been removed.

@@ -25,7 +25,10 @@ def library(instruction_set: str) -> Path:
 
 
 def compile_to(path: Path, flags: list[str], machine: str = platform.machine()) -> None:
-    """It links no library, so it loads on a system of any age. `memset` and `memcpy` come from the process."""
+    """Compiles the kernel to a shared library.
+
+    That links no other library, so it loads on a system of any age. `memset` and `memcpy` come from the process.
+    """
     with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
         command = [
             sys.executable,

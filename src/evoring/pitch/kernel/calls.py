@@ -132,7 +132,7 @@ def kernel() -> ctypes.CDLL:
 
 
 def instruction_sets() -> list[str]:
-    """Those that this machine can run, the fastest last."""
+    """The instruction sets that this machine can run, the fastest last."""
     return list(build.INSTRUCTION_SETS)[: 1 + load(build.library("portable")).wider_builds()]
 
 

@@ -32,7 +32,7 @@ class Cut(NamedTuple):
         return replace(seal, board=replace(board, gap=max([board.gap, *missed]), lacks_elites=lacks_elites))
 
     def without_the_unfetched(self, seal: Seal, fetched: Container[bytes]) -> Seal:
-        """For a whole backup, which names no leader that it does not hold."""
+        """Drops the results that were not fetched, since a whole backup names no leader that it does not hold."""
         held, board = _held(seal, fetched), self.with_its_gap(seal, fetched).board
         dropped = sum(each >= board.floor for each in seal.unheld(held))
         leaders = [each for each in board.leaders if held.get(each.id, -math.inf) >= each.score]

@@ -101,7 +101,7 @@ class Backup:
 
     @classmethod
     def of_run(cls, path: Path, run_id: str) -> "Backup":
-        """For an import, which must lack nothing. Raises InvalidInput."""
+        """Opens a backup for an import. Raises InvalidInput if it is another run's or is incomplete."""
         if (backup := cls.open(path)).contents.run_id != run_id:
             raise InvalidInput(f"{path} belongs to run {backup.contents.run_id}, but this run goes on from {run_id}")
         if lacks := backup.contents.lacks:
@@ -109,7 +109,7 @@ class Backup:
         return backup
 
     def load_run(self) -> Run:
-        """Its keys are placeholders."""
+        """The run that was backed up, with placeholders for its keys."""
         with tempfile.TemporaryDirectory() as scratch:
             (file := Path(scratch, "run.toml")).write_bytes(self.contents.run_file)
             return replace(load_run_as_written(file), folder=os.path.abspath(self.path), copied_from=())

@@ -100,7 +100,7 @@ class Writer:
         return ref in self._snapshots
 
     def add(self, records: Iterable[Record], find: Callable[[Record, Bundle], Copies]) -> None:
-        """It leaves out a record whose bundle cannot be read."""
+        """Adds records and their bundles to the backup, but leaves out a record whose bundle cannot be read."""
         for record in records:
             if bundle := record.bundle:
                 try:
@@ -111,7 +111,7 @@ class Writer:
             self._add(record.ref, msgspec.msgpack.encode(record), record.snapshot)
 
     def add_from(self, source: Sealed, refs: Iterable[bytes]) -> None:
-        """Those that it lacks."""
+        """Copies those of these records that the backup lacks."""
         folders = [folder / BUNDLES for folder in source.folders]
         self.add(source.records([ref for ref in refs if ref not in self]), lambda _, each: on_disks(each, folders))
 

@@ -58,8 +58,10 @@ def run_before(run: Run) -> Run:
 
 
 def refuse_half_an_import(before: Run, old: Path | None) -> None:
-    """Only if the folders here can tell. A few may be from before the import ended, as a former member's is, and the
-    new ring then judges by all of them."""
+    """Refuses an old run whose own import had not ended, if the folders here can tell.
+
+    A few folders may be from before that end, as a former member's is. The new ring then judges by all of them.
+    """
     if not (folders := [each for each in data_folders(old) if before.fork.run_id and run_in(each) == before.run_id]):
         return
     from evoring.results.seal.folders import Folders  # slow to import too
@@ -89,7 +91,7 @@ def at_rest(folder: Path) -> Iterator[None]:
 
 
 def remember(run: Run, old: Path | None, folder: RingFolder) -> None:
-    """For a launcher, whose peers read it. Raises InvalidInput."""
+    """Notes the old run's path in a launcher's folder, where its peers read it. Raises InvalidInput."""
     if old is not None and old.absolute() != remembered(RingFolder(folder.path.absolute())):
         check(run, old, folder.path)
         folder.create()
@@ -103,9 +105,10 @@ def remembered(folder: RingFolder) -> Path | None:
 
 
 def of_the_old_run(run: Run, old: Path) -> dict[int, list[Path]]:
-    """By id: an id that was given to another machine has two.
+    """The old run's folders by peer id.
 
-    Raises InvalidInput if there is none: the path may be away, or have gone to another run.
+    An id that was given to another machine has two. Raises InvalidInput if there is none: the path may be away, or have
+    gone to another run.
     """
     found: dict[int, list[Path]] = {}
     for folder in data_folders(old):
@@ -117,8 +120,11 @@ def of_the_old_run(run: Run, old: Path) -> dict[int, list[Path]]:
 
 
 def own(old: Path, new: Path) -> list[Path]:
-    """Those that the peer in `new` reads even if the ring has read another folder of their id: its namesake, and its
-    share of the others that were launched by id on one machine. Such a one may have replaced a peer elsewhere."""
+    """The old folders that the peer in `new` reads even if the ring has read another folder of their id.
+
+    They are its namesake, and its share of the others that were launched by id on one machine, since such a peer may
+    have replaced one elsewhere.
+    """
     folders, ring = data_folders(old), RingFolder(old)
     names = [_name(each) for each in RingFolder(new.parent).all_data()]
     found = [each for each in folders if each == old or _name(each) == _name(new)]

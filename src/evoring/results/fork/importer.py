@@ -29,7 +29,7 @@ UNBEGUN = (1, b"")
 
 
 def begin_importing(source: Source, evaluation_works: Callable[[], Awaitable[bool]], node: Node) -> None:
-    """For `Ports.on_evolving`."""
+    """Starts a node's part of the import. `Ports.on_evolving` calls this."""
     intake = Intake(node)
     importer = _Importer(source, intake, Scoring(intake, evaluation_works))
     node.import_obstacle = importer.sharing.obstacle
@@ -52,7 +52,7 @@ class _Importer:
         self._has_said_imported = False
 
     async def run(self) -> None:
-        """Once the import has ended, no later start touches the old run."""
+        """Imports this peer's share of the parts. Once the import has ended, no later start touches the old run."""
         intake = self._intake
         if intake.is_open or not self._with_progress(done=True) or self._with_progress(done=False) or self._unnoted():
             await self._look()

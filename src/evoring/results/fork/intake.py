@@ -129,15 +129,16 @@ class Intake:
         await until(self._node.register.listeners, lambda: self.is_open != was_open)
 
     async def until_there_is_work(self) -> None:
-        """Once the import has ended. It may open again, or an adopted state may name old leaders."""
+        """Waits, after the import has ended, until it opens again or an adopted state names old leaders."""
         while not (self.is_open or self._node.state.old_leaders):
             self._changed.clear()
             await self._changed.wait()
 
     async def make_room(self, seal: Seal, archive_bytes: float) -> None:
-        """For an old archive of this size. It was acknowledged, so no part of it may be left out.
+        """Makes room for an old archive of this size.
 
-        A fork waits for an operator to allow that. A restored run keeps what it had, as a ring does that has shrunk.
+        That archive was acknowledged, so no part of it may be left out. A fork waits for an operator to allow the room.
+        A restored run keeps what it had, as a ring does that has shrunk.
         """
         ctx, index = self.ctx, self._node.index
 
@@ -174,7 +175,10 @@ class Intake:
         return node.state.old_leaders
 
     async def doubt_the_absent(self) -> None:
-        """Once all is imported. An old leader that no part has brought was lost with all its holders."""
+        """Ends the exact ranks at the best old leader that no part has brought.
+
+        Once all is imported, such a leader must have been lost with all its holders.
+        """
         node, ended = self._node, self.ctx.ring_time()
         while (absent := self.remember_the_absent()) and not self.is_open:
             outcome, best = node.leader_poll.outcome, max(absent)
@@ -188,7 +192,7 @@ class Intake:
             await self.await_a_turn()
 
     def note_known(self, ids: Iterable[bytes]) -> None:
-        """So that no peer is granted them by this one."""
+        """Marks ids as evaluated, so that this peer grants no claim for them."""
         self._node.claims.known.add(b"".join(ids))
 
     def reserve(self, evaluations: int) -> None:
@@ -222,8 +226,11 @@ class Intake:
         archived: bool,
         rescore: Callable[[], Awaitable[Record | None]] | None,
     ) -> Outcome:
-        """Without `rescore` it keeps its old score. A saved outbox forgets which results are for the archive, so one
-        is added only once it is there. Each of its `homes` is an old peer (None: this one) and an island."""
+        """Adds an old result to this node, with its old score unless there is a `rescore`.
+
+        A saved outbox forgets which results are for the archive, so such a result is added only once it is archived.
+        Each of its `homes` is an old peer (None: this one) and an island.
+        """
         node, record = self._node, old
         await self.await_a_turn()
         found = await node.lookup.find_nearby(old.id) if not homes or rescore else None
@@ -242,7 +249,10 @@ class Intake:
     async def with_bundles(
         self, records: Sequence[Record], folders: Sequence[str]
     ) -> AsyncIterator[tuple[Record, ...]]:
-        """Those whose bundles could be copied from the old run's folders. They stay for the block. Raises Unsure."""
+        """Yields the records whose bundles, if any, could be copied from the old run's folders.
+
+        The bundles are kept until the block ends. Raises Unsure.
+        """
         bundles, found = self.ctx.bundles, []
         with bundles.holding([record.bundle for record in records]):
             for record in records:

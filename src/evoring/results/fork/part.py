@@ -81,7 +81,10 @@ class Part:
         )
 
     def folders(self, known: Imports) -> tuple[tuple[int, int], ...]:
-        """Those that it stands for: its own, and the last known one of its id if it has taken over from that."""
+        """The folders that this part stands for.
+
+        They are its own, and the last known folder of its id if it has taken over from that.
+        """
         starts = [Trace(*start) for id, start in known.starts if id == self.id]
         names = {start.folder for start in starts if any(stamp.stands_for(start) for stamp in self._stamps)}
         return tuple((self.id, name) for name in sorted(names.union(stamp.folder for stamp in self._stamps)))
@@ -105,7 +108,7 @@ class Part:
         return origin is not None and (origin.peer in self._fork.drop_peers or origin.code in self._fork.drop_code)
 
     def with_parents(self, record: Record) -> tuple[Record, ...]:
-        """Those that are still here."""
+        """The record, followed by those of its parents that this part still has."""
         refs = [self._parents[id] for id in record.open().parents if id in self._parents]
         return record, *(parent for ref in refs for parent in self.source.records([ref]))
 

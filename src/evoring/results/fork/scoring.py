@@ -62,7 +62,10 @@ class Scoring:
         intake.ctx.rpc.serve(ScoreAgain, self._on_score_again)
 
     async def score(self, old: tuple[Record, ...], is_probe: bool = False) -> Record | None:
-        """Once the import has ended the others may be done, so a peer with a late folder evaluates that itself."""
+        """Has an old result evaluated again, by its owner if possible.
+
+        Once the import has ended the other peers may be done, so a peer with a late folder evaluates it itself.
+        """
         ctx, id = self._ctx, old[0].id
         while True:
             await self._intake.await_a_turn()

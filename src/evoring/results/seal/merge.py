@@ -166,7 +166,7 @@ class Merge:
         return floor.under(run.archive) if version and self._configs[version].settings != config.settings else floor
 
     def versions(self) -> list[tuple[int, Manifest]]:
-        """Those that no other covers, each with its owner."""
+        """The island states that no other state covers, each with its owner."""
         found: dict[int, list[Manifest]] = defaultdict(list)
         for name, disk in self._disks.items():
             for owner, new in disk.states:

@@ -96,7 +96,7 @@ class Seal(msgspec.Struct, frozen=True):
         return [ref for ref, each in self.results.items() if each.retention]
 
     def archive_bytes(self) -> int:
-        """As the disk budget counts them."""
+        """The bytes of the archived entries, as the disk budget counts them."""
         return sum(
             charge(each.size_bytes) for each in self.results.values() if (each.retention or 0) > Retention.LEADER
         )
@@ -113,7 +113,7 @@ class Seal(msgspec.Struct, frozen=True):
         return borrowed - kept
 
     def elites(self) -> tuple[Elites, dict[Label, bytes]]:
-        """Also gives each one's label with its ref, which is empty if no disk holds it."""
+        """The elites, and each one's label with its ref, which is empty if no disk holds it."""
         held = {each.label(ref, self.sign): ref for ref, each in self.results.items() if each.traits and each.retention}
         kept, labels = elites_among([*held, *self.board.leaders], self.signs, self.steps)
         refs = {label.as_repeat().id: ref for label, ref in held.items()}  # a result and its repeat are alike
@@ -130,7 +130,7 @@ class Seal(msgspec.Struct, frozen=True):
         return sorted(Label(score, id, 0, retentions[id]) for id, score in scores.items())
 
     def scores(self, refs: Iterable[bytes]) -> dict[bytes, float]:
-        """By id, the best among these."""
+        """The best score of each id among these results."""
         return {ref[:ID_BYTES]: self.score(ref) for ref in sorted(refs, key=self.score)}
 
     def unheld(self, held: Mapping[bytes, float]) -> list[Label]:
@@ -138,7 +138,7 @@ class Seal(msgspec.Struct, frozen=True):
         return [each for each in self.ranking() if held.get(each.id, -math.inf) < each.score]
 
     def exact_to(self, held: Mapping[bytes, float]) -> int:
-        """By the rule of a live ring (peer/archive/poll.py), for a reader who has these scores."""
+        """How many ranks are exact for a reader with these scores, by a live ring's rule (peer/archive/poll.py)."""
         board = self.board
         above = [each for each in self.ranking() if each >= board.floor]
         if self.may_lack_leaders or len(above) < board.indexed:
@@ -148,7 +148,7 @@ class Seal(msgspec.Struct, frozen=True):
 
 
 def elites_among(labels: Iterable[Label], signs: Sequence[float], steps: Sequence[float]) -> tuple[Elites, list[Label]]:
-    """As an index would keep them."""
+    """The elites among these results and their labels, as an index would keep them."""
     kept, by_id = Elites(signs, steps), dict[bytes, Label]()
     for label in sorted((each for each in labels if each.traits), key=attrgetter("score", "traits", "retention"))[::-1]:
         label = label.as_repeat() if label.is_a_repeat_beside(by_id.get(label.id)) else label
@@ -169,9 +169,9 @@ class Sealed(Protocol):
 
     @property
     def folders(self) -> Sequence[Path]:
-        """Those that have the records' bundles."""
+        """The folders that hold the records' bundles."""
 
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
-        """Those that have an intact copy, in any order."""
+        """Reads those of the records that have an intact copy, in any order."""
 
     def history(self) -> list[Store]: ...

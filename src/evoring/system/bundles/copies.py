@@ -30,7 +30,7 @@ class Copies:
             yield self._from_any(offset, CHUNK_BYTES, partial(head.chunk, index=index))
 
     def read(self, size: int, /) -> bytes:
-        """It stops at the end of the head or of a chunk, as all readers of bundles do."""
+        """Reads up to `size` bytes, but stops at the end of the head or of a chunk, as all readers of bundles do."""
         rest = self._rest or (next(self._parts, b"") if size else b"")
         self._rest = rest[size:]
         return rest[:size]

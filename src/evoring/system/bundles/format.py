@@ -53,7 +53,7 @@ class Head(NamedTuple):
 
     @property
     def hashes(self) -> bytes:
-        """They are equal for bundles of equal content."""
+        """The hashes of the chunks, which are equal for bundles of equal content."""
         return self.encoded[_FIELDS.size :]
 
     def chunks(self, stream: Stream, first: int = 0) -> Iterator[bytes]:
@@ -85,7 +85,7 @@ def open_any(folder: Path, name: bytes, spell: Callable[[Path], str] = str) -> B
 
 
 def most_head_bytes(bundle: Bundle) -> int:
-    """It is less than a chunk."""
+    """An upper bound on the size of this bundle's head. The bound is less than a chunk."""
     return _FIELDS.size + _HASH_BYTES * _chunks_in(limits.LIST_BYTES + bundle.size)
 
 

@@ -31,7 +31,7 @@ class Source:
         return os.fsdecode(self._root)
 
     def pack(self, folder: Path, on_chunk: Callable[[], None] = lambda: None) -> Bundle:
-        """As a draft in that folder."""
+        """Writes the files to that folder as the draft of a bundle."""
         return write_draft(folder, len(self._list), size_of(self._entries), self._chunks(), on_chunk)
 
     def _chunks(self) -> Iterator[bytes]:
@@ -49,7 +49,7 @@ class Source:
 
 
 def pack_weights(folder: Path, weights: bytes, on_chunk: Callable[[], None] = lambda: None) -> Bundle:
-    """As a draft in that folder."""
+    """Writes the weights to that folder as the draft of a bundle."""
     view = memoryview(weights)
     chunks = (view[at : at + CHUNK_BYTES] for at in range(0, len(view), CHUNK_BYTES))
     return write_draft(folder, 0, len(view), chunks, on_chunk)

@@ -56,14 +56,14 @@ def page() -> web.Response:
 
 
 def offline_page(report: object) -> bytes:
-    """Without a `<`, no text in the data can end its element."""
+    """The report as one page. Each `<` in the data is escaped, so that no text can end its element."""
     markup, policy = _inline("report.html", (*_SHARED, "report"))
     data = msgspec.json.encode(report).replace(b"<", rb"\u003c")
     return markup.replace(b"/* policy */", policy.encode()).replace(b"/* report */", data)
 
 
 def refusal(error: Refused) -> web.Response:
-    """For a person whose browser asked for the page. It says nothing of the run."""
+    """The page that a browser is shown when it is refused. It says nothing of the run."""
     markup, policy = _REFUSAL
     response = _answer(markup.replace(b"/* message */", html.escape(str(error)).encode()), policy, error.status)
     response.headers.update(error.headers)
