@@ -117,3 +117,26 @@ It now lets go first, as a launcher does, and makes the same assertions. A new t
 ## The campaigns before 0.4.0
 
 Six checks of the simulator demanded what is not promised. [Their page](bugs/false-alarms-with-bundles-zones-and-elites.md) gives each correction, and the test that still catches the real breach.
+
+## Before 0.4.0
+
+A model that had made none of these changes read each change to a test, the checker, `blackbox/` and CI since `34c9786c`. It held each new excuse against the guarantees as they stood there.
+
+| Change | Verdict |
+|---|---|
+| P8 gives a burst of bundles the time that its finder's link needs | **Too loose.** The guarantees allow fewer exact ranks while a result waits for copies. But each later result added time, so a finder whose link stayed busy never had to copy a leader. Only results of the next 15 s add time now. That breach is planted, and the two seeds that led to the change still pass |
+| A leaver is excused if its heirs' links cannot carry its bundles | Allowed: the manual already asked for that much notice. It assumes full islands. `falcon-heavy` needs 19 s of its 52 by this rule, so it is still judged |
+| A ring that waits for `recover` may refuse its elites | Allowed, as in P4. A refusal after `recover` is planted and caught |
+| Only a member must call ranks exact | Allowed. A rank that any other peer calls exact must still be true |
+| Retiring only leavers gives up no zone | Allowed. Leavers do not count towards the ring's size, so it has its former size at once. The planted bugs of zones are still caught |
+| A bundle is leaked only if two looks, 20 s apart, find it unnamed | As strict. Bundles that are never deleted are still caught |
+| A stored ring's front is awaited before it is compared | As strict. The same equality is demanded, and now of the disks too |
+| Tests hold their ports; a refusal has its own exit status; format 4 is left out of the tests of migration | As strict. Format 4 needs no migration |
+| `make test` runs a quick set | CI still runs every test on both Pythons, and the known issues |
+| The known issues of `start_from` and of a noisy later objective became ordinary tests | As strict. But `top` still calls ranks exact whose weights were not kept, so that part has a known issue's test again |
+
+Every test that came with those two fixes was seen to fail, on the code before them or with a bug planted. So was a new one, of the HTTP answer for weights that were not kept.
+
+The rewritten guarantees weaken no promise. Two cases that [cannot](lost-disks.md#snapshots) be [fixed](bugs/database-of-another-run-takes-the-ring-over.md#databases-that-name-no-run) moved there from the known issues.
+Two others had left that list though their tests still fail: the slow finish on slow disks, for which [a fix is untried](slow-disks.md#what-is-left), and a native rename across file systems, which [the kernel refuses](clean-folders.md). The first is a bug and belongs on the list. The second stays in the manual as a limit.
+One listed issue was [no breach, but led to one](bugs/restart-loop-outruns-its-copies.md#downtime-does-not-count).
