@@ -118,7 +118,7 @@ It now lets go first, as a launcher does, and makes the same assertions. A new t
 
 Six checks of the simulator demanded what is not promised. [Their page](bugs/false-alarms-with-bundles-zones-and-elites.md) gives each correction, and the test that still catches the real breach.
 
-## Before 0.4.0
+## The second reading before 0.4.0
 
 A model that had made none of these changes read each change to a test, the checker, `blackbox/` and CI since `34c9786c`. It held each new excuse against the guarantees as they stood there.
 
@@ -132,6 +132,8 @@ A model that had made none of these changes read each change to a test, the chec
 | A bundle is leaked only if two looks, 20 s apart, find it unnamed | As strict. Bundles that are never deleted are still caught |
 | A stored ring's front is awaited before it is compared | As strict. The same equality is demanded, and now of the disks too |
 | Tests hold their ports; a refusal has its own exit status; format 4 is left out of the tests of migration | As strict. Format 4 needs no migration |
+| The simulator's audit waits for newcomers that are fetching bundles | Allowed, as P1 allows for the link. The wait is bounded by the time that the leaders' copies need |
+| A test skips where only root may filter a socket | As strict, since a skip fails CI |
 | `make test` runs a quick set | CI still runs every test on both Pythons, and the known issues |
 | The known issues of `start_from` and of a noisy later objective became ordinary tests | As strict. But `top` still calls ranks exact whose weights were not kept, so that part has a known issue's test again |
 

@@ -107,20 +107,7 @@ class Node:
             ports.evaluator,
             self.transfer,
         )
-        self.history = HistoryCopies(ctx, lambda: self.state.evaluations, self.offers, self.transfer)
-        self.replicator = Replicator(
-            ctx,
-            self.snapshots,
-            self.state.snapshot,
-            self.restart.take_from,
-            self.offers,
-            self.transfer.uplink,
-            self.history.is_falling_behind,
-            self.restart.uncopied_commits,
-        )
-        self.replica = SavedStateReplica(
-            ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching, self.offers, self.transfer
-        )
+        self._wire_the_copies_of_the_state()
 
         self.claims = Claims(ctx, self.progress.settled_claims)
         self.recent = RecentResults(ctx, self.state, self.replicator)
@@ -149,6 +136,23 @@ class Node:
         self.is_replaced = False
         self.evaluates_until = math.inf  # if it has notice. Later results are saved, but the hand-over does not wait
         self.not_handed_over: list[str] = []  # at the last look
+
+    def _wire_the_copies_of_the_state(self) -> None:
+        ctx = self.ctx
+        self.history = HistoryCopies(ctx, lambda: self.state.evaluations, self.offers, self.transfer)
+        self.replicator = Replicator(
+            ctx,
+            self.snapshots,
+            self.state.snapshot,
+            self.restart.take_from,
+            self.offers,
+            self.transfer.uplink,
+            self.history.is_falling_behind,
+            self.restart.uncopied_commits,
+        )
+        self.replica = SavedStateReplica(
+            ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching, self.offers, self.transfer
+        )
 
     def _wire_the_archive(self, scatter: ScatterGather) -> None:
         ctx = self.ctx
