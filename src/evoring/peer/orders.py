@@ -87,7 +87,7 @@ class Evaluated(msgspec.Struct, frozen=True, gc=False):
 
     @property
     def record(self) -> Record:
-        """That of the first child, which must not be a loser."""
+        """The record of the first child, which must not be a loser."""
         return self.kept[0]
 
     @property

@@ -160,7 +160,7 @@ class History:
         """Later failures go into a new table, since the one here may be older than its copies."""
 
     def watch_segments(self, listener: Callable[[], None]) -> None:
-        """It is called whenever this peer has filled a segment."""
+        """Calls the listener whenever this peer has filled a segment."""
 
     def vitals(self) -> tuple[Vitals, Build]:
         return Vitals(), Build()
@@ -178,7 +178,7 @@ class History:
         return 0
 
     async def discard(self, name: str, size: int) -> None:
-        """Unless it has grown beyond this size."""
+        """Deletes a file, unless it has grown beyond this size."""
 
     async def set_aside(self) -> None:
         """What the disk has not taken so far becomes files in memory, so that it can be handed over."""
@@ -231,7 +231,7 @@ class Bundles:
         return False
 
     def discard(self, names: Collection[bytes]) -> None:
-        """They are at once no longer had, and may be fetched or adopted anew. Open readers finish."""
+        """Deletes bundles. They count as absent at once, and may be fetched or adopted anew. Open readers finish."""
 
     async def free_bytes(self) -> int:
         """What the disk still takes."""

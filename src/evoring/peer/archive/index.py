@@ -195,10 +195,11 @@ class Index:
             self.is_held.insert(place, ord("0"))
 
     def announce(self, label: Label, holders: list[int]) -> None:
-        """One that has all its copies. A submit goes to all at once, for its client's next `top`.
+        """Tells other peers of a leader that has all its copies.
 
-        Others go to peers that hold no copy, and so do not crash with those that do. In a small ring they are so many
-        that no majority is without a peer that knows.
+        A submit is told to all at once, for its client's next `top`. Other leaders are told to peers that hold no copy,
+        and so do not crash with those that do. In a small ring so many are told that no majority is without a peer that
+        knows.
         """
         members = self._ctx.members
         if not label.is_archived:
@@ -210,7 +211,7 @@ class Index:
             self._scatter.broadcast(self.part([label]))
 
     def announced(self) -> list[Label]:
-        """Those that this index still lacks."""
+        """The leaders that this peer has been told of, and that its index still lacks."""
         self._told = [label for label in self._told if self.is_news(label) and self.would_keep(label)]
         return self._told
 

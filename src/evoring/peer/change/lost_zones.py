@@ -22,7 +22,7 @@ WIDE_MARGIN = 3 / 4
 
 
 def fallen(config: Config, absent: PeerSet) -> list[str]:
-    """The largest first."""
+    """The zones of which most members are absent, the largest first."""
     ids, zones, least = set(absent), config.zones if len(config.zones) > 1 else {}, _least_zone(config)
     sizes = {name: _former_size(config, name) for name in zones if zones[name] & ids}
     names = (name for name, size in sizes.items() if size >= least and size > 2 * len(zones[name] - ids))
@@ -30,7 +30,7 @@ def fallen(config: Config, absent: PeerSet) -> list[str]:
 
 
 def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet = NOBODY) -> PeerSet:
-    """Those of the overdue that the order may give up. The `retired` have been given up, but are still members."""
+    """The overdue members that the order may give up. The `retired` have been given up, but are still members."""
     if config.lost_zone:
         given_up = [config.lost_zone.name]
     else:
@@ -46,13 +46,13 @@ def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet =
 
 
 def after_retiring(config: Config, retired: PeerSet) -> LostZone | None:
-    """For the config that removes them."""
+    """The lost zone, if any, that is named by the config which removes these members."""
     lost = (LostZone(name, _former_size(config, name), len(config.staying)) for name in fallen(config, retired))
     return config.lost_zone or next(lost, None)
 
 
 def worn_by(config: Config, retired: PeerSet) -> tuple[tuple[str, int], ...]:
-    """Likewise."""
+    """How many members each zone has lost to retirement and not replaced, once these are removed too."""
     worn = Counter(dict(config.worn)) + Counter(map(config.zone_of, retired & config.everyone))
     remaining = {name for name, ids in config.zones.items() if len(config.zones) > 1 and ids - set(retired)}
     return tuple(sorted(each for each in worn.items() if each[0] in remaining))
@@ -67,7 +67,7 @@ def after_joins(before: Config, config: Config) -> Config:
 
 
 def forgotten_if_replaced(config: Config) -> Config:
-    """It is once most of its former number vote there again, or the ring has its former size."""
+    """Forgets the lost zone once most of its former number vote there again, or the ring has its former size."""
     if (lost := config.lost_zone) is None:
         return config
     voters = config.voters & config.staying

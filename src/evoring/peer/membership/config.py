@@ -279,7 +279,10 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return replace(self, retired=listed, retired_earlier=earlier)
 
     def is_larger_side(self, peers: PeerSet) -> bool:
-        """Those who do not vote yet count too, so that a few old voters cannot give up or leave behind the rest."""
+        """Whether these peers are a majority both of the voters and of all members.
+
+        Members that do not vote yet count too, so that a few old voters cannot give up or leave behind the rest.
+        """
         return peerset.is_majority(peers, (self.voters, self.everyone))
 
     def may_retire_others(self, peers: PeerSet) -> bool:

@@ -261,7 +261,7 @@ class Members:
         return self._holders.in_order(Rule(position, self._copies))
 
     def successors(self, peer: int) -> Iterator[int]:
-        """Likewise, for a peer's islands."""
+        """The peers that may hold a peer's islands, in order of preference."""
         return self._holders.in_order(self.islands_rule(peer))
 
     def islands_rule(self, owner: int, copies: int = ISLAND_COPIES) -> Rule:

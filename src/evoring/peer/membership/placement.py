@@ -88,7 +88,7 @@ class Placement:
 
     @functools.cached_property
     def median_capacity(self) -> int:
-        """That of the peer with the ring's median evaluator."""
+        """The capacity of the peer that has the ring's median evaluator."""
         capacities = sorted(self.capacities.values()) or [1]
         sums = list(itertools.accumulate(capacities))
         return capacities[bisect.bisect_left(sums, sums[-1] / 2)]

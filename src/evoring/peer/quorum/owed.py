@@ -28,7 +28,7 @@ class Earlier(enum.IntEnum):
 
 
 class Imports(Message, frozen=True):
-    """It merges in any order. The sets are of the old run's ids."""
+    """How far the import of the old run has come. It merges in any order. The sets are of the old run's ids."""
 
     members: tuple[int, bytes] = (0, b"")  # with their epoch
     seen: bytes = b""

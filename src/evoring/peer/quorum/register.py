@@ -256,7 +256,7 @@ class Register:
         return (update.whole or self._differences.apply(update.differences, self._ctx.config)) if update else None
 
     def has_saved(self, digest: bytes) -> bool:
-        """That run state, and no later one is known."""
+        """Whether the run state with this digest is saved, and no later one is known."""
         return digest == self._saved_digest and self.run_state == self._saved
 
     async def sync(self) -> bool:
@@ -441,7 +441,7 @@ class Register:
         return all(meets_every_read_quorum(peers, *of) for of in self.run_state.agreement.committees(self._ctx.config))
 
     def absent(self) -> list[int]:
-        """Those who are down and whom a recovery would wait for."""
+        """The members that are down, and that a recovery would wait for."""
         return list(self.run_state.must_answer(self._ctx.config) - self._ctx.members.up)
 
     def require_the_present(self, silent: PeerSet) -> None:

@@ -143,7 +143,7 @@ def per_hour(ctx: Context, rows: Iterable[Row]) -> int:
 
 
 def current(ctx: Context, rows: Iterable[Row]) -> Iterable[Row]:
-    """Those whose peers have not restarted since."""
+    """The rows whose peers have not restarted since they wrote them."""
     return (row for row in rows if row.incarnation == ctx.members.incarnation_of(row.peer))
 
 
