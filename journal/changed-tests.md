@@ -116,7 +116,7 @@ It now lets go first, as a launcher does, and makes the same assertions. A new t
 
 ## The campaigns before 0.4.0
 
-Six checks of the simulator demanded what is not promised. [Their page](bugs/false-alarms-with-bundles-zones-and-elites.md) gives each correction, and the test that still catches the real breach.
+Six checks of the simulator demanded what is not promised, and its audit came too early for newcomers that fetch large weights. [Their page](bugs/false-alarms-with-bundles-zones-and-elites.md) gives each correction, and the test that still catches the real breach.
 
 ## The second reading before 0.4.0
 

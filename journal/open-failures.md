@@ -5,7 +5,36 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 
 ## Before 0.4.0
 
-Seeds from 440000000 were used.
+The aim was 10,000 fresh seeds of each kind. It is not met: 3,358 were run in all, on the idle time of a busy machine, and 19 failed. Runs that were cut off when a campaign ended are not counted; there were 1.
+The kinds took turns in each range of seeds. *Small* campaigns had `--peers 4-9`, and only the seeds with large weights, several objectives or niches, since nearly all failures had one of those.
+
+| Commit | First seed | Failed, with a fixed roster | `--elastic` | `--zones` | Both |
+|---|---|---|---|---|---|
+| `34c9786c` | 440000000 | 4 of 304 | 3 of 304 | 1 of 153 | 2 of 152 |
+| `91e3671c` | 440100000 | 1 of 188 | 0 of 188 | 0 of 94 | 2 of 93 |
+| `9b110506` | 440200000 | 0 of 210 | 0 of 210 | 1 of 106 | 1 of 106 |
+| `9b110506`, small | 440300000 | 0 of 349 | 0 of 349 | 1 of 169 | 3 of 164 |
+| `d567fffb` | 440400000 | 0 of 39 | 0 of 41 | 0 of 17 | 0 of 20 |
+| `d567fffb`, small | 440500000 | 0 of 35 | 0 of 27 | 0 of 22 | 0 of 18 |
+| All | | 5 of 1,125 | 3 of 1,119 | 3 of 561 | 8 of 553 |
+
+All are traced. None lost an acknowledged result. A seed needs the options that its page gives. Each mended one passes with its fix.
+
+| Seeds | Cause |
+|---|---|
+| 440302012 | [A restart dated its state after results that it lacked](bugs/state-is-dated-after-refused-results.md) |
+| 440300279, 440301287 | [A peer that had joined again kept `top` inexact for good](bugs/ignored-result-is-expected-for-ever.md) |
+| 440000406 | [A calm ring called its niches incomplete](bugs/beaten-elite-is-not-reported.md) |
+| 440000454 | [An elite counted as missing while a better result of its structure arrived](bugs/replaced-elite-counts-as-missing.md) |
+| 440100408 | [A repeat ended the exact ranks of `top`](bugs/repeat-ends-the-exact-ranks.md) |
+| 11 others, and 330000056 on `7c623478` | [The checker or the audit was wrong](bugs/false-alarms-with-bundles-zones-and-elites.md) |
+
+These are open:
+
+| Seed, commit | What |
+|---|---|
+| 440200583 with `--elastic --zones`, `9b110506` | Two of six peers with weights of 8 MB get 8 s of notice, and two others join a second later. The leavers' links were 75% and 85% full for their last 6 s, and the hand-over did not end. They stayed members, and said so. `tests/known_issues/test_notice_with_large_weights.py` replays it |
+| 440200624 with `--zones`, `9b110506` | A peer on a smaller side idled for 10.5 s, where P7 allows 10. A bad network had put its copies of large weights behind, so it was holding back new work. A one-way cut began just then, and it took 10 s to find that it had no majority. It is of the kind in `tests/known_issues/test_bad_network.py` |
 
 ## The largest campaign
 
@@ -37,9 +66,9 @@ One stayed open until results came [in batches](orders.md). It now passes, and s
 
 Two things were tried last, and have only this campaign behind them: a pause when two hubs void each other's shares, which has no test of its own, and polls for a peer whose clock is ahead.
 
-## Campaigns since
+## Campaigns between those two
 
-All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, each passes on its commit with only its own fix added. Seeds 131003910 and 131010426 were not replayed with theirs.
+All are traced and mended, [some of them later](#seeds-that-were-mended-later). Up to `fe6ec43`, each passes on its commit with only its own fix added. Seeds 131003910 and 131010426 were not replayed with theirs.
 
 | Commit | Failed, with a fixed roster | With `--elastic` |
 |---|---|---|
@@ -89,9 +118,9 @@ All but the [open seeds](#open-seeds) are traced and mended. Up to `fe6ec43`, ea
 | 111001159, 113000150, 11 on `7334a86` and 4 on `0493294` | [The checker or the audit was wrong](bugs/false-alarms-after-lost-disks.md) |
 | The other 11 | [The checker or the simulator was wrong](bugs/false-alarms-of-the-simulator.md) |
 
-## Open seeds
+## Seeds that were mended later
 
-The first two fail on `7334a86`, the third on `0493294`, the fourth on `3dac19c`, and the last on `da72a09b`. Their rows say which are mended.
+The first two fail on `7334a86`, the third on `0493294`, the fourth on `3dac19c`, and the last on `da72a09b`.
 
 | Seed | What |
 |---|---|
@@ -101,9 +130,6 @@ The first two fail on `7334a86`, the third on `0493294`, the fourth on `3dac19c`
 | 135002202, with `--elastic` | A majority decided the finish as a partition began. A peer that had missed that later ran `recover` alone, completed the same decision, and logged it as declared. That is right: Paxos must complete a proposal that may have been decided. The checker allows it within that peer's `recover`, and the seed passes on `3dac19c` with those very events. `tests/peer/test_recover.py` and `tests/proving/check/test_finish.py` now stage it |
 | 8830074 | A partition begins while the network loses a tenth of its packets and delays others by 5 s. The smaller side takes 24 s to find the rest down, and one of its peers evaluates nothing for 13 s, where P7 allows 10. Of 50 other seeds of that scenario, 2 failed so on `e28a5a8d`, and none on a later commit. Mended: [it waited for peers that were cut off](bugs/smaller-side-idles-after-a-bad-network.md) |
 | 77420032, with evaluations of 8 ms | Long after a bad network, `top` counts one peer as unreachable though all are up. Mended [in the simulator](bugs/simulated-loss-outlasts-its-fault.md) |
-
-On `7c623478`, seed 330000056 with `--elastic --zones` fails, and is not traced. After a zone's disks were wiped, a peer refuses `niches` because most disks are empty, and the check of the elites calls that ring calm.
-P4 allows that refusal, so the check may be at fault. It is unchanged.
 
 ## The outside check after orders
 
