@@ -61,6 +61,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | Speed | [The beat](the-beat.md) | Wake-ups are the cost, so all peers work on one beat |
 | | [A quiet peer](quiet-peer.md) | Deltas are the pings, a poll is the heartbeat, and silence grants a claim |
 | | [A longer beat](a-longer-beat.md) | One pass over the cold code in two seconds, with the poll between the beats |
+| | [A profile of the standard load](standard-load-profile.md) | Leaders take half of a small ring's loop; two small gains, and the targets are missed |
 | | [Fixed costs](fixed-costs.md) | No timer for an acknowledgement and no answer to a note; the rest is cold code and imports |
 | | [Reads of the best](read-committee.md) | A committee of 24, of which 20 confirm a read |
 | | [Reads across sites](waits-by-round-trip.md) | Waits follow each peer's distance; the config passes over a committee that is down |

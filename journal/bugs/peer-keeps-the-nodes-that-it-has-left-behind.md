@@ -12,3 +12,4 @@ the count of new objects, whatever they weigh. A peer's count hardly grows: one 
 **Test.** `tests/host/test_garbage.py`, on a real process. It fails if any one of the three changes is taken out.
 
 **Cost.** A collection pauses the peer for 17 ms of CPU a minute, or 80 ms with 100,000 entries, which is the most that the default budget holds.
+A process that has not grown [now collects every ten minutes](../standard-load-profile.md).
