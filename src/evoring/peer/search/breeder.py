@@ -223,9 +223,10 @@ class Breeder:
         self.submits.withdraw()
         self._withdraw_children()
 
-    def _withdraw_children(self) -> None:
+    def _withdraw_children(self, at_once: bool = True) -> None:
+        """A child that is withdrawn `at_once` counts as granted, although its refusal may be on its way."""
         self._send(self._order_evaluations(0))
-        self._on_granted(self._claimant.collect(at_once=True), room=0)
+        self._on_granted(self._claimant.collect(at_once), room=0)
         self.weights.withdraw()
 
     def pause(self) -> None:
@@ -248,11 +249,11 @@ class Breeder:
         under_way = breeding + self._claimed
         copyable = under_way + self._replicator.room(state.made + under_way)
         if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
-            self._withdraw_children()
+            self._withdraw_children(at_once=False)
         room = min(pace.ahead() + held, allowance, failures.room, copyable)
         orders = self._order_evaluations(room)
         if state.inherited:
-            self._claim_inherited(min(allowance, failures.room, copyable - breeding))
+            self._claim_inherited(min(room, copyable - breeding))
         if room > 0 and not (self._suspects.holds_others_back or self._migration.is_behind):
             orders += self._order_retries(room)
             if not self._repeats.resting:
