@@ -309,6 +309,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A fork that scored large weights again never ended](fork-of-large-weights-never-ends.md)
 - [A limit on a measured time passed for a changed function](measured-violation-passes-for-a-change.md)
 - [Two launchers held the same port](two-launchers-hold-one-port.md)
 - [A smaller side idled after a bad network](smaller-side-idles-after-a-bad-network.md)

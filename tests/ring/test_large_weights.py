@@ -113,6 +113,16 @@ def test_they_outlast_a_backup_a_restore_and_forks_whose_sources_are_then_delete
     assert exported(tmp_path / "of-fork", "--dir", tmp_path / "fork") == best
 
 
+def test_a_fork_scores_them_again_on_peers_that_read_no_old_folder(tmp_path):
+    search, first = search_in(tmp_path / "project", "evaluations = 16"), tmp_path / "first"
+    evoring("run", search, "--peers", 1, "--dir", first)
+    best = exported(tmp_path / "of-first", "--dir", first)
+    edited = PROBLEM.replace("10**5, 0", "10**8, -(10**7)").replace("randrange(10**6)", "randrange(-(10**8), -(10**7))")
+    (search.parent / "hill.py").write_text(edited)  # so all are scored again, and nothing new is as good
+    evoring("run", search, "--from", first, "--peers", 3, "--dir", tmp_path / "fork")
+    assert exported(tmp_path / "of-fork", "--dir", tmp_path / "fork") == best
+
+
 @pytest.mark.parametrize("noisy", [False, True])
 def test_minimize_gives_those_of_the_best(tmp_path, noisy):
     def train(x):

@@ -13,7 +13,7 @@ import enum
 import itertools
 import sqlite3
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
@@ -130,9 +130,20 @@ class Scoring:
         for reply in [self._ctx.rpc.call(peer, ScoreAgain(request.id), timeout_s) for peer in asked]:
             if (known := await reply) and known.stage == Stage.DONE:
                 return known
-        if (verdict := await self._evaluate(request.old, request.is_probe)).stage == Stage.DONE:
+        if (verdict := await self._fetch_and_evaluate(request)).stage == Stage.DONE:
             await self._ctx.store.put(PREFIX + request.id.hex(), verdict, COMMIT_DELAY_S)
         return verdict
+
+    async def _fetch_and_evaluate(self, request: ScoreAgain) -> Verdict:
+        """A request only names large weights. The reader keeps them until it has a verdict, and asks again."""
+        async with AsyncExitStack() as held:
+            try:
+                for record in request.old:
+                    await held.enter_async_context(at_hand(self._ctx, record))
+            except Unsure:
+                await asyncio.sleep(POLL_S)
+                return Verdict()
+            return await self._evaluate(request.old, request.is_probe)
 
     async def _evaluate(self, old: tuple[Record, ...], is_probe: bool) -> Verdict:
         """The data may be away. So a result has failed only if it does so twice in a row while others evaluate."""
