@@ -9,5 +9,6 @@ from tests.peer.watched import calm, events, watch
 def test_a_peer_leaves_within_its_notice_while_a_ring_on_slow_disks_grows():
     slow, join = SlowDisk(at_s=0, victims="everyone", sync_s=2.0), Join(at_s=5, victims=(8, 9, 10))
     notice = Terminate(at_s=13, victims=(1, 2), leave_within_s=30)
-    run = watch(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice)))
-    demand(len(events(run, "left")) == 2, [event.fields["message"] for event in events(run, "not_left")])
+    for seed in range(8):  # about half of them fail
+        run = watch(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice), seed=seed))
+        demand(len(events(run, "left")) == 2, [event.fields["message"] for event in events(run, "not_left")])

@@ -20,6 +20,7 @@ from evoring.proving.sim.files import File
 from evoring.proving.work_shapes import FIRST_VARIED_SEED
 from evoring.proving.workload import Shape, submission
 from tests.peer.test_configure import follow
+from tests.peer.test_founding import play
 from tests.peer.test_narrow_uplinks import narrow
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -103,6 +104,30 @@ def test_many_bundles_share_the_time_of_one_slow_sync_and_outlast_their_source()
 
     slow = SlowDisk(at_s=2, for_s=20, victims=(0,), sync_s=12)
     assert follow(heavy(duration_s=50, faults=(slow,)), script)[1] == (Got.HERE, True)
+
+
+def test_a_holder_whose_disk_hangs_in_the_sync_of_a_bundle_stops_nobody_else(monkeypatch):
+    fetch, stall = bundles.Bundles.fetch, StalledDisk(at_s=0, victims=(0,))
+
+    async def script(stage, machines):
+        async def fetch_and_stall(port, bundle, address, progress, arrived):
+            def stall_on_arrival():
+                if port._socket.peer == 0 and stall not in port._health.faults:
+                    port._health.faults.append(stall)
+                arrived()
+
+            return await fetch(port, bundle, address, progress, stall_on_arrival)
+
+        await asyncio.sleep(10)
+        monkeypatch.setattr(bundles.Bundles, "fetch", fetch_and_stall)
+        await asyncio.sleep(25)
+        assert any(want.arrived.done() for want in evolving(machines)[0].ctx.bundles._wants.values())
+        others = [node for id, node in evolving(machines).items() if id]
+        made = [node.state.evaluations for node in others]
+        await asyncio.sleep(20)
+        return [node.state.evaluations - before for node, before in zip(others, made, strict=True)]
+
+    assert min(play(heavy(5, duration_s=60), script, must_pass=False)[1]) >= 8
 
 
 @pytest.mark.parametrize("has_vanished", [True, False])

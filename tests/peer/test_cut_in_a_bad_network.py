@@ -10,7 +10,7 @@ from evoring.proving.history import Evaluation
 from tests.peer.watched import calm, watch
 
 
-@pytest.mark.parametrize("seed", [1, 6, 7])
+@pytest.mark.parametrize("seed", [1, 6, 7, 178])
 def test_a_smaller_side_waits_for_neither_holders_nor_owners_that_are_cut_off(seed):
     bad = BadNetwork(at_s=1, for_s=24, loss=0.15, reorder=0.4, reorder_s=5)
     faults = bad, Partition(at_s=14, for_s=28, victims=(1, 3))

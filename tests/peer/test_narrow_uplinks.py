@@ -23,7 +23,7 @@ def narrow(machines, mb_s):
     network.machines = replace(network.machines, bandwidth_mb_s=mb_s)
 
 
-def still_on_the_last_holder_alone(seed=0):
+def still_on_the_last_holder_alone(seed=0, apart_s=0):
     *dying, last = ring_order(7)[:3]
 
     async def script(stage, machines):
@@ -33,18 +33,56 @@ def still_on_the_last_holder_alone(seed=0):
         only_there = held[last].difference(*(ids for id, ids in held.items() if id not in (*dying, last)))
         assert len(held) == 7 and len(only_there) > 20
         narrow(machines, len(only_there) * 0.3 / 21)  # so they can cross the link once in 21 s
-        while len(evolving(machines)) == 7:
+        while len(evolving(machines)) > 5:
             await asyncio.sleep(0.1)
         await asyncio.sleep(30)
         return only_there.difference(*(acknowledged(node) for id, node in evolving(machines).items() if id != last))
 
     faults = (Leave(at_s=45, victims=tuple(dying)),)
+    if apart_s:
+        faults = Leave(at_s=45 - apart_s, victims=(dying[0],)), Leave(at_s=45, victims=(dying[1],))
     scenario = calm(7, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=78, faults=faults)
     return follow(replace(scenario, seed=seed), script, Inheriting())[1]
 
 
 def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third():
     assert not still_on_the_last_holder_alone()
+
+
+def test_so_it_does_if_it_hears_of_the_two_deaths_one_after_the_other():
+    assert not still_on_the_last_holder_alone(apart_s=2)
+
+
+def ages_and_activity(mb_s, seconds):
+    """For each second on the narrow link, the age of peer 0's newest copy, and whether it evaluated anything."""
+
+    async def script(ask, machines):
+        await asyncio.sleep(8)
+        narrow(machines, mb_s)
+        ages, made = [], 0
+        for _ in range(seconds):
+            await asyncio.sleep(1)
+            nodes = evolving(machines)
+            copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
+            has_evaluated = made < (made := nodes[0].state.evaluations)
+            ages.append((nodes[0].ctx.wall_clock() - max(copies), has_evaluated))
+        narrow(machines, 100)
+        return ages
+
+    work = Shape(cost_s=0.05, fill_cost_s=0.05, weights_bytes=100, members=20, trend=50, rediscover_share=0)
+    islands, archive = IslandSettings(count=1, population=20), ArchiveSettings(size=100)
+    scenario = calm(5, islands, archive, workload=work, warm_up=0, duration_s=10 + seconds)
+    return play(replace(scenario, settle_s=1), script, must_pass=False)[1]
+
+
+def test_a_peer_whose_small_messages_fill_its_uplink_evaluates_only_while_a_copy_is_current():
+    assert max(age_s for age_s, has_evaluated in ages_and_activity(0.02, 50) if has_evaluated) < 15
+
+
+def test_retries_do_not_keep_such_a_link_full_and_the_peer_goes_on():
+    ages = ages_and_activity(0.04, 75)
+    assert max(age_s for age_s, has_evaluated in ages if has_evaluated) < 15
+    assert sum(has_evaluated for _, has_evaluated in ages[35:]) > 5
 
 
 def test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands():

@@ -76,6 +76,7 @@ class Repair(Keeper[Span, Version]):
         self._config = ctx.config
         self._held: list[Span] = []
         self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
+        self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
         register.listeners.append(self._on_run_state)
         transfer.serve(ENTRIES, self._read, self._priority)
 
@@ -139,10 +140,19 @@ class Repair(Keeper[Span, Version]):
         return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop), only_in)
 
     def _offer(self, key: Span, version: Version, peer: int) -> Offer:
-        from_the_end = peer in self.holders(key)[1::2]
+        from_the_end = self._choose_an_end(key, peer)
         return Offer(
             key, version.digests, version.is_read_back, from_the_end, self._is_optional(key, peer), version.only_in
         )
+
+    def _choose_an_end(self, span: Span, peer: int) -> bool:
+        """Whether it is to copy from the end. Holders that die together are found out one by one, so two new ones may
+        each have had the same place when they began. The second therefore goes by where the first began."""
+        ends = self._from_the_end
+        new = (each for each in self._others(span) if each != peer and not self._confirmation(span, each))
+        taken = {ends[span, each] for each in new if (span, each) in ends}
+        ends[span, peer] = not taken.pop() if len(taken) == 1 else peer in self.holders(span)[1::2]
+        return ends[span, peer]
 
     async def _read(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         return [as_blob(record.id, record) for record in await self._archive.get(wanted.names, room_bytes)]
@@ -168,6 +178,7 @@ class Repair(Keeper[Span, Version]):
 
     async def _look(self) -> None:
         await super()._look()
+        self._from_the_end = {each: end for each, end in self._from_the_end.items() if each in self._offering}
         before, self._new_since = self._new_since, {}
         for span, peer in sorted(self._offering):
             segment = self._archive.segments.get(span)

@@ -35,6 +35,7 @@ Traffic = Literal["deltas", "repair", "archive", "control"]
 MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
 HANDLER_BYTES = 8192  # a larger request counts as several, which bounds their memory whatever the number of senders
 REFUSED_S = 0.05  # a refused call fails after this pause, so that a caller which tries again cannot spin
+SLACK_PER_QUEUE = 2
 ANYONE = -1
 
 
@@ -125,6 +126,11 @@ class _Call:
     timer: asyncio.TimerHandle
     tries: int
     unrefused: int  # tries that were sent, and may still be answered
+
+
+def _is_large(call: int) -> bool:
+    """Requests that need a stream have odd numbers, so that a reply shows this even after its call has ended."""
+    return call % 2 == 1
 
 
 class Rpc:
@@ -223,6 +229,7 @@ class Rpc:
             address = row.address
         body = raw(request)
         self._last_call += 1
+        self._last_call += _is_large(self._last_call) != self._needs_a_stream(peer, type(request), body)
         call = self._calls[self._last_call] = _Call()
         call.peer, call.address, call.kind, call.future = peer, address, type(request), future
         call.timeout_s, call.tries, call.unrefused, call.body = timeout_s, tries, 0, body
@@ -248,6 +255,12 @@ class Rpc:
         if self._watcher:
             self._watcher.doubt(peer)
 
+    def _needs_a_stream(self, peer: int, kind: type[Request[Any]], body: msgspec.Raw) -> bool:
+        """Near the limit, its envelope decides."""
+        if not DATAGRAM_PAYLOAD_BYTES / 2 < len(body) <= DATAGRAM_PAYLOAD_BYTES:
+            return len(body) > DATAGRAM_PAYLOAD_BYTES
+        return len(self._wrap(kind.__name__, self._last_call, peer, round(now() * 1000), body)) > DATAGRAM_PAYLOAD_BYTES
+
     def _try(self, number: int) -> None:
         call = self._calls[number]
         if not call.address and (row := self._members.rows.get(call.peer)):
@@ -271,7 +284,8 @@ class Rpc:
     def _allow_slack(self, number: int) -> None:
         """The slack is that of now, since a load may have begun after the call."""
         call = self._calls[number]
-        call.timer = call.future.get_loop().call_later(self._health.slack_for(call.peer), self._time_out, number)
+        slack_s = max(self._health.slack_for(call.peer), _is_large(number) * SLACK_PER_QUEUE * self._health.queue_s)
+        call.timer = call.future.get_loop().call_later(slack_s, self._time_out, number)
 
     def _time_out(self, number: int) -> None:
         call = self._calls[number]
@@ -326,7 +340,7 @@ class Rpc:
             call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
             is_mine = self._first_call < envelope.call <= self._last_call and len(payload) <= DATAGRAM_PAYLOAD_BYTES
             if is_mine and row and (call is None or call.address == row.address):
-                self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000)
+                self._health.note_answer(envelope.sender, now() - envelope.sent_ms / 1000, _is_large(envelope.call))
             if call is not None and envelope.body == _REFUSAL:
                 self._note_refusal(envelope.call)
             elif call is not None:

@@ -8,6 +8,9 @@ The median says nothing of a peer in another site. So each peer also has a *dist
 trips, which one late answer does not move. A wait for particular peers allows for their distance.
 Load varies and needs a margin, but the way to a far site does not. So polls and reads count that way only once.
 
+A large request waits in the link's *queue*, which datagrams pass. If it were sent again meanwhile, the queue would only
+grow, until every such call failed. So the timeouts of those calls follow the last round trip of such a request.
+
 Poor links to half of the others raise the slack too. The rest may be a majority, so a read of the best does not pause
 for longer than the quickest answers call for, unless this peer is crowded.
 
@@ -32,6 +35,10 @@ LAGS_KEPT = 8
 LONGEST_LAG_S = 0.12  # that counts in their mean, so that one pause is no load
 POOR_LINK_S = 0.25
 MUTE_S = 6.0
+FULL_QUEUE_S = 3.0
+MAX_QUEUE_S = 5.0
+QUEUE_LASTS_S = 60.0  # a full link may bring no answer for half as long
+DELAY_LASTS_S = 20.0
 QUICKEST_LASTS_S = 5.0
 LOSS_WEIGHT = 1 / 32
 LOSS_LASTS_S = 3
@@ -52,6 +59,10 @@ class Health:
         self._answered_at: dict[int, float] = {}
         self._last_two_s: dict[int, tuple[float, float]] = {}  # round trips, by peer
         self._least_s: dict[int, float] = {}  # the shortest round trip to each peer, which no load lengthens
+        self._queued_s = 0.0  # the last round trip of a large request
+        self._queued_at = -math.inf
+        # When a datagram last took long enough for the whole slack, and as long as a request does on a full link.
+        self._delayed_at = self._long_delayed_at = -math.inf
         self._loss = 0.0
         self._earlier_losses = (0.0,) * LOSS_LASTS_S  # a second apart, since answers come long before timeouts
         self._loss_kept_at = -math.inf
@@ -129,6 +140,25 @@ class Health:
         """Overloaded on the whole, for some seconds."""
         return self._mean_lag_s > OVERLOAD_LAG_S
 
+    @property
+    def queue_s(self) -> float:
+        """It is 0 if datagrams are seconds late too, as the cause is then the network or the load."""
+        queue_s = min(self._queued_s, MAX_QUEUE_S)
+        if queue_s <= POOR_LINK_S or now() - self._queued_at > QUEUE_LASTS_S:
+            return 0.0
+        return queue_s if now() - self._long_delayed_at > DELAY_LASTS_S else 0.0
+
+    @property
+    def has_a_full_link(self) -> bool:
+        """Large requests are answered, but seconds late. Over a link that is cut they would not be answered at all."""
+        return self.queue_s > FULL_QUEUE_S
+
+    @property
+    def has_a_bad_network(self) -> bool:
+        """Packets are both lost and late. Timeouts alone do not show that, since a full link causes them too."""
+        is_lossy = max(self._loss, *self._earlier_losses) > TOLERATED_LOSS
+        return is_lossy and now() - self._delayed_at < DELAY_LASTS_S and not self.has_a_full_link
+
     def tries(self, usual: int) -> int:
         """As many as it takes for all to be lost as rarely as `usual` tries are on a fair network."""
         factor = math.log(TOLERATED_LOSS) / math.log(max(self._loss, *self._earlier_losses, TOLERATED_LOSS))
@@ -172,13 +202,18 @@ class Health:
         self._timeouts[peer] = self._timeouts.get(peer, 0) + 1
         return self._timeouts[peer] >= self.telling_timeouts
 
-    def note_answer(self, peer: int, took_s: float) -> None:
+    def note_answer(self, peer: int, took_s: float, is_large: bool = False) -> None:
         """Timeouts count as losses only now that the peer has shown itself to be alive."""
         time = now()
         self._round_trips.pop(peer, None)
         self._round_trips[peer], self._answered_at[peer] = (time, took_s), time
         self._last_two_s[peer] = self._last_two_s.get(peer, (took_s, took_s))[1], took_s
         self._least_s[peer] = min(self._least_s.get(peer, POOR_LINK_S), max(0.0, took_s))
+        if is_large:
+            self._queued_s, self._queued_at = took_s, time
+        elif SLACK_PER_DELAY * took_s > MAX_SLACK_S:
+            self._delayed_at = time
+            self._long_delayed_at = time if took_s > FULL_QUEUE_S else self._long_delayed_at
         if time > self._period_ends:
             self._quickest_s, self._period_ends = (self._quickest_s[1], took_s), time + QUICKEST_LASTS_S
         self._quickest_s = self._quickest_s[0], min(self._quickest_s[1], took_s)

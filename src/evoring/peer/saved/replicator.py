@@ -21,6 +21,7 @@ It also begins no more evaluations than the link can copy in time (`admission.py
 history is about to be 15 s behind. That lasts for as long as the holder is healthy: up, answering, and with a disk that
 is neither failing nor very slow. A side without a majority waits only for the first copy, and a peer that is cut off
 for none (P7). Work that earlier sessions left uncopied counts too, or each restart would allow another 15 s.
+Holders whose offers time out on a full link are waited for once none of their copies is current.
 
 While the link to the other zones is congested, it begins none if those lack results that are 1 s old (P9).
 """
@@ -179,14 +180,14 @@ class Replicator:
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
         if self._ctx.members.margin >= 0 and self._is_outrunning_the_other_zones():
             room = min(room, -self._admission.coming(admitted))  # so what has not begun is withdrawn
-        if is_behind and self._ctx.members.margin >= 0:
+        if (is_behind or self._is_outrunning_every_copy()) and self._ctx.members.margin >= 0:
             room = min(room, int(self._must_not_idle() and self._admission.coming(admitted) <= 0))
         self._last_room = admitted, room
         return room
 
     def _must_not_idle(self) -> bool:
-        """Lost packets delay copies however little is made, and hide for long that this is a smaller side (P7)."""
-        return bool(self._ctx.health.loss_s) and now() - self._changed_at > LOSSY_IDLE_S
+        """A bad network delays copies however little is made, and hides for long that this is a smaller side (P7)."""
+        return self._ctx.health.has_a_bad_network and now() - self._changed_at > LOSSY_IDLE_S
 
     def _review_the_room(self) -> None:
         admitted, before = self._last_room
@@ -205,6 +206,13 @@ class Replicator:
         if not self._confirmed:
             since -= self._uncopied_commits() * COMMIT_EVERY_S
         return now() - since > FALLING_BEHIND_S and self._is_healthy(holder) and not self._ctx.health.is_mute(holder)
+
+    def _is_outrunning_every_copy(self) -> bool:
+        """On a full link offers time out, and then no holder counts as healthy, though nothing is wrong with them."""
+        health, copies = self._ctx.health, self._confirmed.values()
+        if not health.has_a_full_link or any(now() - each.taken_at < LAGGING_S for each in copies):
+            return False
+        return not all(map(health.is_mute, self._confirmed))
 
     def _is_outrunning_the_other_zones(self) -> bool:
         """It goes by age, since the speed of a shared link is known only once too much has been made."""
