@@ -39,7 +39,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | [An entry was counted as lost while an island still had it](bugs/lost-entry-is-still-on-an-island.md) | A simulated loss of its holders | It is archived again from that copy |
 | [The first copy of large weights shared a narrow link](bugs/first-copy-shares-a-narrow-link.md) | Old tests, run with bundles | Further copies wait while it is late |
 | [The bulletin starved the copies of the islands](bugs/bulletin-starves-the-copies.md) | Independent | Swaps are put off while their results would fill the uplink |
-| [Small leaders fill the uplink, and the copies of the islands fall behind](bugs/small-leaders-fill-the-uplink.md) | Independent | Open |
+| [Small leaders fill the uplink, and the copies of the islands fall behind](bugs/small-leaders-fill-the-uplink.md) | Independent | Timeouts follow the link's queue, and the peer pauses. Open on the narrowest links |
 | [The repeat of a check lost its files](bugs/repeat-of-a-check-loses-its-files.md) | A test of workers | It is sealed like any result |
 | [Tied elites depended on their order](bugs/tied-elites-depend-on-their-order.md) | Hypothesis | A repeat ties as its result does |
 | [An exit hid results behind a sync that hangs](bugs/exit-hides-a-sync-that-hangs.md) | 200200014 | An overdue sync counts as a failed one |

@@ -44,3 +44,5 @@ Three leads did not show in the obvious test, and did with one more condition: c
 | `reevaluate` gives a traceback at 1e308 | Real: it showed | [Fixed now](bugs/reevaluate-overflows.md) |
 | An id that has moved to another folder of its machine keeps the first folder out | Real: it showed | [Fixed now](bugs/repaired-machine-cannot-join-after-its-id-moved.md#another-folder-of-the-same-machine) |
 | A local `get` of an absent entry is slow under packet loss | Real, at 20% loss, and at 40% beside 8 other readers: 5 ms in the median, 0.13 s at most. One that is not local took up to 0.94 s | Did not show in 838 reads |
+| A disk that hangs in a bundle's sync blocks `obtain_all` for ever | Simulated: the call does wait. In 20 s each other peer still made at least 8 of its 10 evaluations | No bug. Its callers need that disk anyway, and the holder answers offers that it is slow. `tests/peer/test_bundles.py` has it. One file that hangs while the database works was not tried |
+| A fetch that is repeated after its last byte no longer counts against the limit of six, as `want.arrived` is never reset | Read | No bug. Every chunk is checked before a bundle counts as arrived, a failed sync ends the fetch, and the collector spares what is wanted. So no such repeat was found |

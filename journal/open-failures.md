@@ -143,7 +143,7 @@ We suspected [the batches](orders.md), and traced no failure to them. Each *quie
 | `join-at-the-finish` | A newcomer called no rank exact | Mended: [it did not wait for a poll](bugs/slow-peer-answers-top-before-any-poll.md) |
 | `join-at-the-finish` | A calm ring refused 2% of the reads | The check was wrong. It demanded answers 10 ms after a launch, if that newcomer might give way. Reads at such a process now count after as long as at any other; those at the rest count throughout |
 | `every-triple-in-turn`, `four-neighbours-retired` | An archived submit was evaluated again | The check was wrong. All three holders had lost their disks together, which P1 excuses. It now excuses just that, until the next acknowledgement |
-| `uneven-split` | P7: a peer idled for 10.4 s | Open. A launch takes over 4 s on busy cores, and the peer then waits 5 s for holders that are cut off. Side by side, 0.3.0 took 11.2 s and this version 11.1 s; when quiet, 8.1 s. A shorter wait would risk P2 just when holders are slow |
+| `uneven-split` | P7: a peer idled for 10.4 s | Open. A launch takes over 4 s on busy cores, and the peer then waits 5 s for holders that are cut off. Side by side, 0.3.0 took 11.2 s and this version 11.1 s; when quiet, 8.1 s. A shorter wait would risk P2 just when holders are slow. So would counting the wait from the launch, since neighbours that restart together then launch slowly too |
 | `poor-submits`, `notice-while-others-are-down` | P8: as few as 4 and 28 ranks were exact | Both pass when quiet. With eight scenarios on two cores, both failed three times of three. The second then also [lost its majority](bugs/wave-on-starved-cores.md), and `get` named holders over 4 s after their end, probably from its cache. Open |
 | `crowd-at-one-peer` | The answers fell under 100 a second | It passes when quiet, as 0.3.0 does. Not traced further |
 | `readers-at-56-peers` | P8: no rank was exact | Open. On five shared cores, 11 lists had too few exact ranks and 79 of 1,781 reads were refused. 0.3.0 had 18 such lists there, but kept its progress, and took 348 s of CPU against 467. That is one run each, ten minutes apart, and may be a regression. No run had quiet cores |

@@ -18,6 +18,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A congested link starved the other zone of islands](congested-link-starves-the-other-zone.md)
 - [A timeout that `configure` had changed kept the check from passing](changed-timeout-keeps-the-check-from-passing.md)
 - [A holder whose disk hung kept repair from using the healthy holder](hung-holder-blocks-repair.md)
+- [Two new holders copied a segment from the same end](two-new-holders-copy-from-the-same-end.md)
 - [Checkpoints that were trained on wrong data were resumed](checkpoints-of-wrong-data-are-resumed.md)
 - [Copies of islands that had fallen behind never caught up](copies-of-islands-never-catch-up.md)
 - [A full queue dropped replies in silence, and copies of islands stopped](full-queue-drops-replies.md)

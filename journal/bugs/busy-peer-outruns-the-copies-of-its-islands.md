@@ -66,3 +66,11 @@ At first a holder without any copy did not count, so a peer ran flat out for 20 
 The greatest ages are those of the start, when six or seven results are made before their size is known, and nothing has measured the link. `tests/known_issues/test_narrow_links.py` has that at 0.2 MB/s. Replies to draws of migrants still go without credit.
 That is an open breach of P2, and no exception to it. Only the first result of each evaluator must be made blind, unless evaluators are to idle at every start. In that test those three need 6 s, so the link would allow the 15 s.
 Nothing slows the migrants that a peer takes in, or clients' submits. On a full link the *oldest* of the three copies was 15 to 30 s behind, and up to 95 s at 0.2 MB/s. The peer begins nothing meanwhile.
+
+In a trace of that test, five results were made blind, and need 10 s. Leaders had the link for 4 s before the first copy's first batch. Two small changes were tried on 12 seeds, and neither was kept:
+
+| Design | Mean of the greatest ages | Seeds with 15 s or more |
+|---|---|---|
+| As it is | 19.8 s | 12 |
+| Leaders begin with 32 KB on a path that is not measured, and that batch sizes the slot | 18.9 s | 10 or 11; the ages were rounded |
+| Leaders yield from a result on, and not from its offer | 20.0 s | 12 |

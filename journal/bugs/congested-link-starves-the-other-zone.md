@@ -97,3 +97,13 @@ as migrants from its own zone kept replacing the members. These ran on seeds 30 
 | **The last two together** | 10.4 s | 12 s | 0 |
 
 On seeds 60 to 77, which had no part in the choice, the mean was 11.6 s, and one reached 17 s. The test passes again. The known issue's narrower link still fails.
+
+### Yielding for longer
+
+These ran on the known issue's link of 0.35 MB/s, with seeds 0 to 11. Neither change was kept.
+
+| Design | Mean of the greatest ages | Seeds with 15 s or more | Evaluations in the last 30 s |
+|---|---|---|---|
+| As it is | 18.7 s | 11 | 64 |
+| The first copies have the link for 20 s, not 12 s, and leaders begin with 32 KB | 16.7 s | 9 | 59 |
+| Entries with two copies also wait in those 12 s, and leaders yield from a result on | 18.5 s | 11 | 65 |

@@ -26,4 +26,16 @@ All are simulated. A holder on the peer's own side that answers, and is behind b
 One more byte in the saved state shifted the timing, and the test's first seed then showed another cause. The peer waited 12 s for a holder on its own side, whose copy was late because packets were lost. It still believed that it had a majority.
 Making less does not help such a copy. So while packets are being lost, a peer that waits for its copies begins one evaluation 2 s after its last.
 
-Of that scenario's first 200 seeds, 1 and 178 failed before. Seed 178 still does, and is not traced. It is a known issue.
+Of that scenario's first 200 seeds, 1 and 178 failed before. Seed 178 still did.
+
+## Moderate loss
+
+In seed 178 that rule was off for most of the pause. It went by whether a single try is doubled, which takes a loss of 30% of the calls, and 15% of the packets is 28% of the calls. It now holds from a loss of 16%.
+It also needs a datagram that was over a second late, since [a full link](small-leaders-fill-the-uplink.md) causes timeouts too, and there the pause must hold.
+
+| Longest pause after the cut, seeds 0 to 199 | Before | After |
+|---|---|---|
+| 10 s or more | 2 | 0 |
+| The worst | 12 s | Under 9 s |
+
+With 40% loss and delays of up to 0.5 s, the worst of 60 seeds was under 8 s. The margin is small: the rule waits 2 s, and the child's claim up to 5 s.
