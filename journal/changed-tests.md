@@ -98,8 +98,9 @@ What is left: a drill has no record of drops, so its pooled islands are judged o
 `test_the_last_holder_gives_every_entry_a_second_copy_before_a_third` failed on `eebe99da`, and passed again after changes to the beat. Of eight other seeds it fails two, and on `e6852da0` it failed one of seven, so the fault is older.
 With seed 4, 17 of 39 entries still have one copy after 30 s. Their priority is right, but 50 copies of other entries have been made by then, and 20 further copies of these. We suspect that a path is not seen as full while its small batches are quick; that was not tested, and [the cause was another](bugs/two-new-holders-copy-from-the-same-end.md).
 
-Seed 4 had meanwhile begun to pass by chance, so a test that stages the cause has replaced the known issue's. Three other tests of known issues changed with it. That of small leaders is now an ordinary test, which watches for 50 s and not 30.
+Seed 4 had meanwhile begun to pass by chance, so a test that stages the cause has replaced the known issue's. Four other tests of known issues changed with it. That of small leaders is now an ordinary test, which watches for 50 s and not 30.
 Seed 178 of the bad network is one more case of the ordinary test. The notice on slow disks passed by its seed, and failed on 13 of 24; it now tries eight.
+The full core passed on 15 seeds of 15 with work at four times its usual cost. At five times it failed on four of four, so that bug has only moved, and its test now uses five.
 
 ## A premise that held by chance
 

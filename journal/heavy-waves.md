@@ -69,4 +69,4 @@ None was kept. The best gains 0.4 points on average, and lets one holder's copy 
 - Fewer lineages' bests with bundles would shrink every state.
 - Other orders of priority were not tried. They move no byte off a full downlink.
 
-`tests/known_issues/test_heavy_wave.py` has the wave alone, with 12 peers. On seeds 0 and 1, one and four of six leavers miss their notice, and both fail `departures`. So it takes neither churn nor a lost zone.
+`tests/known_issues/test_heavy_wave.py` has the wave alone, with 12 peers. On seeds 0 and 1, one and four leavers miss their notice, and both fail `departures`. So it takes neither churn nor a lost zone.

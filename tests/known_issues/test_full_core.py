@@ -10,11 +10,11 @@ from evoring.proving.scenario import load
 from evoring.proving.sim import cpu, disk, network, simulate
 from tests.known_issues.verdict import demand, known
 
-COLD = 4  # times the simulator's usual costs
+COLD = 5  # times the simulator's usual costs
 
 
 @known("a ring that fills its core when calm is not back to normal in time", strict=False)
-@pytest.mark.parametrize("seed", [0, 3, 7])  # about one in four fails
+@pytest.mark.parametrize("seed", [0, 3, 7])
 def test_a_ring_on_one_slow_core_is_soon_back_to_normal(monkeypatch, seed):
     for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
         monkeypatch.setattr(module, cost, COLD * getattr(module, cost))
