@@ -70,3 +70,12 @@ async def hour_of_churn(ring: Ring) -> None:
         if faults % FAULTS_A_REPLACEMENT == 0:
             await _replace_a_machine(ring, random)
     await ring.finish()
+
+
+@scenario(
+    lasts_s=CHURN_S, peers=7, numbered=False, cost_s=0.002, rise_per_s=0.002, disk_mb=8, history_mb=2,
+    requests_per_s=5, submits_per_s=0.2,
+)  # fmt: skip
+async def hour_of_fast_churn(ring: Ring) -> None:
+    """Over 1,000 evaluations a second. It needs three cores, and its record takes several GB of memory."""
+    await hour_of_churn(ring)
