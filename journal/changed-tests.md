@@ -138,11 +138,15 @@ A model that had made none of these changes read each change to a test, the chec
 | Tests hold their ports; a refusal has its own exit status; format 4 is left out of the tests of migration | As strict. Format 4 needs no migration |
 | The simulator's audit waits for newcomers that are fetching bundles | Allowed, as P1 allows for the link. The wait is bounded by the time that the leaders' copies need |
 | A test skips where only root may filter a socket | As strict, since a skip fails CI |
+| The known issue of the last holder was mended, and its test deleted | **Its seed ran nowhere.** It passes, and runs again as an ordinary test. The helper's new wait is the same when both holders die at once |
+| The known issue of a partition in a bad network became an ordinary test | **Only its seed was mended.** Seed 440200624 with `--zones` still idles for over 10 s, so it has that test and the README's line now |
+| The known issue of small leaders became an ordinary test | As strict, and it runs for longer. What is left of the bug has a test of its own |
+| Two tests of known issues have more seeds or a slower core | Stricter. Both are meant to show their bugs |
 | `make test` runs a quick set | CI still runs every test on both Pythons, and the known issues |
 | The known issues of `start_from` and of a noisy later objective became ordinary tests | As strict. But `top` still calls ranks exact whose weights were not kept, so that part has a known issue's test again |
 
 Every test that came with those two fixes was seen to fail, on the code before them or with a bug planted. So was a new one, of the HTTP answer for weights that were not kept.
 
 The rewritten guarantees weaken no promise. Two cases that [cannot](lost-disks.md#snapshots) be [fixed](bugs/database-of-another-run-takes-the-ring-over.md#databases-that-name-no-run) moved there from the known issues.
-Two others had left that list though their tests still fail: the slow finish on slow disks, for which [a fix is untried](slow-disks.md#what-is-left), and a native rename across file systems, which [the kernel refuses](clean-folders.md). The first is a bug and belongs on the list. The second stays in the manual as a limit.
+Two others had left that list though their tests still fail: the slow finish on slow disks, for which [a fix is untried](slow-disks.md#what-is-left), and a native rename across file systems, which [the kernel refuses](clean-folders.md). The first is a bug, and is on the list again. The second stays in the manual as a limit.
 One listed issue was [no breach, but led to one](bugs/restart-loop-outruns-its-copies.md#downtime-does-not-count).

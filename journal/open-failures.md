@@ -34,7 +34,7 @@ These are open:
 | Seed, commit | What |
 |---|---|
 | 440200583 with `--elastic --zones`, `9b110506` | Two of six peers with weights of 8 MB get 8 s of notice, and two others join a second later. The leavers' links were 75% and 85% full for their last 6 s, and the hand-over did not end. They stayed members, and said so. `tests/known_issues/test_notice_with_large_weights.py` replays it |
-| 440200624 with `--zones`, `9b110506` | A peer on a smaller side idled for 10.5 s, where P7 allows 10. A bad network had put its copies of large weights behind, so it was holding back new work. A one-way cut began just then, and it took 10 s to find that it had no majority. It is of the kind in `tests/known_issues/test_bad_network.py` |
+| 440200624 with `--zones`, `9b110506` | A peer on a smaller side idled for 10.5 s, where P7 allows 10. A bad network had put its copies of large weights behind, so it was holding back new work. A one-way cut began just then, and it took 10 s to find that it had no majority. `tests/known_issues/test_bad_network.py` replays it |
 
 ## The largest campaign
 

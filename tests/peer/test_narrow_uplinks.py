@@ -45,8 +45,9 @@ def still_on_the_last_holder_alone(seed=0, apart_s=0):
     return follow(replace(scenario, seed=seed), script, Inheriting())[1]
 
 
-def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third():
-    assert not still_on_the_last_holder_alone()
+@pytest.mark.parametrize("seed", [0, 4])
+def test_the_last_holder_gives_every_entry_a_second_copy_before_a_third(seed):
+    assert not still_on_the_last_holder_alone(seed)
 
 
 def test_so_it_does_if_it_hears_of_the_two_deaths_one_after_the_other():
