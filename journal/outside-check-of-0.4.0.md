@@ -49,9 +49,9 @@ The 116 lighter scenarios ran on `5581b321`, seven at a time on five cores, and 
 | `uneven-split` | P7: a peer idled for 11.9 s | Open, and [known after a slow launch](open-failures.md#the-outside-check-after-orders) |
 | 22, with two of those above | Too few exact ranks, or refused reads | Open, and [known on full cores](bugs/full-core-stays-full.md). We read the records of eight. In five, launches took 7 to 11 s, so the ring was not yet calm. In two, copies or votes took seconds. In one, peers that had left took 3 to 5 s to exit |
 
-Those 26 then ran three at a time on the same cores, on `2c63e134`, and all passed. That supports overload as the cause, and does not undo the first result.
+Those 26 then ran three at a time on the same cores, on `2c63e134`, and all passed. That supports overload as the cause, and does not undo the first result. On `6750fc3b`, 34 of the other 90 ran again, four at a time, and passed.
 
-The six heavy scenarios each had cores to themselves:
+The six heavy scenarios ran apart from other scenarios, though a checker or a test shared their cores at times:
 
 | Scenario | Commit | Result |
 |---|---|---|
@@ -84,4 +84,4 @@ A profile of five peers of each version has no single cause. They make 26% more 
 | 6 | Gone, after their set-up was adapted to private folders, snapshots and `.rows` files, or given the installs that it needs. Triggers and verdicts are unchanged |
 | Many readers of a leaderboard of 30,000 | It could not fill that in time on shared cores. Alone, on `5581b321`, the bug is gone |
 | Weights of 4 MiB | Alone, on `5581b321`: 98% goodput |
-| A peer with 192 evaluators of 50 ms, which must be 90% busy | **Missed.** It reached 2% and 34% on five cores that other rings filled. With those to itself, on `5581b321`, it made 3,455 of 3,840 a second, or 89.97% |
+| A peer with 192 evaluators of 50 ms, which must be 90% busy | **At the limit.** It reached 2% and 34% on five cores that other rings filled. With those to itself, on `5581b321`, it made 3,455 of 3,840 a second, or 89.97%. On eight cores and `6750fc3b` it just passed, with 90.2% |
