@@ -150,3 +150,17 @@ Every test that came with those two fixes was seen to fail, on the code before t
 The rewritten guarantees weaken no promise. Two cases that [cannot](lost-disks.md#snapshots) be [fixed](bugs/database-of-another-run-takes-the-ring-over.md#databases-that-name-no-run) moved there from the known issues.
 Two others had left that list though their tests still fail: the slow finish on slow disks, for which [a fix is untried](slow-disks.md#what-is-left), and a native rename across file systems, which [the kernel refuses](clean-folders.md). The first is a bug, and is on the list again. The second stays in the manual as a limit.
 One listed issue was [no breach, but led to one](bugs/restart-loop-outruns-its-copies.md#downtime-does-not-count).
+
+## Tests that assumed a quiet machine
+
+The tests of real processes were run with three workers a core, and with all syncs held for 1.5 s in each 5.3 s. Three depended on what other tests do to the machine:
+
+| Test | What happened | Change |
+|---|---|---|
+| The short outside check | In 3 of 4 runs with held syncs, `top` called too few ranks exact in a ring that the checker took for calm. With busy cores alone it passed 6 of 6 | Its folder is in memory. The caution of `top` on a disk that stalls remains in the product |
+| `test_a_launcher_leaves_on_notice_or_says_that_it_could_not` | Held syncs used up a grace of 6 s in 1 of 4 runs. On busy cores, `evoring status` started only after that grace in 2 of 6 | Its folder is in memory, and it asks the peer from its own process |
+| `test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace` | On one busy core a peer needed up to 1.9 s to exit, with a grace of 1 s | Once its core has been checked, it gets the others back |
+
+These, and three other tests with a grace of 3 to 12 s, are marked `deadline`. Their folders are in memory, and CI runs them apart, since on busy cores the exit within 6 s took up to 6.3 s. A loaded `make test-all` can still fail them.
+No limit, seed or expected answer has changed.
+`test_a_submit_whose_connection_is_forgotten_is_sent_again` failed for an ordinary user, whom Linux 6.18 lets put no filter on a TCP socket. It now skips there, and CI allows no such skip.

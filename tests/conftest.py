@@ -1,7 +1,9 @@
 import gc
 import os
 import re
+import tempfile
 from contextlib import ExitStack, nullcontext
+from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -39,6 +41,16 @@ def held():
     """For ports, and whatever else is to last until the test ends."""
     with ExitStack() as stack:
         yield stack
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """A test that is marked `deadline` has it in memory, since other tests can hold up a disk for seconds."""
+    if request.node.get_closest_marker("deadline"):
+        with tempfile.TemporaryDirectory(dir="/dev/shm", ignore_cleanup_errors=True) as folder:
+            yield Path(folder)
+    else:
+        yield tmp_path
 
 
 def pytest_addoption(parser):

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from blackbox.checks import CHECKS, archive, best, ending, growth, health, leaders, members, requests, restarts
 from blackbox.checks.timeline import Timeline
@@ -361,6 +362,7 @@ def test_a_folder_without_records_is_no_pass(tmp_path):
     assert recheck(tmp_path).returncode == 2
 
 
+@pytest.mark.deadline
 def test_real_peers_keep_the_promises_and_each_doctored_record_is_caught(tmp_path):
     command = [sys.executable, "-m", "blackbox", "short", "--out", tmp_path]
     played = subprocess.run(command, cwd=Path(__file__).parent.parent, capture_output=True, text=True)

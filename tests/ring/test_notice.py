@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from evoring.cli.exiting import USUAL_EXIT
+from evoring.client import Client
 from evoring.host.zone import zone_label
 from evoring.launch.folder import RingFolder
 from evoring.launch.supervisor import KILLED_WITHIN_S
@@ -141,6 +142,7 @@ def test_the_script_asks_no_address_that_it_is_not_given():
     assert done.returncode and "usage" in done.stderr
 
 
+@pytest.mark.deadline
 def test_a_launcher_leaves_on_notice_or_says_that_it_could_not(tmp_path, launch, cloud):
     run_file, folder = tmp_path / "run.toml", tmp_path / "ring"
     evoring("init", write_search(tmp_path), "--out", run_file)
@@ -162,6 +164,6 @@ def test_a_launcher_leaves_on_notice_or_says_that_it_could_not(tmp_path, launch,
         os.kill(spot.pids()[f"m{machine}"], signal.SIGKILL)
     others[2].process.terminate()  # there is no majority to leave
     until(lambda: '"leave"' in (folder / "peer-m2" / "events.jsonl").read_text(), "its wish")
-    assert ask("status", "--dir", folder)["up"], "it answers clients for as long as it tries"
+    assert others[2].ask("m2", Client.status).up, "it answers clients for as long as it tries"
     said = others[2].wait(code=3)
     assert "did not leave the ring" in said and "`evoring retire`" in said

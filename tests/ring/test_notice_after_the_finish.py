@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 from tests.ring.harness import evoring, until, write_search
 from tests.ring.test_changes import ANYWHERE
 
@@ -18,6 +20,7 @@ def finished_ring(tmp_path, launch, peers, grace_s):
     return launchers
 
 
+@pytest.mark.deadline
 def test_one_that_could_not_leave_says_so(tmp_path, launch):
     silent, noticed = finished_ring(tmp_path, launch, 2, grace_s=6)
     os.kill(silent.pids()["m0"], signal.SIGSTOP)

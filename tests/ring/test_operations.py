@@ -4,9 +4,7 @@ import json
 import os
 import re
 import signal
-import tempfile
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 
@@ -135,35 +133,31 @@ def test_machines_launch_their_shares_and_a_dead_ones_ids_are_taken_over(tmp_pat
     assert all(spare.events(peer, "finished") for peer in range(5))
 
 
-@pytest.fixture
-def in_memory():
-    """A peer syncs three times as it stops, and one sync of a busy disk can outlast a grace of a second."""
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        yield Path(folder)
-
-
-def test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace(in_memory, launch):
-    run_file = in_memory / "run.toml"
-    evoring("init", write_search(in_memory), "--peers", 4, "--out", run_file)
+@pytest.mark.deadline
+def test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace(tmp_path, launch):
+    run_file = tmp_path / "run.toml"
+    evoring("init", write_search(tmp_path), "--peers", 4, "--out", run_file)
     options = ("launch", run_file, "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--grace-s", 1)
     allowed = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {core := max(allowed)})
     try:
-        launcher = launch(*options, "--ids", "2-", dir=in_memory / "a")
+        launcher = launch(*options, "--ids", "2-", dir=tmp_path / "a")
     finally:
         os.sched_setaffinity(0, allowed)
     until(lambda: launcher.ask(2, Client.this_peer), "the peer")
     ((peer, pid),) = launcher.pids().items()
     assert (peer, os.sched_getaffinity(pid)) == (2, {core})
+    for process in (pid, launcher.process.pid):  # whatever else runs on that core must not use up the grace
+        os.sched_setaffinity(process, allowed)
     os.kill(pid, signal.SIGSTOP)
     launcher.process.terminate()
     launcher.wait()
     assert not launcher.pids()
 
-    evoring("init", write_search(in_memory), "--peers", 4, "--out", in_memory / "other.toml")
+    evoring("init", write_search(tmp_path), "--peers", 4, "--out", tmp_path / "other.toml")
     assert "another run" in refusal(
-        "launch", in_memory / "other.toml", *options[2:], "--ids", 2, "--dir", in_memory / "a"
+        "launch", tmp_path / "other.toml", *options[2:], "--ids", 2, "--dir", tmp_path / "a"
     )
-    for copy in list(in_memory.rglob("hill.py")):
+    for copy in list(tmp_path.rglob("hill.py")):
         copy.unlink()
-    assert "lacks or differs in hill.py" in refusal(*options, "--ids", 2, "--dir", in_memory / "a")
+    assert "lacks or differs in hill.py" in refusal(*options, "--ids", 2, "--dir", tmp_path / "a")

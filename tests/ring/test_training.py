@@ -3,6 +3,8 @@
 import signal
 from pathlib import Path
 
+import pytest
+
 from evoring.results.gathered import history_in
 from studies.training import requeue
 from tests.ring.harness import evoring, until
@@ -28,6 +30,7 @@ def test_requeues_keep_the_training(tmp_path):
     assert (outcome.results, outcome.folders_left) == (6, 0)
 
 
+@pytest.mark.deadline
 def test_a_leaver_hands_its_evaluation_on_with_its_checkpoints(tmp_path, launch):
     evoring("init", write_search(tmp_path, steps=300), "--out", tmp_path / "run.toml")
     (tmp_path / "steps").touch()

@@ -89,6 +89,7 @@ def test_an_edit_of_the_stop_rules_is_undone_and_made_by_the_command(tmp_path, r
 
 
 @pytest.mark.parametrize("step", ["SIGINT", "a short grace"])
+@pytest.mark.deadline
 def test_a_peer_exits_without_waiting_for_its_evaluation(tmp_path, new_ring, step):
     search = write_search(tmp_path, outputs=["waiting"])
     edit(tmp_path / "hill.py", "        time.sleep(0.05)", "        Path('waiting').touch(); time.sleep(0.05)")
