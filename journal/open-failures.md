@@ -5,7 +5,7 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 
 ## Before 0.4.0
 
-The aim was 10,000 fresh seeds of each kind. It is not met: 4,070 were run in all, on the idle time of a busy machine, and 20 failed. Runs that were cut off when a campaign ended are not counted; there were 5.
+The aim was 10,000 fresh seeds of each kind. It is not met: 4,484 were run in all, on the idle time of a busy machine, and 22 failed. Runs that were cut off when a campaign ended are not counted; there were 6.
 The kinds took turns in each range of seeds. *Small* campaigns had `--peers 4-9`, and only the seeds with large weights, several objectives or niches, since nearly all failures had one of those.
 
 | Commit | First seed | Failed, with a fixed roster | `--elastic` | `--zones` | Both |
@@ -17,10 +17,10 @@ The kinds took turns in each range of seeds. *Small* campaigns had `--peers 4-9`
 | `d567fffb` | 440400000 | 0 of 40 | 0 of 42 | 0 of 20 | 0 of 20 |
 | `d567fffb`, small | 440500000 | 0 of 38 | 0 of 27 | 0 of 22 | 0 of 18 |
 | `5b485332` | 440600000 | 0 of 140 | 0 of 140 | 0 of 70 | 0 of 70 |
-| `3ede3d66` | 440700000 | 0 of 96 | 0 of 97 | 1 of 44 | 0 of 47 |
-| All | | 5 of 1,365 | 3 of 1,357 | 4 of 678 | 8 of 670 |
+| `3ede3d66` | 440700000 | 1 of 234 | 1 of 233 | 1 of 115 | 0 of 116 |
+| All | | 6 of 1,503 | 4 of 1,493 | 4 of 749 | 8 of 739 |
 
-All are traced. None lost an acknowledged result. A seed needs the options that its page gives. Each mended one passes with its fix.
+None lost an acknowledged result. A seed needs the options that its page gives. Each mended one passes with its fix.
 
 | Seeds | Cause |
 |---|---|
@@ -38,6 +38,10 @@ These are open:
 | 440200583 with `--elastic --zones`, `9b110506` | Two of six peers with weights of 8 MB get 8 s of notice, and two others join a second later. The leavers' links were 75% and 85% full for their last 6 s, and the hand-over did not end. They stayed members, and said so. `tests/known_issues/test_notice_with_large_weights.py` replays it |
 | 440200624 with `--zones`, `9b110506` | A peer on a smaller side idled for 10.5 s, where P7 allows 10. A bad network had put its copies of large weights behind, so it was holding back new work. A one-way cut began just then, and it took 10 s to find that it had no majority. It is of the kind in `tests/known_issues/test_bad_network.py` |
 | 440700209 with `--zones`, `3ede3d66` | 11 of 22 peers with weights of 1.6 MB get 10 s of notice, with round trips of 40 ms. One does not finish its hand-over, stays a member, and says so. No link was over a quarter full. The busiest heir fetched 13 bundles a second, probably because it fetches only two of a state's at a time, and each takes several round trips. It has a test beside that of 440200583 |
+| 440700698 with `--elastic`, `3ede3d66` | Probably the same: one peer missed 8 s of notice, with weights of 250 KB, round trips of 40 ms, and links under a tenth full, while eight joined |
+| 440700006, `3ede3d66` | The finish came 32 s after a stop, where 31 s are allowed. The weights are 5 MB, nearly all disks had been full, and seven were lost. 25 s after the faults, some peers still had over 100 fetches queued. One peer's link was 90% full for 20 s more, in which none of its 19 leaders got its copies. Why the backlog grew so large is not traced. The seed finishes in 7 s without one line of `5423daad`, which withdraws children later; that may only shift the timing. It takes 90 s of CPU, and has no test |
+
+Of the runs that were cut off, 440700293 with `--zones` had taken 220 s of CPU. It has 20,000 bundles, and was not run again.
 
 ## The largest campaign
 
