@@ -124,7 +124,7 @@ Six checks of the simulator demanded what is not promised, and its audit came to
 
 ## The second reading before 0.4.0
 
-A model that had made none of these changes read each change to a test, the checker, `blackbox/` and CI since `34c9786c`. It held each new excuse against the guarantees as they stood there.
+A model that had made none of these changes read each change to a test, the checker, `blackbox/` and CI from `34c9786c` to `8534db28`. It held each new excuse against the guarantees as they stood at the first.
 
 | Change | Verdict |
 |---|---|
@@ -142,6 +142,7 @@ A model that had made none of these changes read each change to a test, the chec
 | The known issue of a partition in a bad network became an ordinary test | **Only its seed was mended.** Seed 440200624 with `--zones` still idles for over 10 s, so it has that test and the README's line now |
 | The known issue of small leaders became an ordinary test | As strict, and it runs for longer. What is left of the bug has a test of its own |
 | Two tests of known issues have more seeds or a slower core | Stricter. Both are meant to show their bugs |
+| Tests marked `deadline` work in memory, and CI runs them apart | Allowed, though their setting is easier. Limits and assertions are unchanged, and the guarantees allow fewer exact ranks while copies take over 1.5 s. The short outside check no longer syncs a real disk |
 | `make test` runs a quick set | CI still runs every test on both Pythons, and the known issues |
 | The known issues of `start_from` and of a noisy later objective became ordinary tests | As strict. But `top` still calls ranks exact whose weights were not kept, so that part has a known issue's test again |
 
