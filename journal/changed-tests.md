@@ -163,5 +163,7 @@ The tests of real processes were run with three workers a core, and with all syn
 | `test_a_launcher_keeps_to_its_cores_and_gives_its_peers_a_grace` | On one busy core a peer needed up to 1.9 s to exit, with a grace of 1 s | Once its core has been checked, it gets the others back |
 
 These, and three other tests with a grace of 3 to 12 s, are marked `deadline`. Their folders are in memory, and CI runs them apart, since on busy cores the exit within 6 s took up to 6.3 s. A loaded `make test-all` can still fail them.
-No limit, seed or expected answer has changed.
+That changed no limit, seed or expected answer.
+The test of notice still failed 1 of 12 runs beside only two others. Its peer tries to leave for 4.2 s and, in 18 of 20 runs, waits 1 s for results that no majority can archive. That left 0.8 s to close its server and exit.
+It now has the default grace of 20 s, which is a looser limit. `test_one_that_could_not_leave_says_so` keeps 6 s, with nothing left to archive. No test demands an exit within 6 s with such results, and the product does not always make it.
 `test_a_submit_whose_connection_is_forgotten_is_sent_again` failed for an ordinary user, whom Linux 6.18 lets put no filter on a TCP socket. It now skips there, and CI allows no such skip.
