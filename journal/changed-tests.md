@@ -167,3 +167,8 @@ That changed no limit, seed or expected answer.
 The test of notice still failed 1 of 12 runs beside only two others. Its peer tries to leave for 4.2 s and, in 18 of 20 runs, waits 1 s for results that no majority can archive. That left 0.8 s to close its server and exit.
 It now has the default grace of 20 s, which is a looser limit. `test_one_that_could_not_leave_says_so` keeps 6 s, with nothing left to archive. No test demands an exit within 6 s with such results, and the product does not always make it.
 `test_a_submit_whose_connection_is_forgotten_is_sent_again` failed for an ordinary user, whom Linux 6.18 lets put no filter on a TCP socket. It now skips there, and CI allows no such skip.
+
+## A test that went with its change
+
+`5423daad` let heirs claim adopted children no further ahead than their own, and `test_a_small_falcon_meets_the_targets_for_faults` failed. Of 24 simulated seeds, the wave cost over 3 points in 1 before, in 5 with that change, and in 1 with only that line taken back.
+So it was taken back, with `test_an_heir_claims_adopted_children_no_further_ahead_than_its_own`, which demanded it. That gives up a gain: in one simulated run with 60 ms between zones, it had cut the repeats from 703 to 357 of 36,000. Why it harms the small ring was not traced.

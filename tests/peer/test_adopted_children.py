@@ -6,10 +6,8 @@ import itertools
 from msgspec.structs import replace
 
 from evoring.peer.saved.replicator import Replicator
-from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.claimant import Claimant
-from evoring.proving.faults import Drain
-from tests.peer.watched import calm, events, watch
+from tests.peer.watched import calm, watch
 
 
 def far_and_wide(**changes):
@@ -42,17 +40,3 @@ def test_a_lagging_copy_does_not_make_a_peer_take_an_unanswered_claim_for_grante
     monkeypatch.setattr(Claimant, "_on_refusals", note_refusals)
     watch(far_and_wide())
     assert len(refused) >= 5 and not any(refused)
-
-
-def test_an_heir_claims_adopted_children_no_further_ahead_than_its_own(monkeypatch):
-    claim, excess = Breeder._claim_inherited, []
-
-    def claim_and_count(breeder, room):
-        before = breeder._claimed
-        claim(breeder, room)
-        if breeder._claimed > before:
-            excess.append(breeder._claimed - breeder._pace.ahead())
-
-    monkeypatch.setattr(Breeder, "_claim_inherited", claim_and_count)
-    run = watch(far_and_wide(faults=(Drain(at_s=4, victims=(0, 2, 4)),)))
-    assert events(run, "adopted") and max(excess) <= 0

@@ -253,7 +253,7 @@ class Breeder:
         room = min(pace.ahead() + held, allowance, failures.room, copyable)
         orders = self._order_evaluations(room)
         if state.inherited:
-            self._claim_inherited(min(room, copyable - breeding))
+            self._claim_inherited(min(allowance, failures.room, copyable - breeding))
         if room > 0 and not (self._suspects.holds_others_back or self._migration.is_behind):
             orders += self._order_retries(room)
             if not self._repeats.resting:
