@@ -72,6 +72,8 @@ One run of each, with seed 0. Bold figures miss their target. Reads are timed ov
 
 ## What is still missed
 
+These are the misses of the runs above. [Later runs at full size](#at-full-size) followed up the simulated ones.
+
 - **Reads across far zones.** The median is two round trips of 61.5 ms and the client's own hop. Of the 173 reads of `best` that took over 360 ms, 129 fell into the 4 s before the lost zone was found down.
   The others are nearly 1% by themselves. `top` also took up to 1.9 s just after some single crashes, probably while it waited for a fresh poll.
 - **A wave on full cores.** With 48 peers on 3 cores, 16 of 18 leavers were still handing over after their 7 s. They exited as members, and so took the majority with them. Nothing acknowledged was lost, but the run could not finish without `recover`.
@@ -85,6 +87,74 @@ One run of each, with seed 0. Bold figures miss their target. Reads are timed ov
 My guess was that weights are the cost. They decide the memory, but the time goes into messages and timers, about 2 ms for each evaluation on this busy machine. So `--lighter` scales the weights, and the simulator still carries real bytes.
 12 minutes of `falcon` went into filling the islands. The checker then spent minutes inserting 1.3 million results into a sorted list one by one, and now merges them.
 With 2,000 peers the check for late retirements was too slow, and was switched off in the running process. It now remembers who was up when, and passed on the saved history of that run.
+
+## At full size
+
+[The figures](../docs/performance.md) are of `34c9786c` and the two fixes below. No run breached a promise. Everything in this section is simulated.
+
+### Reads across far zones
+
+Every wait allowed four times the median round trip, a margin that is meant for load. At 60 ms a hub therefore waited 276 ms for a committee that had lost a third of its seats,
+and each relay of the poll that followed waited 520 ms for its dead peers. That lasted until the zone was found down.
+
+The trials had 72 one-core peers and 60 reads a second for 30 s. One peer lost power at 3 s, and a zone vanished at 16 s. Each row sums seeds 0 to 3, and adds to the row above.
+
+| Change | `best` in the 5 s of the loss: median, ms; over 360 ms, of 685 | `top` before it: over 360 ms, of 600 | Messages a peer a second |
+|---|---|---|---|
+| None | 689; 506 | 27 | 56 |
+| Polls and the committee count the way to a far site once | 454; 468 | 5 | 56 |
+| After the committee was awaited in vain, readers go straight to a poll | 283; 179 | 5 | 52 |
+| **The first wave's relays wait one round trip, not two, and a near hub is not awaited for longer than a far one** | 233; 140 | 7 | 55 |
+| Not kept: ask the next hub after 220 ms, not 350 | 224; 112 | 7 | 62 |
+| Not kept: space a hub's rounds by the load alone, and let `top` ask for polls at any distance | 204; 98 | 6 | 70 |
+
+The second, third and last rows are of a prototype. The last two changes gain little for their messages. Only waits changed, and no quorum, so P4 does not depend on any of this.
+A peer counts as far only if it has never answered within 20 ms, so waits within one site are as they were.
+
+At full size on `f7bc9132`, the p99 was 419 ms for `best` and 770 ms for `top`. Both still miss 360. The earlier 748 and 1,233 were of a ring with fewer evaluators, so the table is the fair comparison.
+
+- Of the 71 slow reads of `best`, 37 began around the loss, and 26 during the two epochs that retired the zone.
+- `top` took up to 1.9 s at two other moments. I take them for single crashes, after which it waits for a poll, but did not trace them.
+- The median of 124 ms is two round trips of 61.5 ms and the client's hop. Only asking the committee without a hub would lower it, [at 48 messages a read](read-committee.md).
+
+### Heirs repeated what they adopted
+
+With all its evaluators, `falcon-far` evaluated 1.3% of its structures twice, and the others' goodput fell by 16 points in the wave.
+
+My first two guesses were wrong. I expected that new owners lacked the leavers' claims, and then that a leaver told too few of its last ids. With 160 peers and slow settling, there was one repeat whether it told those of 10 s or of 48.
+In the large run, 99% of the wave's repeats were at peers that had not bred the structure. Every holder of a former member's state adopts its waiting children, and only claims keep the holders apart.
+An heir claimed all of them at once. When its copies lagged it put them off, and took each unanswered claim for granted. Such a child later ignores a rival's grant. At 2 ms the refusal has usually come by then, and at 60 ms it has not.
+
+One run each of 60 peers with the mixed widths, 60 ms apart, of which 30 got notice:
+
+| Change | Evaluated twice, of 36,000 | The others' fall, points |
+|---|---|---|
+| None | 999 | 6.5 |
+| A lagging copy grants no unanswered claim | 703 | 5.3 |
+| That, and adopted children always ask for an answer. Not kept | 580 | 5.8 |
+| **The first, and adopted children are claimed no further ahead than a peer's own** | 357 | 4.6 |
+
+The last change was not tried alone, and the remaining repeats are not traced.
+At full size, repeats fell from 1.32% to 0.18% and the wave's cost from 16.3 points to 0.5, and goodput rose from 97.26% to 98.42%.
+That run, on `5423daad`, had p99s of 377 and 494 ms. No read was changed between the two, so their difference shows the spread.
+
+### The other misses
+
+- **`falcon-narrow` needed no change.** On `34c9786c` the wave cost 0.8 points, and the p99 of `best` was 255 ms. It is one run, and I did not find out which change had helped.
+- **Its measure "archive copies restored" gives 60 s**, while the disks had all copies after 5 s. That measure waits for each segment's `supplied` event, which an empty segment never logs, and this ring has two entries a segment. I infer that this is the whole difference.
+- **Goodput through both faults** is 98.94% in `falcon`. It is 99.9% from 10 s after the loss until the retirement, and 82% in the 5 s in which the leavers hand over and do not evaluate.
+- **`kestrel-aged` sends 44 KB/s of control traffic a peer**, against 5 in `kestrel`, and the simulation grew by about 80 KB a second for each peer. Neither is traced.
+  A profile showed peers adding ids to the catalogue, which the prepared disks lack, so it may end once that is complete. With full weights, the target of 160 KB/s is in doubt.
+
+### What these runs cost
+
+| | `kestrel` | `-fast` | `-aged` | `falcon` | `-narrow` | `-far` | `-fast` | `-heavy` | `half-drains` |
+|---|---|---|---|---|---|---|---|---|---|
+| CPU-minutes; GB | 23; 9 | 42; 14 | 41 without the checker; 31 | 30; 9 | 40; 17 | 27; 9 | 28; 7 | 1; 0.1 | 14; 10 |
+
+- Debian's optimised Python, with its heap on huge pages, took 52 s for a ring of 48 peers where a plain build took 77 s. The large runs used both.
+- Islands that fill within a second offer all their founders to the archive before there is a floor. `falcon` then took over 3 CPU-minutes for a tenth of a second. With `fill_cost_s = 0.1`, its whole warm-up took 15.
+- The runs that compare traffic let their peers share equal configs and member rows, to save memory.
 
 ## Two earlier changes, reviewed
 
