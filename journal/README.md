@@ -92,6 +92,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The checker](checker.md) | Excusing no more than the promises do |
 | | [Proving the loss of a zone](falcon.md) | Zones come from the scenario, and excuse nothing; `falcon`'s figures |
 | | [0.4.0 on many machines](release-on-many-machines.md) | `falcon` with a real third lost, and `kestrel` on 600 cores |
+| | [Copies restored on 600 cores](copies-restored-on-600-cores.md) | A measure that waited for empty segments: 196 s was 3.1 s |
 | | [The outside check](outside-check.md) | Real peers, the public interface, and nothing shared with the simulator |
 | | [Checking membership](checking-membership.md) | Places, ids and agreed configs; what random changes found |
 | | [Late, stuck, and over the budget](late-and-stuck.md) | A clock that counted twice, waits without a bound, and two excuses less |
