@@ -90,7 +90,7 @@ With 2,000 peers the check for late retirements was too slow, and was switched o
 
 ## At full size
 
-[The figures](../docs/performance.md) are of `34c9786c` and the two fixes below. No run breached a promise. Everything in this section is simulated.
+[The figures](../docs/performance.md) each name their commit. No run breached a promise. Everything in this section is simulated.
 
 ### Reads across far zones
 
@@ -130,13 +130,16 @@ One run each of 60 peers with the mixed widths, 60 ms apart, of which 30 got not
 | Change | Evaluated twice, of 36,000 | The others' fall, points |
 |---|---|---|
 | None | 999 | 6.5 |
-| A lagging copy grants no unanswered claim | 703 | 5.3 |
+| **A lagging copy grants no unanswered claim** | 703 | 5.3 |
 | That, and adopted children always ask for an answer. Not kept | 580 | 5.8 |
-| **The first, and adopted children are claimed no further ahead than a peer's own** | 357 | 4.6 |
+| The first, and adopted children are claimed no further ahead than a peer's own. Taken back | 357 | 4.6 |
 
 The last change was not tried alone, and the remaining repeats are not traced.
-At full size, repeats fell from 1.32% to 0.18% and the wave's cost from 16.3 points to 0.5, and goodput rose from 97.26% to 98.42%.
+At full size, with the first change and the last, repeats fell from 1.32% to 0.18% and the wave's cost from 16.3 points to 0.5, and goodput rose from 97.26% to 98.42%.
 That run, on `5423daad`, had p99s of 377 and 494 ms. No read was changed between the two, so their difference shows the spread.
+
+**Those are not the released figures.** The last change made the small `falcon` of `tests/proving/check/test_outage.py` miss the wave's 3 points with 5 seeds of 24, against 1 without it. So `54b449c2` took it back, and only the first change remains.
+The whole of `falcon-far` was not run on that code.
 
 ### The other misses
 
