@@ -139,7 +139,13 @@ At full size, with the first change and the last, repeats fell from 1.32% to 0.1
 That run, on `5423daad`, had p99s of 377 and 494 ms. No read was changed between the two, so their difference shows the spread.
 
 **Those are not the released figures.** The last change made the small `falcon` of `tests/proving/check/test_outage.py` miss the wave's 3 points with 5 seeds of 24, against 1 without it. So `54b449c2` took it back, and only the first change remains.
-The whole of `falcon-far` was not run on that code.
+The whole of `falcon-far` was not run on that code. A wave alone was, once on each commit: 313 peers with all their evaluators and islands of 50, for 20 s, with notice to 156 after 3 s.
+
+| Commit | Evaluated twice, of 175,000 | The others' fall, points |
+|---|---|---|
+| `f7bc9132`, with neither change | 7,671 | 10.1 |
+| **`54b449c2`, with the first** | 2,536 | 4.6 |
+| `5423daad`, with both | 1,503 | 4.2 |
 
 ### The other misses
 
