@@ -5,6 +5,7 @@ The commit was `40698563`, installed with pip into a new environment. The load s
 
 **25 records hold 189,275 requests. No acknowledged entry was lost, and no answer broke a promise.** One bug was found, which is [a stall](#the-stall).
 The checker flagged three records, for [reasons that the guarantees allow](#what-the-checker-flagged).
+Six of the scenarios were played again on `374e009e`, after a change to the breeder. All passed, with 45,459 requests.
 
 ## Method
 
