@@ -40,8 +40,15 @@ These are open:
 | 440700209 with `--zones`, `3ede3d66` | 11 of 22 peers with weights of 1.6 MB get 10 s of notice, with round trips of 40 ms. One does not finish its hand-over, stays a member, and says so. No link was over a quarter full. The busiest heir fetched 13 bundles a second, probably because it fetches only two of a state's at a time, and each takes several round trips. It has a test beside that of 440200583 |
 | 440700698 with `--elastic`, `3ede3d66` | Probably the same: one peer missed 8 s of notice, with weights of 250 KB, round trips of 40 ms, and links under a tenth full, while eight joined |
 | 440700006, `3ede3d66` | The finish came 32 s after a stop, where 31 s are allowed. The weights are 5 MB, nearly all disks had been full, and seven were lost. 25 s after the faults, some peers still had over 100 fetches queued. One peer's link was 90% full for 20 s more, in which none of its 19 leaders got its copies. Why the backlog grew so large is not traced. The seed finishes in 7 s without one line of `5423daad`, which withdraws children later; that may only shift the timing. It takes 90 s of CPU, and has no test |
+| 441000656 with `--elastic`, `54b449c2` | P2 is broken: [while 19 of 22 peers with weights of 20 MB are drained, new results have no copy](bugs/drain-leaves-copies-behind.md). `tests/known_issues/test_large_drain.py` stages it. In the same run, peers are still leaving 40 s after the faults, and one keeps 19 bundles that nothing names. Those two are probably the same backlog, as that peer's link was still full, and are not traced further |
+| 441000938 with `--elastic`, `54b449c2` | Of the same kind as 440200583. Five of 11 peers with weights of 20 MB get 14 s of notice, and five others join 5 s later. Two stay members, and say so. The third holder of one changed twice, when it had at least 8 of 12 and 4 of 13 bundles, and that leaver's link was 86% to 96% full |
+| 441000489 with `--elastic`, `54b449c2` | Likewise. Three peers with weights of 20 MB get 14 s of notice while four newcomers, who are among their heirs, still fetch their shares. The newcomers' links were 86% to 100% full. After 11 s the new holders of two leavers had 5 to 8 of 15 or 16 bundles, and then four more peers got notice. All seven stay members, and say so. In judging whether the links suffice, the checker counts only the leavers' own islands, so it may ask too much here |
 
 Of the runs that were cut off, 440700293 with `--zones` had taken 220 s of CPU. It has 20,000 bundles, and was not run again.
+
+A real `falcon` drill of 313 peers counted 2 of 1,268,115 children as dropped. One peer bred both, 17 s before its notice. Within 6 s it adopted four states of former members, and from then on it evaluated its own children
+out of order: in its last second, some that were 1.4 s old and one that was 18.7 s old. It then missed its hand-over, said so, and did not return. The measure calls a child dropped once its breeder has evaluated one that is 10 s younger.
+So the two were probably still waiting, like the nearly 200 later children of that peer that have no result. Its saved state was not examined.
 
 ## The largest campaign
 

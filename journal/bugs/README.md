@@ -13,6 +13,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The backup of a ring with `--leave-on-exit` could not be restored](backup-of-a-ring-with-leave-on-exit-cannot-be-restored.md)
 - [The best fell under "healthy" after most disks were wiped](best-falls-after-wiped-majority.md)
 - [The best fell when most disks had lost their write-ahead logs](best-falls-when-most-logs-are-lost.md)
+- [While most of a ring with large weights is drained, new results have no copy](drain-leaves-copies-behind.md) (open)
 - [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
 - [A peer that kept restarting outran its copies, and its holders then dropped them](restart-loop-outruns-its-copies.md)
 - [A congested link starved the other zone of islands](congested-link-starves-the-other-zone.md)
