@@ -9,12 +9,13 @@
 a peer leave together, nothing new is copied until one new holder has everything. Here three peers had to fetch about 350 MB for each of the others. Their links of 100 MB/s were about 90% full or more,
 and after 15 s the two holders of one peer had 4 and 8 of its 20 bundles. That peer made seven more evaluations meanwhile. The checker is right.
 
-The peer should stop after 10 s, and does not. For a holder without a copy, it counts from its present offer. The holder answers each with "not yet", probably because it is still fetching the older copy
-that a leaver passed on, and so the count begins again every second. A peer that kept its disk made 16 evaluations between 23 and 59 s after the drain, nearly its full pace, with no confirmed copy. So the loss can be as long as the backlog.
+The peer should stop after 10 s, and does not. It judges a holder only while an offer to it is open, and one without a copy from the start of that offer. The holder answers each at once with "not yet", probably because it is still fetching the older copy
+that a leaver passed on. A peer that kept its disk made 16 evaluations between 23 and 59 s after the drain, nearly its full pace, with no confirmed copy. So the loss can be as long as the backlog.
 
 **Possible fixes** Neither is in 0.4.0.
 
 - A leaving holder takes changes until its successor has a whole copy, as one that a newcomer displaces does. That changes when a hand-over is complete.
 - A peer stops as soon as it has no confirmed copy. That loses less, but the evaluations under way still end and have no copy, so the promise is still broken.
+  A stop after 10 s without one was tried. It took those 16 evaluations to none, but the test still lost the same 10 results.
 
 **Test** `tests/known_issues/test_large_drain.py`, which is expected to fail.
