@@ -67,4 +67,4 @@ The evidence is the peers' events, since a drill reads the disks only at its aud
 | Leave out segments without an acknowledged entry | It gives the same figures here, but would hide a leader that is not copied again |
 | Leave out segments with neither a leader nor an acknowledged entry | It gave the corrected figures. An entry counts if it was logged up to 5 s after the crash. In aged, forked and elite runs, the events cannot tell, so every segment counts |
 
-The checker of 0.4.0 lacks this correction, so it overstates the measure in rings of hundreds of peers.
+The checker does the last. `test_a_segment_needs_repair_only_if_it_has_a_leader_or_an_acknowledged_entry` fails without it, and shows that a late repair still counts.

@@ -139,3 +139,29 @@ def test_an_old_spare_copy_restores_nothing_and_a_segment_with_no_holder_is_coun
             story.event(11, order[4], "supplied", segment=segment, holder=holder, entries=1)
     recovery = story.measure(0, 100).recovery
     assert (recovery.copies_restored_s, recovery.copies_never_confirmed, recovery.segments_all_down) == (None, 3, 1)
+
+
+@pytest.mark.parametrize(
+    ("time", "event", "fitness", "setup", "worst_s"),
+    [
+        (5, "replicated", 1.0, {}, 4),  # displaced, so the segment was empty
+        (59, "archived", 1.0, {}, 4),  # its first entry came long after the crash
+        (5, "replicated", 3.0, {}, 50),
+        (5, "replicated", 1.0, {"direction": "minimize"}, 50),
+        (5, "archived", 1.0, {}, 50),
+        (11, "archived", 1.0, {}, 50),  # it may have been under way
+        (5, "replicated", 1.0, {"aged": True}, 50),
+        (5, "replicated", 1.0, {"has_niches": True}, 50),
+    ],
+)
+def test_a_segment_needs_repair_only_if_it_has_a_leader_or_an_acknowledged_entry(time, event, fitness, setup, worst_s):
+    story = Story(archive_size=1, **setup)
+    order = story.order
+    story.event(6, order[0], "replicated", id=key(1, segment=0), fitness=2.0, holders=order[:3])
+    story.event(time, order[3], event, id=key(2, segment=2), fitness=fitness, holders=order[2:5])
+    story.kill(10, order[2])
+    story.event(13, order[0], "supplied", segment=0, holder=order[3], entries=1)
+    story.event(14, order[1], "supplied", segment=1, holder=order[4], entries=1)
+    story.event(7, order[1], "archived", id=key(3, segment=1), fitness=2.0, holders=order[1:4])
+    story.event(60, order[3], "supplied", segment=2, holder=order[5], entries=1)
+    assert story.measure(0, 100).recovery.copies_restored_s.worst == worst_s

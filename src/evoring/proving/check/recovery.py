@@ -2,7 +2,8 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
+from heapq import nlargest
 from math import ceil, inf
 
 import msgspec
@@ -88,6 +89,7 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
     """For each machine that vanished, the time until every segment that it held was confirmed on enough others.
 
     A segment whose holders all went down together cannot be repaired until one returns. Those are counted apart.
+    An empty segment is never confirmed, and needs no repair.
     """
     supplies: dict[int, list[Event]] = defaultdict(list)
     for event in facts.events("supplied"):
@@ -100,9 +102,10 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
         if not facts.knows_the_members(process.peer, gone - TOGETHER_S, gone + WINDOW_S):
             continue  # the segments themselves moved
         restored, size = [], len(facts.epochs.at(gone).members)
+        filled = _filled_segments(facts, gone)
         for back in range(min(size, SEGMENTS_BACK * facts.setup.copies)):
             segment = (facts.position(process, gone) - back) % size
-            if facts.epochs.at(gone).members[segment].leaving:
+            if facts.epochs.at(gone).members[segment].leaving or segment not in filled:
                 continue
             holders = _holders(facts, segment, gone - TOGETHER_S)
             if process.peer in holders and any(machines.running(peer, gone, gone + TOGETHER_S) for peer in holders):
@@ -111,6 +114,18 @@ def _repairs(facts: Facts, window: Window) -> tuple[list[float], int]:
                 all_down.add((segment, *holders))
         times_s += [max(restored) - gone] if restored else []
     return times_s, len(all_down)
+
+
+def _filled_segments(facts: Facts, gone: float) -> Container[int]:
+    """Those with a leader or an acknowledged entry, even one that was under way. All, if the events cannot tell."""
+    setup, archived, replicated = facts.setup, facts.events("archived"), facts.events("replicated")
+    size = int(max(facts.values_of("archive.size", setup.archive_size)))
+    before = (event.fields for event in (*archived, *replicated) if event.time < gone)
+    leaders = nlargest(size, {each["id"]: each["fitness"] * facts.sign for each in before}.values())
+    if len(leaders) < size or setup.aged or setup.old_folders or setup.signs or setup.has_niches:
+        return range(len(facts.epochs.at(gone).members))
+    kept = (*archived, *(event for event in replicated if event.fields["fitness"] * facts.sign >= leaders[-1]))
+    return {facts.segment(event.fields["id"], gone) for event in kept if event.time < gone + VANISHED_S}
 
 
 def _holders(facts: Facts, segment: int, time: float) -> list[int]:
