@@ -4,5 +4,6 @@ from tests.peer.test_evaluator_check import ring  # noqa: F401
 from tests.pitch.conftest import cache  # noqa: F401
 from tests.pitch.test_vendors import save  # noqa: F401
 from tests.ring.conftest import launch, new_ring, release, show_logs  # noqa: F401
+from tests.ring.test_notice import cloud  # noqa: F401
 from tests.stored.conftest import sample  # noqa: F401
 from tests.web.test_dashboard import browser, page  # noqa: F401
