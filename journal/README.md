@@ -82,6 +82,8 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Runs at full size](six-hundred.md) | Every full-size run, and what differed |
 | | [Against Ray](against-ray.md) | The same cores, costs and crashes |
 | | [Earlier figures](earlier-figures.md) | The tables for 512 cores, and for growing and shrinking |
+| | [The figures before 0.4.0](figures-before-0.4.0.md) | The tables for 152 cores, Ray, many readers and long runs |
+| | [0.4.0 against 0.3.0 and Ray](release-against-ray.md) | Every timed run, and what got slower |
 | Proof | [Bugs, one by one](bugs/README.md) | How each showed, its cause, its fix and its test |
 | | [Earlier bugs](bugs.md) | What testing found first, and where the first design was wrong |
 | | [The agreement, enumerated](agreement-checked.md) | The real code under a small model; three flaws and two limits |

@@ -3,7 +3,7 @@
 ## Ray at its best
 
 The first comparison, below, gave the ring a lead of 3 to 10 times under churn. It said that shared storage and a register of ids should close most of that.
-With both, Ray is ahead. [Performance](../docs/performance.md#against-earlier-releases-and-ray) has every run, and `studies/against_ray` the code.
+With both, Ray is ahead. [Performance](figures-before-0.4.0.md#against-earlier-releases-and-ray) has every run, and `studies/against_ray` the code.
 
 | Part | How |
 |---|---|
