@@ -11,25 +11,25 @@ so one that moved is neither added nor deleted. *Moved* is what came from other 
 
 | Mechanism | 0.3.0 | Added | Deleted | Moved | 0.4.0 |
 |---|---:|---:|---:|---:|---:|
-| Evaluators, snapshots and the check of fitness | 4,257 | 4,533 | 1,482 | 51 | 7,359 |
-| Copies of entries and islands | 4,429 | 2,956 | 1,060 | 43 | 6,368 |
-| The rest | 7,160 | 2,572 | 883 | -117 | 8,732 |
-| Backups, seals and forks | 1,165 | 2,310 | 605 | 42 | 2,912 |
-| Simulator, drill and checker | 12,130 | 2,274 | 381 | 47 | 14,070 |
-| Breeding, orders and claims | 2,066 | 2,029 | 614 | 15 | 3,496 |
-| Large weights | 0 | 1,799 | 0 | 72 | 1,871 |
-| Members, zones and agreement | 3,057 | 1,593 | 338 | -24 | 4,288 |
-| `minimize` | 3,419 | 1,449 | 753 | -128 | 3,987 |
-| Pitch and its native kernel | 3,757 | 1,392 | 305 | 10 | 4,854 |
+| Evaluators, snapshots and the check of fitness | 4,257 | 4,609 | 1,489 | 48 | 7,425 |
+| Copies of entries and islands | 4,429 | 3,002 | 1,066 | 43 | 6,408 |
+| The rest | 7,160 | 2,767 | 915 | -112 | 8,900 |
+| Backups, seals and forks | 1,165 | 2,371 | 613 | 41 | 2,964 |
+| Simulator, drill and checker | 12,130 | 2,358 | 387 | 48 | 14,149 |
+| Breeding, orders and claims | 2,066 | 2,037 | 616 | 15 | 3,502 |
+| Large weights | 0 | 1,813 | 0 | 67 | 1,880 |
+| Members, zones and agreement | 3,057 | 1,605 | 342 | -24 | 4,296 |
+| `minimize` | 3,419 | 1,518 | 765 | -127 | 4,045 |
+| Pitch and its native kernel | 3,757 | 1,394 | 305 | 10 | 4,856 |
 | Census and finish | 1,417 | 959 | 301 | -5 | 2,070 |
-| HTTP, dashboard and report | 2,750 | 924 | 46 | 3 | 3,631 |
-| History | 1,213 | 909 | 467 | -48 | 1,607 |
-| Fronts and niches | 0 | 661 | 0 | 31 | 692 |
+| HTTP, dashboard and report | 2,750 | 925 | 47 | 3 | 3,631 |
+| History | 1,213 | 910 | 468 | -48 | 1,607 |
+| Fronts and niches | 0 | 661 | 0 | 33 | 694 |
+| Commands and launchers | 3,921 | 584 | 223 | -28 | 4,254 |
 | Transport | 1,239 | 572 | 303 | -9 | 1,499 |
-| Commands and launchers | 3,921 | 562 | 211 | -28 | 4,244 |
-| Invitations | 0 | 550 | 0 | 6 | 556 |
+| Invitations | 0 | 559 | 0 | 6 | 565 |
 | Migration of formats | 61 | 432 | 38 | 39 | 494 |
-| All | 52,041 | 28,476 | 7,787 | 0 | 72,730 |
+| All | 52,041 | 29,076 | 7,878 | 0 | 73,239 |
 
 A file counts wholly for one mechanism. So large weights, fronts and invitations cost more than their rows say: what they added to shared files is in other rows.
 A line in which a name changed counts as both deleted and added, so the deletions overstate what was saved.

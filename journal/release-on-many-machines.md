@@ -43,7 +43,7 @@ The slowest reads did not follow the loss. They came at the retirement a minute 
 
 21 and 26 of 97 leavers left in time. The others gave up their votes, exited with status 3, and were retired. The checker counts each such exit as a breach of progress.
 
-After the first run we blamed the rig and the short time: 49 leavers were ready by 7.5 s, and each machine wrote 200 MB a second for its 17 peers. **The second run showed that guess to be wrong.**
+After the first run we blamed the rig and the short time: 49 leavers were ready by 7.5 s, and the two machines that we looked at each wrote 200 MB a second. **The second run showed that guess to be wrong.**
 With twice the machines and 9.8 s, 21 were ready after 4 s, and only 29 after 7 s. Most machines were then half idle, while three or four stayed nearly full.
 The disks of those that stayed grew by 6 to 7 GB in all. The median peer took 39 MB, and the busiest of the eight widest took 480 to 600 MB. Islands are placed by capacity, but a peer has one event loop however wide it is.
 We infer that a few wide heirs hold up most leavers, since a leaver waits for every holder of its own islands, and of the copies that it keeps for others. [Heavy waves](heavy-waves.md) have the same shape. No run isolated it.

@@ -19,3 +19,5 @@ that a leaver passed on. A peer that kept its disk made 16 evaluations between 2
   A stop after 10 s without one was tried. It took those 16 evaluations to none, but the test still lost the same 10 results.
 
 **Test** `tests/known_issues/test_large_drain.py`, which is expected to fail.
+
+[The code of that attempt](drain-leaves-copies-behind.patch) is kept.
