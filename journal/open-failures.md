@@ -43,6 +43,9 @@ These are open:
 | 441000656 with `--elastic`, `54b449c2` | P2 is broken: [while 19 of 22 peers with weights of 20 MB are drained, new results have no copy](bugs/drain-leaves-copies-behind.md). `tests/known_issues/test_large_drain.py` stages it. In the same run, peers are still leaving 40 s after the faults, and one keeps 19 bundles that nothing names. Those two are probably the same backlog, as that peer's link was still full, and are not traced further |
 | 441000938 with `--elastic`, `54b449c2` | Of the same kind as 440200583. Five of 11 peers with weights of 20 MB get 14 s of notice, and five others join 5 s later. Two stay members, and say so. The third holder of one changed twice, when it had at least 8 of 12 and 4 of 13 bundles, and that leaver's link was 86% to 96% full |
 | 441000489 with `--elastic`, `54b449c2` | Likewise. Three peers with weights of 20 MB get 14 s of notice while four newcomers, who are among their heirs, still fetch their shares. The newcomers' links were 86% to 100% full. After 11 s the new holders of two leavers had 5 to 8 of 15 or 16 bundles, and then four more peers got notice. All seven stay members, and say so. In judging whether the links suffice, the checker counts only the leavers' own islands, so it may ask too much here |
+| 441001346 with `--elastic`, `54b449c2` | Of the same kind as 440200583. Within 15 s, eight peers with weights of 20 MB get 8 or 14 s of notice, and eight join. Six do not finish their hand-overs, and say so; the checker blames five. Their links were on average 60% to 76% full during the notice. The checker finds no lost result |
+| 441001041 with `--elastic`, `54b449c2` | Probably the same. A peer with weights of 20 MB and round trips of 40 ms gets 14 s of notice, 2 s after another joined and while three earlier leavers are still members. It does not hand over all its copies of other peers' islands, stays a member, and says so. Its link was on average 38% full, and none was over 60%, so bandwidth alone does not explain it. Its fetches are not traced. The checker finds no lost result |
+| 441001443 with `--elastic`, `54b449c2` | A false alarm of P5. A peer reported done at 62 evaluations, and later in the same instant learned that the limit had been raised to 125. It went back to work, as [P5 says](../docs/guarantees.md#p5-the-run-ends-only-after-every-peer-is-done). The checker's `_work_after_done` looks up the peer's rules by time alone, so it takes the report for one under the new rules. With `known_when_logged` in place of `known`, which follows the order of the log, the seed passes every check. That correction is not yet in the checker |
 
 Of the runs that were cut off, 440700293 with `--zones` had taken 220 s of CPU. It has 20,000 bundles, and was not run again.
 
