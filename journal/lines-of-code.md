@@ -2,7 +2,7 @@
 
 **The problem.** The source had grown from 38,000 lines to 59,000 by 0.3.0. Several redesigns in 0.4.0 were each to replace many mechanisms with one. Did they make it smaller?
 
-**They did not.** Every mechanism grew. The Python under `src/` went from 58,800 lines to 81,500, and that of the tests from 37,400 to 49,200.
+**They did not.** Every mechanism grew. The Python under `src/` went from 58,800 lines to 82,100, and that of the tests from 37,400 to 50,300.
 
 ## By mechanism
 
