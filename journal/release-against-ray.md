@@ -16,6 +16,13 @@ All runs were on a machine of 32 virtual AMD EPYC cores that ran nothing else, w
 
 Wide peers gained 8%, and one-core peers lost up to 14%. Ray saved every 0.25 s under crashes, and every 2 s without.
 
+The early commit `02d99af`, which has the version 0.1.0, ran in turn with `007469eb`, on 15 peers for 16 s without faults. It wastes no more than the release:
+
+| Case | 0.4.0 | `02d99af` | CPU an evaluation, ms: 0.4.0 | `02d99af` |
+|---|---|---|---|---|
+| 50 ms | 2.78, 2.78, 2.54 | 2.96, 2.28, 2.35 | 1.53, 1.56, 1.43 | 1.63, 1.26, 1.27 |
+| 0.8 s | 0.93, 0.91, 1.01 | 0.95, 0.90, 0.89 | 7.6, 7.5, 8.1 | 7.4, 7.2, 7.1 |
+
 Our mistake was to tune on three peers with tiny weights, and to run this comparison only at the end. [Orders](orders.md) removed the peer's cost for each child, but this load pays for each second and each leader.
 [The profile](standard-load-profile.md) has the roofline and the attempts that followed.
 
