@@ -20,6 +20,8 @@ The kinds took turns in each range of seeds. *Small* campaigns had `--peers 4-9`
 | `3ede3d66` | 440700000 | 1 of 234 | 1 of 233 | 1 of 115 | 0 of 116 |
 | All | | 6 of 1,503 | 4 of 1,493 | 4 of 749 | 8 of 739 |
 
+A last campaign then ran on the released peers, `54b449c2`, from seed 441000000. In the same four columns, 1 of 822, 6 of 822, 0 of 411 and 1 of 410 failed, and one run was cut off. All eight are below.
+
 None lost an acknowledged result. A seed needs the options that its page gives. Each mended one passes with its fix.
 
 | Seeds | Cause |

@@ -85,3 +85,15 @@ A profile of five peers of each version has no single cause. They make 26% more 
 | Many readers of a leaderboard of 30,000 | It could not fill that in time on shared cores. Alone, on `5581b321`, the bug is gone |
 | Weights of 4 MiB | Alone, on `5581b321`: 98% goodput |
 | A peer with 192 evaluators of 50 ms, which must be 90% busy | **At the limit.** It reached 2% and 34% on five cores that other rings filled. With those to itself, on `5581b321`, it made 3,455 of 3,840 a second, or 89.97%. On eight cores and `6750fc3b` it just passed, with 90.2% |
+
+## On the released code
+
+The peers of `54b449c2` are those of the release. All 146 reproductions passed on it, five of them as adapted copies.
+The 116 lighter scenarios ran 16 at a time, at a load of up to 3 a core, and 113 passed. The six heavy ones were not run again.
+
+| Scenario | Breach |
+|---|---|
+| `power-cut-one-late`, `work-goes-on-after-a-power-cut` | Five and four lists had too few exact ranks |
+| `all-full-then-freed` | After the disks of 48 MiB had been freed, the ring still called them full or failing. It refused 342 of 790 reads, and `stop`. So [the earlier fix](bugs/log-takes-a-small-disk.md) did not end this. The disks were not kept, and it is not traced |
+
+All three then passed twice on quiet cores, which does not undo the failures.
