@@ -55,8 +55,13 @@ class PitchProblem:
         """A second objective is the size. A subclass may have others, which it then computes itself."""
         if list(settings.objectives.items())[1:] == [("size", "minimize")]:
             self._breeder.seeks_every_size, self._gives_error = True, settings.direction == "minimize"
-        elif settings.is_pitch and (len(settings.objectives) > 1 or settings.niches):
-            raise InvalidInput('pitch has no niches, and its objectives are { skill = "maximize", size = "minimize" }')
+        elif type(self).evaluate is PitchProblem.evaluate:
+            if len(settings.objectives) > 1 or "size" in settings.objectives or settings.niches:
+                raise InvalidInput(
+                    'pitch has no niches, and its objectives are { skill = "maximize", size = "minimize" }'
+                )
+            if settings.direction == "minimize":
+                self._gives_error, self.identity["score"] = True, "1 minus the skill"
 
     def random(self, rng: Random) -> Structure:
         return _as_json(self._breeder.random(rng))
@@ -158,7 +163,8 @@ class PitchProblem:
         }
         charge = self.options.input_charge * errors.standard_error * len(network.design.inputs)
         skill, size = errors.skill - charge, float(len(network.flat))
-        fitness = (1 - skill if self._gives_error else skill, size) if self._breeder.seeks_every_size else skill
+        first = 1 - skill if self._gives_error else skill
+        fitness = (first, size) if self._breeder.seeks_every_size else first
         return Result(fitness, network.encode(), metrics | {"weights": size})
 
 
