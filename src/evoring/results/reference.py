@@ -55,16 +55,17 @@ async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
             evaluator_bytes=peak_memory(pool.first_pid),
             shared_bytes=0 if run.snapshot and run.problem.has_project else process.loaded.shared_bytes,
         )
-    reference, body = replace(reference, seconds=result.seconds[0]), result.record.open()
+    reference = replace(reference, seconds=result.seconds[0])
+    if run.problem.noisy or not (agreeing := await _reproduced(run.problem, workspace, data, result)):
+        return replace(run, reference=reference)
+    record, again = agreeing
+    body = record.open()
     weights = body.weights if process.loaded.rescores else b""
-    fits = len(weights) <= WEIGHTS_BYTES and not (body.bundle and process.loaded.rescores)
-    if not run.problem.noisy and (again := await _repeated(run.problem, workspace, data, result)) and fits:
+    if len(weights) <= WEIGHTS_BYTES and not (body.bundle and process.loaded.rescores):
         structure, traits = body.structure.decode(), body.traits
         if VIOLATION in unrepeated(traits, [again], run.problem.tolerance):
             traits = without_violation(traits)
-        reference = replace(
-            reference, structure=structure, fitness=result.record.fitness, weights=weights, traits=traits
-        )
+        reference = replace(reference, structure=structure, fitness=record.fitness, weights=weights, traits=traits)
     return replace(run, reference=reference)
 
 
@@ -84,21 +85,29 @@ async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
     return outputs, True
 
 
-async def _repeated(settings: ProblemSettings, workspace: Workspace, data: str, result: Evaluated) -> Record | None:
-    """In another process, as every peer will. None if there is no telling."""
-    record, scores = result.record, []
-    async with one_evaluator(settings, workspace, data) as (pool, _):
-        for _attempt in range(TRIES - 1):
-            try:
-                async with asyncio.timeout(1 + 3 * result.seconds[0] + QUICK_S * STRUCTURES):
-                    again = await pool.first_worker.repeat((record,), abs(record.fitness))
-            except TimeoutError:
-                return None
-            if isinstance(again, Failed) or again.agrees:
-                return None if isinstance(again, Failed) else again.record
-            scores.append(again.record.fitness)
-    if scores[0] == scores[1]:  # the first was a fluke
-        return None
+async def _reproduced(
+    settings: ProblemSettings, workspace: Workspace, data: str, result: Evaluated
+) -> tuple[Record, Record] | None:
+    """Two results of its structure that agree, from separate loads of the problem. None if a repeat is too slow."""
+    records, outcomes = [result.record], []
+    for _attempt in range(TRIES - 1):
+        async with one_evaluator(settings, workspace, data) as (pool, _):
+            for record in records:  # the first may have been a fluke
+                try:
+                    async with asyncio.timeout(SLOW_REFERENCE_S + 3 * result.seconds[0]):
+                        again = await pool.first_worker.repeat((record,), abs(record.fitness))
+                except TimeoutError:
+                    return None
+                if isinstance(again, Failed):
+                    break
+                if again.agrees:
+                    return record, again.record
+        if isinstance(again, Failed):
+            outcomes.append(f"nothing ({again.error})")
+        else:
+            outcomes.append(repr(again.record.fitness))
+            records.append(again.record)
     raise InvalidInput(
-        f"one structure scored {record.fitness!r}, then {scores[0]!r} and {scores[1]!r}. {VARYING_ADVICE}"
+        f"one structure scored {result.record.fitness!r}, then {' and '.join(outcomes)}. {VARYING_ADVICE}. "
+        "Each process loads the problem anew, so what it draws at random needs a seed"
     )
