@@ -18,6 +18,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from evoring.model.syncing import sync
+
 ENDED_KEPT_S = 600.0  # if its peer went down before it could remove the folder
 UNUSED_KEPT_S = 7 * 24 * 3600.0
 _STATE = struct.Struct("<d?")
@@ -34,7 +36,7 @@ class Checkpoints:
         assert lock is not None
         self._lock, self.files = lock, self._folder / "files"
         self.step, _ = _state(lock)
-        self.is_open = True
+        self.is_open, self._is_durable = True, False
         if number and not os.listdir(self.files):
             with suppress(OSError):  # the other may replace a file meanwhile
                 shutil.copytree(folder / "files", self.files, dirs_exist_ok=True)
@@ -55,6 +57,17 @@ class Checkpoints:
     def add_input(self, entry: bytes) -> None:
         with suppress(OSError), open(self._folder / "inputs", "ab") as file:
             file.write(entry)
+            if self._is_durable:
+                file.flush()
+                os.fsync(file.fileno())
+
+    def make_durable(self) -> None:
+        """For an evaluation that is about to save. What it syncs must not outlast the record of its inputs."""
+        if not self._is_durable:
+            with suppress(FileNotFoundError):
+                sync(self._folder / "inputs")
+            sync(self._folder)
+            self._is_durable = True
 
     def clear(self) -> None:
         """The record of the inputs goes last, so that a kill leaves no files without it."""

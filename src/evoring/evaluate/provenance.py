@@ -1,6 +1,6 @@
 """An evaluation resumes only from checkpoints that were made with the code and data that it has itself.
 
-The snapshot cannot change, so only what lies outside it is entered in the checkpoints' folder. Each state of a file is
+The snapshot's name, and each file that lies outside it, are entered in the checkpoints' folder. Each state of a file is
 entered before the evaluation reads it, as a kill may come at any time after that.
 
 A file is *unsure* if the problem may write it unseen: it is open for update, or only named. One that has merely grown
@@ -21,6 +21,7 @@ from evoring.evaluate.rungs import Stamp
 
 ALIVE_EVERY_S = 0.1
 _CODE = ""  # in place of a file's name
+_SNAPSHOT = "\0"  # likewise
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True):
@@ -62,7 +63,7 @@ class Provenance:
         inputs.on_read, inputs.has_checkpoints = note, lambda: checkpoints.is_open
         for entry in (*suspects, *(_mark(each) for each in changed if each.is_unsure)):
             enter(entry)
-        for name in (_CODE, *inputs.states):
+        for name in (_CODE, _SNAPSHOT, *inputs.states):
             note(name)
 
     def stamp(self) -> Stamp:
@@ -87,6 +88,8 @@ class Provenance:
         return self._read[name][1]
 
     def _entry(self, name: str) -> Entry:
+        if name == _SNAPSHOT:
+            return Entry(name, None, self._inputs.snapshot)
         if name == _CODE:
             return Entry(name, None, digest(sorted(map(bytes.fromhex, self._inputs.sources.values())), 8).hex())
         with _repeating(self._is_alive):

@@ -79,7 +79,8 @@ class Trial:
                 atexit.register(shutil.rmtree, self._scratch, ignore_errors=True)
             return self._scratch
         self._shared.saves = True
-        return self._open(self._root).files
+        (checkpoints := self._open(self._root)).make_durable()
+        return checkpoints.files
 
     @property
     def stopping(self) -> bool:

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import write_private
 from evoring.model.search import Run, Snapshot
 
@@ -87,6 +87,12 @@ def latest(run: Run) -> Run:
     return _with(run, _latest(run))
 
 
+def later(run: Run, serial: int) -> tuple[Run, int] | None:
+    """The same, with the number of its update, if that is above `serial`."""
+    update = _latest(run)
+    return (_with(run, update), update.serial) if update.serial > serial else None
+
+
 def accept(run: Run, offered: bytes, store: Callable[[Run], object]) -> None:
     """Takes up what another machine offers, if it is signed and later. `store` must bring its files here first."""
     if (update := _verified(run, offered)) and update.serial > _latest(run).serial:
@@ -107,14 +113,19 @@ def _with(run: Run, update: Update) -> Run:
 
 
 def _latest(run: Run) -> Update:
-    found = [Update(run.run_id, 0, run.project)]
+    """Raises Unsure if the file cannot be read. A launcher's copy stands in for an original that is away."""
+    found = Update(run.run_id, 0, run.project)
     for folder in filter(None, (run.folder, *run.copied_from)) if run.operator else ():
-        with suppress(OSError):
-            if (update := _verified(run, _path(run, folder).read_bytes())) and update.serial > found[-1].serial:
-                found.append(update)
-                if run.folder not in ("", folder):  # a launcher's copy must not fall back while the original is away
+        has_copy = run.folder not in ("", folder)
+        try:
+            if (update := _verified(run, _path(run, folder).read_bytes())) and update.serial > found.serial:
+                found = update
+                if has_copy:
                     _write(run, update)
-    return found[-1]
+        except OSError as error:
+            if not (has_copy or isinstance(error, FileNotFoundError | NotADirectoryError)):
+                raise Unsure(f"cannot tell which code to run, from {_path(run, folder)}: {error.strerror}") from None
+    return found
 
 
 def _write(run: Run, update: Update) -> None:

@@ -32,6 +32,7 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
         return until_tick(time.time(), LOOK_S, 1.0)
 
     def follow() -> None:
+        serial = 0  # it only rises, as a volume that is away shows no update
         workspace, has_told = setup.workspace, False
         for look in itertools.takewhile(lambda _: not ended.wait(wait_s()), itertools.count(1)):
             is_rare_look = look.bit_count() == 1  # a walk through every worker's folder is costly
@@ -39,10 +40,13 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
                 if is_rare_look and not has_told and (has_told := bool(written := workspace.written())):
                     tell("private_writes", files=ascii(some_of(written)))
                 try:
-                    if (latest := updates.latest(run)).snapshot != workspace.snapshot:
+                    if not (update := updates.later(run, serial)):
+                        continue
+                    if (latest := update[0]).snapshot != workspace.snapshot:
                         setup.later_workspaces.callback((workspace := Workspace(latest, setup.folder.path)).close)
                         loop.call_soon_threadsafe(pool.reload, workspace.environment)
                         tell("updated", snapshot=latest.snapshot)
+                    serial = update[1]
                 except EvoringError as error:
                     if look % LOOKS_PER_WARNING == 1:
                         tell("not_updated", message=str(error))

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from evoring.evaluate import updates
 from evoring.evaluate.check import LARGEST_SCALE, Passes, Repeat, Subject, other_traits
 from evoring.evaluate.child import start_workers
 from evoring.evaluate.devices import environment_of, within_gpus
@@ -62,7 +63,7 @@ def reevaluate(
     require_hashes(run)
     sign, errors = run.problem.sign, list[str]()
     workers = min(workers or max(1, allowed_cores() // run.problem.threads), budget)
-    with evaluators(run, workers, leaders[0], disks) as evaluate:
+    with evaluators(updates.latest(run), workers, leaders[0], disks) as evaluate:
 
         def score(output: Output) -> float | None:
             if isinstance(output, Evaluated) and not output.record.violation:

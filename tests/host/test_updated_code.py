@@ -1,0 +1,125 @@
+"""Once a run's code is updated, nothing goes back to the earlier code or to what that has saved."""
+
+import asyncio
+import errno
+import os
+from contextlib import ExitStack, closing
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from evoring.evaluate import snapshot, updates
+from evoring.evaluate.protocol import TRIALS, TrialFields
+from evoring.evaluate.trial import Subject, Trial
+from evoring.evaluate.workspace import Workspace
+from evoring.host import project
+from evoring.model.candidate import Candidate, structure_id
+from evoring.model.errors import Unsure
+from evoring.model.search import ProblemSettings
+from evoring.results.reevaluate import reevaluate
+from evoring.results.trial import do, one_evaluator
+from tests.host.support import on_uvloop, until
+from tests.host.test_snapshot import a_noisy_run
+from tests.host.test_trial import job
+
+
+def update(run, home, old, new):
+    (home / "hill.py").write_text((home / "hill.py").read_text().replace(old, new))
+    updates.publish(run, snapshot.with_snapshot(run))
+    return next(Path(run.folder, snapshot.STORE).glob("update-*"))
+
+
+@on_uvloop
+async def test_an_update_that_cannot_be_read_is_not_taken_for_none(tmp_path, monkeypatch):
+    run = await a_noisy_run(home := tmp_path / "project", "111")
+    signed, read_bytes = update(run, home, "111", "222"), Path.read_bytes
+
+    def failing(path):
+        if path == signed:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    monkeypatch.setattr(Path, "read_bytes", failing)
+    with pytest.raises(Unsure, match="Input/output error"):
+        updates.latest(run)
+
+
+@on_uvloop
+async def test_a_peer_keeps_its_code_while_the_update_is_away(tmp_path, monkeypatch):
+    run = await a_noisy_run(home := tmp_path / "project", "111")
+    signed, looks, events = update(run, home, "111", "222"), [], []
+    monkeypatch.setattr(project, "until_tick", lambda *_: looks.append(1) or 0.01)
+    with closing(Workspace(updates.latest(run))) as workspace, ExitStack() as later:
+        setup = SimpleNamespace(workspace=workspace, later_workspaces=later, folder=SimpleNamespace(path=tmp_path))
+        pool = SimpleNamespace(reload=lambda environment: None)
+        away = signed.rename(tmp_path / "away")
+        task = asyncio.create_task(project.follow_project(run, setup, pool, lambda event, **_: events.append(event)))
+        await until(lambda: len(looks) > 3)
+        await asyncio.sleep(0)
+        assert "updated" not in events
+        away.rename(signed)
+        update(run, home, "222", "333")
+        await until(lambda: "updated" in events)
+        task.cancel()
+
+
+@on_uvloop
+async def test_reevaluation_runs_the_updated_code(tmp_path):
+    run = await a_noisy_run(home := tmp_path / "project", "111")
+    update(run, home, "111", "222")
+    leaders = [Candidate(id=structure_id({"x": x}).hex(), structure={"x": x}, fitness=222.0) for x in (0, 1)]
+    ranking = await asyncio.to_thread(reevaluate, run, leaders, 8, 1, print)
+    assert [each.mean for each in ranking] == [222, 222]
+
+
+SAVES = """
+import os, evoring
+
+class Hill:
+    random = breed = lambda *_: {}
+
+    def __init__(self, **options): ...
+
+    def evaluate(self, structure, parents):
+        if not (saved := evoring.trial().dir / "saved").exists():
+            saved.write_text("111")
+        while os.environ.get("HANGS"):
+            __import__("time").sleep(1)
+        return evoring.Result(float(saved.read_text()), metrics={"at": str(saved.stat().st_mtime_ns)})
+"""
+
+
+@pytest.mark.parametrize("is_updated", [False, True])
+@on_uvloop
+async def test_only_the_code_that_saved_a_checkpoint_resumes_it(tmp_path, monkeypatch, is_updated):
+    run = await a_noisy_run(home := tmp_path / "project", "1")
+    update(run, home, (home / "hill.py").read_text(), SAVES)
+    monkeypatch.setenv(TRIALS, str(tmp_path / "trials"))
+    monkeypatch.setenv("HANGS", "1")
+    with closing(Workspace(updates.latest(run))) as workspace:
+        async with one_evaluator(run.problem, workspace) as (pool, _):
+            pool.submit([job()])
+            await until(lambda: any(each.read_text() for each in tmp_path.glob("trials/*/files/saved")))
+    os.utime(next(tmp_path.glob("trials/*/files/saved")), ns=(5, 5))
+    monkeypatch.delenv("HANGS")
+    if is_updated:
+        update(run, home, "111", "222")
+    with closing(Workspace(updates.latest(run))) as workspace:
+        async with one_evaluator(run.problem, workspace) as (pool, _):
+            record = (await do(pool, job())).record
+    assert (record.fitness, record.open().metrics["at"] == "5") == ((222, False) if is_updated else (111, True))
+
+
+def test_the_record_of_inputs_is_synced_before_a_checkpoint_can_be(tmp_path, monkeypatch):
+    synced, opened = {}, []
+    monkeypatch.setenv(TRIALS, str(tmp_path))
+    monkeypatch.setattr(os, "fsync", lambda file: synced.update({os.fstat(file).st_ino: os.fstat(file).st_size}))
+    trial = Trial(ProblemSettings(), TrialFields(), Subject("ab", vet=opened.append))
+    trial.report(1, 0.0)
+    opened[0].add_input(b"code")
+    assert not synced  # an evaluation that only reports has nothing to resume
+    folder = trial.dir.parent
+    assert synced.get((folder / "inputs").stat().st_ino) == 4 and folder.stat().st_ino in synced
+    opened[0].add_input(b"data")
+    assert synced[(folder / "inputs").stat().st_ino] == 8
