@@ -289,7 +289,7 @@ class Node:
         best, committed = self.lookup.best_record, self.replicator.committed
         heads = [each.head for owner in self.snapshots.manifests for each in self.snapshots.of(owner)]
         return [
-            *self.archive.bundles.values(),
+            *self.archive.named_bundles(),
             *(bundle for head in heads for bundle in head.bundles + head.lacking),
             *self.state.bundles(committed.manifest.version.step if committed else 0),
             *self.replicator.bundles_offered(),

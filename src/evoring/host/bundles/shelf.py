@@ -69,11 +69,12 @@ class Shelf:
 
     def verify(self, bundle: Bundle) -> bool:
         """A damaged one becomes partial, so that a fetch goes on from its first wrong chunk."""
-        if _is_sound(path := path_of(self.folder, bundle.name), bundle):
+        if is_sound := _is_sound(path := path_of(self.folder, bundle.name), bundle):
             sync(self.folder)
             return True
-        with contextlib.suppress(OSError):
-            path.rename(path.with_suffix(PARTIAL))
+        if is_sound is False:
+            with contextlib.suppress(OSError):
+                path.rename(path.with_suffix(PARTIAL))
         return False
 
     def receive(self, bundle: Bundle, stream_from: Callable[[int], Stream], on_kept: Callable[[], None]) -> None:
@@ -150,7 +151,8 @@ def _settle(path: Path) -> None:
     sync(path.parent.parent)
 
 
-def _is_sound(path: Path, bundle: Bundle) -> bool:
+def _is_sound(path: Path, bundle: Bundle) -> bool | None:
+    """None if it is absent or cannot be read, which may pass. Only its content can show damage."""
     try:
         with path.open("rb") as file:
             deque(format.checked(file, bundle), maxlen=0)
@@ -159,5 +161,5 @@ def _is_sound(path: Path, bundle: Bundle) -> bool:
     except OSError as error:
         if error.errno not in LOST:
             raise
-        return False
+        return None
     return True

@@ -151,6 +151,10 @@ class ArchiveStore:
     def label(self, id: bytes) -> Label | None:
         return self._labels.get(id)
 
+    def named_bundles(self) -> list[Bundle]:
+        """Of every row on the disk. One that cannot be read now may be intact, and must not be collected."""
+        return [*self.bundles.values(), *self._lost.values()]
+
     def score(self, id: bytes) -> float | None:
         label = self._labels.get(id)
         return label.score if label else None
@@ -226,7 +230,8 @@ class ArchiveStore:
         def is_wanted() -> bool:
             return not self.is_displaced(label) and (ctx.is_applicant or ctx.members.stays(ctx.me))
 
-        if not (bundle := record.bundle) or not self.lacks(*label[:2]):
+        held = self._labels.get(label.id)
+        if not (bundle := record.bundle) or (held and not label.outdoes(held)):
             return Got.HERE
         sources = ([] if sender is None else [sender]) + likely_sources(ctx, record)
         priority = Priority.ENTRIES if retention > Retention.LEADER else Priority.LEADERS
