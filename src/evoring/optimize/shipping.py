@@ -60,6 +60,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return marshal.loads, (marshal.dumps(value),)
         if isinstance(value, _CACHED) and value.__module__ == "__main__":  # it would be looked for by name
             return _cached, (value.__wrapped__, value.cache_parameters())
+        if value is os.environ or value is os.environb:  # each machine has its own, and any variable may be a secret
+            return getattr, (os, "environ" if value is os.environ else "environb")
         return super().reducer_override(value)
 
 
