@@ -139,7 +139,7 @@ class Backup:
         """Reads every pack and file. Gives those that do not have their hash, each with a sentence that says so."""
 
         def is_intact(name: str) -> bool:
-            with suppress(OSError, BundleDamaged), (self.path / name).open("rb") as file:
+            with _unless_missing(self.path / name), suppress(BundleDamaged), (self.path / name).open("rb") as file:
                 if name in bundles:
                     return all(checked(file, bundles[name]))
                 return hashlib.file_digest(file, "sha256").hexdigest() == self.contents.snapshot.get(
@@ -195,6 +195,19 @@ def locked(path: Path, to_write: bool) -> Iterator[None]:
         except BlockingIOError:
             raise Conflict(f"another backup or restore is using {path}; try again when it has ended") from None
         yield
+
+
+@contextmanager
+def _unless_missing(path: Path) -> Iterator[None]:
+    """Any other error may pass, and must not have the file taken for damaged, as that deletes it."""
+    try:
+        yield
+    except FileNotFoundError:
+        pass
+    except OSError as error:
+        raise InvalidInput(
+            f"cannot read {path}: {error.strerror}. Try again, or move the file away to go on without it"
+        ) from None
 
 
 def _damage(path: Path) -> str:
