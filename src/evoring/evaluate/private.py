@@ -147,6 +147,10 @@ class PrivateFolder:
         )
         files = [name for name in names if isinstance(found.get(name), tuple)]
         restored = {name: self._original(name) for name in files if isinstance(wanted.get(name), tuple)}
+        for name, original in restored.items():
+            if (path := self._tree / name).stat().st_nlink > 1 and not path.samefile(original):
+                shutil.copy2(path, own := self._slot / "unlinked")  # its other name may be that of the user's data
+                own.replace(path)
         for name in {os.path.dirname(name) for name in names if name in found} | restored.keys():
             path = self._tree / name  # a copy of read-only data is read-only too
             path.chmod(path.stat().st_mode | (0o600 if name in restored else 0o700))
@@ -191,7 +195,7 @@ def written(root: Path) -> Iterator[tuple[Path, str]]:
 def entries_of(tree: Path, top: str = "") -> Entries:
     """By their paths in the tree: all, or `top` and what lies under it. No link is followed."""
     found: Entries = {}
-    names = [top]
+    names = [] if any(os.path.islink(tree / each) for each in Path(top).parents[:-1]) else [top]
     while names:
         name = names.pop()
         with suppress(FileNotFoundError, NotADirectoryError):

@@ -120,7 +120,8 @@ def load(settings: ProblemSettings, folder: str = "") -> Problem:
     if not module_name or not attribute:
         raise InvalidInput("a factory is written as module:name")
     os.chdir(folder or settings.directory or os.curdir)
-    sys.path.insert(0, os.getcwd())
+    if not settings.is_pitch:  # which has no code there, and may be joined from a folder that others can write
+        sys.path.insert(0, os.getcwd())
     _refuse_a_clash(module_name.partition(".")[0])
     try:
         module = importlib.import_module(module_name)
