@@ -10,4 +10,4 @@
 
 **Test.** `tests/results/test_reference_repeats.py`.
 
-**Cost.** One more load after a repeat that differs. A repeat that times out still leaves the run without a reference, like a slow problem.
+**Cost.** One more load after a repeat that differs. A repeat that times out, or two that fail, still leave the run without a reference. Refusing after two failures was tried, and refused the problem of `test_a_peer_stays_in_the_ring_while_its_evaluator_spins_or_segfaults`, whose repeats raise outside a peer.

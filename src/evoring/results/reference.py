@@ -88,7 +88,7 @@ async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
 async def _reproduced(
     settings: ProblemSettings, workspace: Workspace, data: str, result: Evaluated
 ) -> tuple[Record, Record] | None:
-    """Two results of its structure that agree, from separate loads of the problem. None if a repeat is too slow."""
+    """Two results of its structure that agree, from separate loads of the problem. None if no repeat has one."""
     records, outcomes = [result.record], []
     for _attempt in range(TRIES - 1):
         async with one_evaluator(settings, workspace, data) as (pool, _):
@@ -107,6 +107,8 @@ async def _reproduced(
         else:
             outcomes.append(repr(again.record.fitness))
             records.append(again.record)
+    if len(records) == 1:
+        return None
     raise InvalidInput(
         f"one structure scored {result.record.fitness!r}, then {' and '.join(outcomes)}. {VARYING_ADVICE}. "
         "Each process loads the problem anew, so what it draws at random needs a seed"
