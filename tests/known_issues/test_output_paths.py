@@ -1,0 +1,69 @@
+"""Commands meet what is already at their output path. Each test first runs its command without the trigger."""
+
+import resource
+import shutil
+import subprocess
+
+import pytest
+
+from tests.known_issues.verdict import demand, known
+from tests.ring.harness import argv, ask, evoring
+from tests.stored.write import data_folders
+
+
+@known("the export's draft is renamed over the user's folder")
+def test_an_export_into_a_private_folder_stays_private(sample):
+    folder = sample(4)
+    (out := folder / "private").mkdir(0o700)
+    export = "export", "--dir", "backup", "--no-verify", "--out"
+    evoring(*export, out / "below", cwd=folder, umask=0o022)
+    assert not out.stat().st_mode & 0o077
+    shutil.rmtree(out / "below")
+    evoring(*export, out, cwd=folder, umask=0o022)
+    demand(not out.stat().st_mode & 0o077, oct(out.stat().st_mode))
+
+
+@known("the export's draft is renamed over the current folder")
+def test_an_export_into_the_empty_current_folder_is_there(sample):
+    folder = sample(4)
+    (here := folder / "here").mkdir()
+    export = "export", "--dir", folder / "backup", "--no-verify", "--json", "--out"
+    evoring(*export, "../beside", cwd=here)
+    done = subprocess.run(argv(*export, "."), cwd=here, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 0 or "No such file or directory: 'export.json'" in done.stderr, done.stderr
+    demand(done.returncode == 0, done.stderr)
+
+
+@known("the picture is written under its final name")
+def test_a_plot_that_finds_no_room_leaves_the_earlier_one(sample):
+    pytest.importorskip("matplotlib")
+    folder = sample(4)
+    evoring("plot", "--dir", "backup", cwd=folder)
+    before = (picture := folder / "plot.png").read_bytes()
+
+    def leave_no_room():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (len(before) // 2,) * 2)
+
+    done = evoring("plot", "--dir", "backup", cwd=folder, code=2, preexec_fn=leave_no_room)
+    assert "cannot write plot.png" in done.stderr
+    demand(picture.read_bytes() == before, (len(before), picture.stat().st_size))
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@known("an incomplete backup counts as the later one whenever its file is there")
+def test_partial_reads_the_latest_backup_after_a_kill(sample):
+    folder = sample(4)
+    backup, disks = ("backup", "run.toml", "--out"), ("--data", *data_folders())
+    evoring(*backup, "killed", "--data", "peer-0", cwd=folder, code=1)
+    shutil.copytree(folder / "killed", folder / "spared")
+    evoring(*backup, "spared", *disks, cwd=folder)
+    kill = "strace", "-f", "-P", "killed/incomplete.copy", "-e", "inject=?unlink,unlinkat:signal=KILL"
+    subprocess.run([*kill, *argv(*backup, "killed", *disks)], cwd=folder, capture_output=True, timeout=60)
+    assert (folder / "killed" / "seal").exists()
+
+    def rows(name, *options):
+        return ask("history", "--dir", name, *options, "--out", f"{name}{len(options)}.csv", cwd=folder)["rows"]
+
+    whole = rows("spared", "--partial")
+    assert rows("killed") == whole
+    demand((found := rows("killed", "--partial")) == whole, (found, whole))
