@@ -10,4 +10,4 @@
 
 **Test.** `tests/pitch/test_direction.py`.
 
-**Cost.** Such a run of 0.4.0 must be forked to go on.
+**Cost.** Such a run of 0.4.0 does not go on.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/host/test_unreadable_bundles.py`.
 
-**Cost.** A damaged file stays until its row is mended. A running peer does not yet look again at a file that has returned, so if no holder could read it, the entry is back only after a restart.
+**Cost.** A damaged file stays until its row is written again, which may be never for a displaced entry. Counting these bundles among those that must be whole was tried first, and failed `test_files_that_come_to_harm_under_intact_rows_are_fetched_again`, so they are listed apart. A running peer does not yet look again at a file that has returned, so if no holder could read it, the entry is back only after a restart.

@@ -30,4 +30,4 @@ def test_the_collector_spares_a_missing_bundle_while_a_row_names_it():
     ctx.bundles.has.return_value = False
     node.archive._note_bundles({id: bundle})
     assert node.archive.label(id) is None
-    assert bundle in evoring.peer.node.Node._named_bundles(node)
+    assert bundle in evoring.peer.node.Node._spared_bundles(node)

@@ -25,6 +25,6 @@ def test_a_read_error_is_reported_and_deletes_nothing(tmp_path, monkeypatch, fol
         return real_open(file, mode, *rest, **named)
 
     monkeypatch.setattr(Path, "open", failing)
-    with pytest.raises(InvalidInput, match="Stale file handle"), writing(path, backup.run()) as writer:
+    with pytest.raises(InvalidInput, match="Stale file handle"), writing(path, backup.load_run()) as writer:
         writer.commit(backup.seal, [])
     assert set((path / folder).iterdir()) == before

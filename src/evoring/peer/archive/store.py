@@ -151,9 +151,9 @@ class ArchiveStore:
     def label(self, id: bytes) -> Label | None:
         return self._labels.get(id)
 
-    def named_bundles(self) -> list[Bundle]:
-        """Of every row on the disk. One that cannot be read now may be intact, and must not be collected."""
-        return [*self.bundles.values(), *self._lost.values()]
+    def unreadable_bundles(self) -> list[Bundle]:
+        """Rows on the disk still name these. They may be intact, and so must not be collected."""
+        return list(self._lost.values())
 
     def score(self, id: bytes) -> float | None:
         label = self._labels.get(id)
