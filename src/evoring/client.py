@@ -205,7 +205,9 @@ class Client:
         for id in lacking:
             with suppress(NotFound, Unsure):
                 entry = entries.get(id) or self.get(id)
-                members[id] = msgspec.structs.replace(members[id], structure=entry.structure, metrics=entry.metrics)
+                results = {(each.fitness, each.objectives, each.niche) for each in (entry, members[id])}
+                metrics = entry.metrics if len(results) == 1 else msgspec.UNSET  # its id may name a better one by now
+                members[id] = msgspec.structs.replace(members[id], structure=entry.structure, metrics=metrics)
         return msgspec.structs.replace(found, candidates=list(members.values()))
 
     def lineages(self, k: int = 10) -> views.Lineages:
