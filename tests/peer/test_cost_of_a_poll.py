@@ -33,7 +33,7 @@ def test_its_answer_is_that_of_a_look_at_all_of_them(monkeypatch):
     def compare(polls, query, sender):
         findings, index, archive = on_poll(polls, query, sender), polls._index, polls._archive
         if findings.agreed:
-            bits = "".join("01"[not archive.lacks(*label[:2])] for label in index.ranking)
+            bits = "".join("01"[not archive.lacks(label)] for label in index.ranking)
             news = filter(index.is_news, archive.settled_from(findings.floor.rank))
             assert int.from_bytes(findings.held) == int(bits or "0", 2)
             assert [entry[:2] for entry in findings.entries] == [label[:2] for label in news][-query.most :]

@@ -1,17 +1,22 @@
 import asyncio
 
+import pytest
+
 from evoring.peer.storage.archive import Retention
 from tests.peer.test_configure import follow
 from tests.peer.test_history_copies import SMALL
 from tests.peer.watched import calm, evolving
 
 
-def test_the_holder_of_a_worse_evaluation_does_not_count_for_the_better_one():
+@pytest.mark.parametrize(
+    "outdo", [lambda label: label._replace(score=label.score + 1), lambda label: label._replace(traits=b"\0\0")]
+)
+def test_the_holder_of_a_worse_evaluation_does_not_count_for_the_better_one(outdo):
     async def script(stage, machines):
         await asyncio.sleep(5)
         node = evolving(machines)[0]
-        score, id, *_ = node.archive.ranking[-1]
-        asked = [node.writer.raise_retention([(each, id)], [1, 2], Retention.PINNED) for each in (score + 1, score)]
+        label = node.archive.ranking[-1]
+        asked = [node.writer.raise_retention([each], [1, 2], Retention.PINNED) for each in (outdo(label), label)]
         better, same = map(node.ctx.spawn, asked)
         await asyncio.sleep(1)
         return better.result(), list(same.result().values())

@@ -59,6 +59,11 @@ def is_repeat(packed: bytes) -> bool:
     return packed.startswith(b"\x01")
 
 
+def precedence(score: float, traits: bytes) -> tuple[float, bytes]:
+    """The one order of a structure's results, of which its id names the highest. Equal ones stand for each other."""
+    return score, traits
+
+
 def as_repeat(score: float, id: bytes, traits: bytes) -> tuple[bytes, bytes]:
     """Gives the repeat's id and its traits, which are the same wherever they are computed."""
     return id[:_KEY_BYTES] + _fingerprint(score, id, traits), b"\x01" + traits[1:]

@@ -267,7 +267,7 @@ class PeerApi:
         entries, has_more, unreachable = await self._restored(partial).listing.page(
             parse_id(after) if after else b"", partial
         )
-        summaries = await self.node.lookup.summaries([entry[:2] for entry in entries])
+        summaries = await self.node.lookup.summaries([entry.label for entry in entries])
         read = list(zip(entries, summaries, strict=False))
         for id in (entry.id for entry, summary in read if entry.archived and not summary):  # these are never displaced
             raise Unsure(f"the peers that hold {id.hex()} stopped answering")

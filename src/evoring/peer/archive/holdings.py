@@ -28,7 +28,9 @@ class Holdings:
         self._floor = floor
         for id in self._changed:
             self._look_at(id)
+        misnamed = [id for id in sorted(self._changed) if not self._archive.follow_the_name(id)]
         self._changed.clear()
+        self._changed.update(misnamed)
         outdone = [label for label in self._unindexed.values() if not self._index.would_keep(label)]
         for label in outdone:
             del self._unindexed[label.id]

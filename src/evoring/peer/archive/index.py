@@ -99,9 +99,14 @@ class Index:
         return self._all.entries.get(id)
 
     def has(self, rank: Rank) -> bool:
-        """This evaluation, or a better one."""
+        """Whether its id is listed at this rank or a higher one. That says nothing of which result it names."""
         known = self._all.entries.get(rank[1])
         return known is not None and known.score >= rank[0]
+
+    def lacks(self, label: Label) -> bool:
+        """Whether its id names neither this result here, nor one that outdoes it."""
+        known = self._all.entries.get(label.id)
+        return known is None or label.outdoes(known)
 
     def is_news(self, label: Label) -> bool:
         if (known := self._all.entries.get(label.id)) is None or known == label:

@@ -168,7 +168,7 @@ class Intake:
         rest = list(walk.wanted.values())  # these came from another sender, or not at all
         if not is_served or any(map(self._is_wanted, rest)):
             return Stored.NOT_YET
-        if offer.only_in and any(self._archive.lacks(*each[:2]) for each in walk.listed):
+        if offer.only_in and any(map(self._archive.lacks, walk.listed)):
             return Stored.NOT_YET  # a leader that is under this peer's floor, which the sender has yet to hear of
         return Stored.YES if await self._archive.follow_retentions(rest) else Stored.CANNOT
 
@@ -205,7 +205,8 @@ class Intake:
         walk.has_received = True
         if not (ctx.is_applicant or ctx.members.stays(ctx.me)):
             return False
-        if records := [each for each in intact_records(blobs) if each.fitness * ctx.sign >= walk.wanted[each.id].score]:
+        intact = intact_records(blobs)
+        if records := [each for each in intact if not walk.wanted[each.id].outdoes(label_of(each, ctx.sign))]:
             retentions = {record.id: walk.wanted.pop(record.id).retention for record in records}
             small = [record for record in records if not record.bundle]
             for record in [record for record in records if record.bundle]:  # each counts as soon as it has arrived

@@ -9,6 +9,7 @@ import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
@@ -35,6 +36,10 @@ class Entry(NamedTuple):
         return cls(*label[:3], label.is_archived, (holder,), label.traits)
 
     @property
+    def precedence(self) -> tuple[float, bytes]:
+        return elites.precedence(self.score, self.traits)
+
+    @property
     def label(self) -> Label:
         return Label(*self[:3], Retention.ARCHIVED if self.archived else Retention.LEADER, self.traits)
 
@@ -44,8 +49,8 @@ def merged(entries: Iterable[Entry]) -> dict[bytes, Entry]:
     by_id: dict[bytes, Entry] = {}
     for entry in entries:
         if (other := by_id.get(entry.id)) is not None:
-            best = max((entry.score, entry.traits, entry), (other.score, other.traits, other))[2]
-            is_same = entry.score == other.score and entry.traits == other.traits
+            best = entry if entry.precedence > other.precedence else other
+            is_same = entry.precedence == other.precedence
             holders = tuple({*entry.holders, *other.holders}) if is_same else best.holders
             entry = Entry(best.score, best.id, best.size_bytes, entry.archived or other.archived, holders, best.traits)
         by_id[entry.id] = entry

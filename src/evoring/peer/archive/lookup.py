@@ -12,11 +12,12 @@ from typing import TypeVar
 
 import msgspec
 
+from evoring.model import elites
 from evoring.model.candidate import Metrics, Origin
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record, Traits
 from evoring.peer.archive.repair import Repair
-from evoring.peer.archive.store import ArchiveStore, Label, Rank
+from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.records import as_blob, pull_one
@@ -62,6 +63,9 @@ class Summary(Message, frozen=True):
     def size_bytes(self) -> int:
         return len(self.structure) + sum(len(f"{name}{value}") + 8 for name, value in self.metrics.items())
 
+    def precedence(self, sign: float) -> tuple[float, bytes]:
+        return elites.precedence(self.fitness * sign, elites.pack(self.traits))
+
 
 class Described(Message, frozen=True):
     summary: Summary | None
@@ -77,7 +81,7 @@ class DescribeBatch(Request[list[Summary]], frozen=True):
     """Answered for the first few, up to one that the receiver lacks."""
 
     traffic = "archive"
-    ranks: list[Rank]
+    labels: list[Label]
 
 
 class Sightings(Message, frozen=True):
@@ -139,7 +143,8 @@ class Lookup:
 
     async def find_and_remember(self, id: bytes, leader: Label | None) -> Found:
         asked, nearest, found = now(), self._nearest_processes(id), await self.find(id)
-        if leader and found.summary.fitness * self._ctx.sign >= leader.score and set(found.holders) == set(nearest):
+        is_listed = leader and found.summary.precedence(self._ctx.sign) >= leader.precedence
+        if is_listed and set(found.holders) == set(nearest):
             _cache(self._found, id, (found, (leader, nearest), asked), found.summary)
         return found
 
@@ -180,17 +185,17 @@ class Lookup:
             return Found(_summary(record), self._is_archived(id), [self._ctx.me])
         raise NotFound(f"peer {self._ctx.me} does not hold {id.hex()}")
 
-    async def summaries(self, ranks: list[Rank]) -> list[Summary | None]:
+    async def summaries(self, labels: list[Label]) -> list[Summary | None]:
         """For the first of these listed entries, in order of id: as many as bounded work gives, and at least one.
 
-        None stands for one that has been displaced since.
+        None stands for one that has been displaced since. One that has been outdone gets the better one's summary.
         """
         found: list[Summary | None] = []
         ends, size_bytes = now() + BATCHES_S, 0
         for _ in range(BATCHES_AT_A_TIME):
-            if len(found) == len(ranks) or size_bytes > SUMMARIES_BYTES or now() > ends:
+            if len(found) == len(labels) or size_bytes > SUMMARIES_BYTES or now() > ends:
                 break
-            batch = await self._batch(ranks[len(found) : len(found) + BATCH_ENTRIES])
+            batch = await self._batch(labels[len(found) : len(found) + BATCH_ENTRIES])
             found += batch
             size_bytes += sum(summary.size_bytes for summary in batch if summary)
         return found
@@ -223,11 +228,11 @@ class Lookup:
             return record
         raise Unsure(f"the peers that hold {id.hex()} stopped answering")
 
-    async def _batch(self, ranks: list[Rank]) -> Sequence[Summary | None]:
+    async def _batch(self, labels: list[Label]) -> Sequence[Summary | None]:
         async def ask(peer: int) -> list[Summary] | None:
-            return await self._ctx.rpc.call(peer, DescribeBatch(ranks), transfer_timeout_s(BATCH_BYTES)) or None
+            return await self._ctx.rpc.call(peer, DescribeBatch(labels), transfer_timeout_s(BATCH_BYTES)) or None
 
-        first = ranks[0][1]
+        first = labels[0].id
         # The last holder of a segment is likeliest to hold the next ones.
         attempts = (self._ctx.spawn(ask(peer)) for peer in reversed(self._nearest(first)))
         if batches := await first_successes(
@@ -237,7 +242,7 @@ class Lookup:
         try:
             return [(await self.find(first)).summary]
         except NotFound:
-            if ranks[0] < self._register.run_state.floor.rank:
+            if labels[0] < self._register.run_state.floor.rank:
                 return [None]
             raise Unsure(f"the peers that hold {first.hex()} stopped answering") from None
 
@@ -270,12 +275,12 @@ class Lookup:
                 if not awaited:
                     break
                 ends = began + ASK_S * HOLDER_TRIES + health.readers_slack_for(*awaited)
-        holders = sorted(found, key=lambda peer: -found[peer].fitness * self._ctx.sign)
+        holders = sorted(found, key=lambda peer: found[peer].precedence(self._ctx.sign), reverse=True)
         return Found(found[holders[0]], archived, holders) if holders else None
 
     async def _here(self, id: bytes) -> list[Record]:
         best = self.best_record
-        if best is not None and best.id == id and self._archive.lacks(best.fitness * self._ctx.sign, id):
+        if best is not None and best.id == id and self._archive.lacks(label_of(best, self._ctx.sign)):
             return [best]
         return await self._archive.get([id])
 
@@ -290,8 +295,8 @@ class Lookup:
         return label is not None and label.retention == Retention.ARCHIVED
 
     def _on_describe(self, request: Describe, sender: int) -> Described | Awaitable[Described]:
-        summary = self._summaries.pop(request.id, None)
-        if summary is None or summary.fitness * self._ctx.sign != self._archive.score(request.id):
+        summary, label = self._summaries.pop(request.id, None), self._archive.label(request.id)
+        if summary is None or label is None or summary.precedence(self._ctx.sign) != label.precedence:
             return self._describe_from_disk(request.id)
         self._summaries[request.id] = summary
         return Described(summary, self._is_archived(request.id))
@@ -303,7 +308,7 @@ class Lookup:
         return Described(None, False)
 
     async def _on_describe_batch(self, request: DescribeBatch, sender: int) -> list[Summary]:
-        held = [id for _, id in itertools.takewhile(lambda rank: not self._archive.lacks(*rank), request.ranks)]
+        held = [each.id for each in itertools.takewhile(lambda label: not self._archive.lacks(label), request.labels)]
         records = await self._archive.get(self._archive.first_that_fit(held, BATCH_BYTES))
         # After a damaged record, which is left out, no position matches.
         return [_summary(record) for id, record in zip(held, records, strict=False) if record.id == id]

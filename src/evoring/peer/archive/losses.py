@@ -22,7 +22,7 @@ from evoring.peer.archive.catalogue import EVERYWHERE, Catalogue, Edition, Verdi
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.keyset import Fingerprint, fingerprint, key_of
 from evoring.peer.archive.poll import LeaderPoll
-from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Span, Version
@@ -117,7 +117,7 @@ class LossCounter:
         lost, searched, self._searched = self._catalogue.lost, self._searched, self._catalogue.lost
         found = [each for each in records if key_of(each.id) in lost] if lost and lost is not searched else []
         listed = ((each, self._index.get(each.id)) for each in found)
-        return [each for each, label in listed if not label or each.fitness * self._ctx.sign >= label.score]
+        return [each for each, label in listed if not (label and label.outdoes(label_of(each, self._ctx.sign)))]
 
     async def check(self, doubting: PeerSet) -> None:
         """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""

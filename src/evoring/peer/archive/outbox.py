@@ -144,10 +144,16 @@ class Outbox:
         if submitted:
             self.submitted.add(record.id)
         if submitted or (self.rank(record)[0] > self._floor and not is_settled):
-            if not submitted and self._index.has(self.rank(record)):
+            if not submitted and self._is_indexed(record):
                 self.delivered[record.id] = record
             else:
                 self._add(record, since)
+
+    def _is_indexed(self, record: Record) -> bool:
+        """Only traits can make it outdo a result of the same rank."""
+        if record.traits:
+            return not self._index.lacks(label_of(record, self._ctx.sign))
+        return self._index.has(self.rank(record))
 
     def _post_if_elite(self, record: Record, since: float) -> bool:
         """False if it is left to its rank whether the result is kept."""
@@ -197,7 +203,7 @@ class Outbox:
 
     def post_again(self, leader: Record) -> None:
         """For one whose weights nobody holds."""
-        if (label := self._index.get(leader.id)) and label[:2] == self.rank(leader):
+        if (label := self._index.get(leader.id)) and label.precedence == label_of(leader, self._ctx.sign).precedence:
             self._post_if_elite(leader, -math.inf)
             self._add(leader, -math.inf)
 
@@ -251,7 +257,7 @@ class Outbox:
         if self._pruned_for != (elites := self._ctx.elites).digest:
             self._pruned_for = elites.digest
             for label, _ in list(self._wanted.values()):
-                if label.id not in elites and not elites.would_keep(label.score, label.id, label.traits):
+                if not elites.would_keep(label.score, label.id, label.traits):
                     self._unwant(label.id)
         for id in list(self._beaten):
             if id not in self.records:

@@ -376,10 +376,10 @@ def _best(labels: list[Ranked], ids: int) -> list[Ranked]:
 
 def _not_held(ranking: list[Label], found: Findings) -> list[Label]:
     """Best first."""
-    elsewhere = {entry[:2] for entry in found.entries}
+    elsewhere = {(entry.id, entry.precedence) for entry in found.entries}
     bits = f"{int.from_bytes(found.held):0{len(ranking)}b}"
     lacking = itertools.compress(ranking, map("0".__eq__, bits))
-    return [label for label in lacking if label[:2] not in elsewhere][::-1]
+    return [label for label in lacking if (label.id, label.precedence) not in elsewhere][::-1]
 
 
 def _bytes_of(bits: int) -> bytes:

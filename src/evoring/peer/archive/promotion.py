@@ -119,10 +119,10 @@ class Promoter:
     async def _promote(self, span: Span, labels: list[Label]) -> bool:
         """Enough pins are the acknowledgement. The run may finish once one holder has been told of them."""
         peers = self._repair.holders(span)
-        holders = await self._writer.raise_retention([label[:2] for label in labels], peers, Retention.PINNED)
+        holders = await self._writer.raise_retention(labels, peers, Retention.PINNED)
         archived = [label for label in labels if self._repair.are_enough(span, holders.get(label.id, []))]
         for score, id, *_ in (each for each in archived if not each.is_repeat):
             self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
         if archived:
-            await self._writer.raise_retention([label[:2] for label in archived], peers, Retention.ARCHIVED)
+            await self._writer.raise_retention(archived, peers, Retention.ARCHIVED)
         return bool(archived)

@@ -21,6 +21,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from evoring.model import elites
 from evoring.model.record import Bundle, Record
 from evoring.peer.archive.budget import charge
+from evoring.peer.archive.keyset import key_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.priority import Priority
@@ -32,7 +33,7 @@ from evoring.peer.storage import archive, schema
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Label as Label
 from evoring.peer.storage.leaders import Rank as Rank
-from evoring.peer.storage.store import until_readable
+from evoring.peer.storage.store import Unreadable, until_readable
 from evoring.peer.waiting import AutoResetEvent, in_slices, now
 
 BUCKETS = 16
@@ -128,6 +129,7 @@ class ArchiveStore:
         self._ctx = ctx
         self._register = register
         self._labels: dict[bytes, Label] = {}
+        self._originals: dict[int, bytes] = {}  # by key, which a repeat shares: the ids of entries that may get one
         self._ranking: list[Label] = []
         self._unranked: list[Label] = []
         self._displaced: dict[bytes, Label] = {}  # the longest displaced first
@@ -171,12 +173,15 @@ class ArchiveStore:
                 room_bytes -= label.size_bytes
         return chosen
 
-    def lacks(self, score: float, id: bytes) -> bool:
-        held = self._labels.get(id)
-        return held is None or held.score < score
+    def lacks(self, label: Label) -> bool:
+        """Whether its id names neither this result here, nor one that outdoes it."""
+        held = self._labels.get(label.id)
+        return held is None or label.outdoes(held)
 
     def is_displaced(self, label: Label) -> bool:
-        return label.retention == Retention.LEADER and not label.leads(self._floor, self._ctx.elites)
+        if label.retention > Retention.LEADER or label.leads(self._floor, self._ctx.elites):
+            return False
+        return not self._lacks_as_a_repeat(label)
 
     def wants(self, label: Label) -> bool:
         """Whether to fetch an entry of another peer."""
@@ -191,6 +196,31 @@ class ArchiveStore:
             self._add(label)
         if displaced:
             self._make_room()
+
+    def follow_the_name(self, id: bytes) -> bool:
+        """Given either id of a result. If the index lists it as a repeat, it is stored under that id too.
+
+        The result that outdid it may never come here, so nothing else would do that. False until it is done.
+        """
+        original = self._labels.get(self._originals.get(key_of(id), b"")) if self._originals else None
+        if not (original and self._lacks_as_a_repeat(original)):
+            return True
+        if original.id not in self.arriving:
+            self._ctx.spawn(self._repeat(original.id))
+        return False
+
+    async def _repeat(self, id: bytes) -> None:
+        with self.expecting([id]), contextlib.suppress(Unreadable):
+            for record in await self.get([id]):
+                if self._lacks_as_a_repeat(label_of(record, self._ctx.sign)):
+                    await self.put([repeat := elites.repeat_of(record, self._ctx.sign)], {repeat.id: Retention.LEADER})
+        if (label := self._labels.get(id)) and self.is_displaced(label):
+            self.follow_the_elites([label])
+
+    def _lacks_as_a_repeat(self, label: Label) -> bool:
+        if not label.traits or label.is_repeat:
+            return False
+        return (id := label.as_repeat().id) in self._ctx.elites and id not in self._labels
 
     def top(self, count: int) -> list[Label]:
         return self.ranking[: -count - 1 : -1]
@@ -273,7 +303,7 @@ class ArchiveStore:
             stored = await self._write(evicted, work, commit_delay_s)
             self.size_bytes -= size_bytes
             for label in map(self._from_disk, stored or ()):
-                if self.lacks(*label[:2]):
+                if self.lacks(label):
                     self._arrived[label.id] = now()
                 self._add(label)
             for record in bundled if stored else ():
@@ -414,6 +444,8 @@ class ArchiveStore:
         if before := self._labels.get(label.id):
             self._forget(before)
         self._labels[label.id] = label
+        if label.traits and not label.is_repeat:
+            self._originals[key_of(label.id)] = label.id
         self._tell_listeners(label.id)
         self.size_bytes += label.size_bytes
         if self.is_displaced(label):
@@ -438,6 +470,8 @@ class ArchiveStore:
 
     def _forget(self, label: Label) -> None:
         del self._labels[label.id]
+        if label.traits and not label.is_repeat:
+            self._originals.pop(key_of(label.id), None)
         self._tell_listeners(label.id)
         self.size_bytes -= label.size_bytes
         if self._displaced.pop(label.id, None) is None:

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import ArchiveStore, Rank, label_of
+from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.credit import Priority
@@ -90,7 +90,7 @@ class Promote(Request[list[bytes]], frozen=True):
     """Answered with the ids that the receiver has synced with this retention. A worse evaluation does not count."""
 
     traffic = "archive"
-    ranks: list[Rank]
+    labels: list[Label]
     retention: Retention
 
 
@@ -165,12 +165,12 @@ class Writer:
             self._register.merge(RunState(best=Best(score, record.id, record.open().structure)))
 
     async def raise_retention(
-        self, ranks: list[Rank], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
+        self, labels: list[Label], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
         """The holders that have synced each entry with it."""
         if retention == Retention.ARCHIVED:
-            self.on_archived([id for _, id in ranks], peers)
-        calls = {peer: self._ctx.rpc.call(peer, Promote(ranks, retention), timeout_s / 2, tries=2) for peer in peers}
+            self.on_archived([label.id for label in labels], peers)
+        calls = {peer: self._ctx.rpc.call(peer, Promote(labels, retention), timeout_s / 2, tries=2) for peer in peers}
         if calls:
             await asyncio.wait(calls.values())
         holders: dict[bytes, list[int]] = {}
@@ -180,7 +180,7 @@ class Writer:
         return holders
 
     async def _on_promote(self, request: Promote, sender: int) -> list[bytes]:
-        held = [id for score, id in request.ranks if not self._archive.lacks(score, id)]
+        held = [label.id for label in request.labels if not self._archive.lacks(label)]
         return await self._archive.promote(held, request.retention)
 
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
@@ -260,9 +260,7 @@ class Writer:
             return Kept([])
         self.offer(record)
         if request.submitted:
-            await self.raise_retention(
-                [(record.fitness * self._ctx.sign, record.id)], holders, Retention.ARCHIVED, HEDGE_S
-            )
+            await self.raise_retention([label_of(record, self._ctx.sign)], holders, Retention.ARCHIVED, HEDGE_S)
         return Kept(sorted(holders), disk_s=disk_s, refusing=refusing)
 
     async def _widen(

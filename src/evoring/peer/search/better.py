@@ -13,7 +13,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
@@ -24,11 +24,9 @@ from evoring.peer.waiting import now
 LOOK_EVERY_S = 5.0
 LONGEST_PAUSE_S = 120.0
 
-Result = tuple[float, bytes, int]  # a score, an id, and a size in bytes
-
 
 class Keeps(Request[None], frozen=True):
-    results: list[Result]
+    results: list[Label]  # each with the size of its record alone
 
 
 class BetterResults:
@@ -38,7 +36,7 @@ class BetterResults:
         self._archive = archive
         self._writer = writer
         self._index = index
-        self._shown: dict[bytes, Result] = {}  # by id: the bests, and the former ones
+        self._shown: dict[bytes, Label] = {}  # by id: the bests, and the former ones
         ctx.rpc.serve(Keeps, self._on_keeps)
 
     async def run(self) -> None:
@@ -59,22 +57,23 @@ class BetterResults:
     def _note_the_bests(self) -> None:
         self._shown = {id: result for id, result in self._shown.items() if id in self._islands}
         for record in self._islands.bests.values():
-            self._shown[record.id] = record.fitness * self._ctx.sign + 0.0, record.id, len(record.body)
+            self._shown[record.id] = label_of(record, self._ctx.sign)._replace(size_bytes=len(record.body))
 
     def _tell_the_owners(self, ids: Iterable[bytes]) -> None:
         """A leader has reached its holders already."""
-        ctx, by_owner = self._ctx, defaultdict[int, list[Result]](list)
+        ctx, by_owner = self._ctx, defaultdict[int, list[Label]](list)
         for id in sorted(ids):
-            if not self._index.has(self._shown[id][:2]):
+            if self._index.lacks(self._shown[id]):
                 by_owner[next(self._writer.nearest(id), ctx.me)].append(self._shown[id])
         self._on_keeps(Keeps(by_owner.pop(ctx.me, [])), ctx.me)
         for owner, results in by_owner.items():
             ctx.rpc.tell([owner], Keeps(results))
 
     def _on_keeps(self, request: Keeps, sender: int) -> None:
-        for score, id, size_bytes in request.results:
-            if (held := self._archive.label(id)) and held.score < score and id not in self._archive.arriving:
-                self._ctx.spawn(self._fetch(id, size_bytes, sender))
+        for label in request.results:
+            held = self._archive.label(label.id)
+            if held and label.outdoes(held) and label.id not in self._archive.arriving:
+                self._ctx.spawn(self._fetch(label.id, label.size_bytes, sender))
 
     async def _fetch(self, id: bytes, size_bytes: int, maker: int) -> None:
         with self._archive.expecting([id]):

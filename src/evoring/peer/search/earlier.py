@@ -5,6 +5,7 @@ takes that result if there is one: from an archive, an outbox, an island or the 
 an earlier submit which found no room. For one that only a silent peer knows of, see `better`.
 """
 
+from evoring.model import elites
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.peer.archive.budget import charge
@@ -77,7 +78,8 @@ class EarlierResults:
         return query.combine([in_the_state, [(label.score, me, label.size_bytes)] if label else []])
 
     async def _on_fetch(self, request: FetchKept, sender: int) -> list[Record]:
-        return sorted([*await self._archive.get([request.id]), *self._in_the_state(request.id)], key=self._score)[-1:]
+        kept = [*await self._archive.get([request.id]), *self._in_the_state(request.id)]
+        return sorted(kept, key=lambda each: elites.precedence(self._score(each), elites.pack(each.traits)))[-1:]
 
     def _in_the_state(self, id: bytes) -> list[Record]:
         islands, outbox = self._state.islands, self._state.outbox

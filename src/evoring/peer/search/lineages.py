@@ -31,6 +31,11 @@ class LineageBest(NamedTuple):
 
 
 def best_of_each(found: Iterable[LineageBest], head: Rank = (math.inf, b"")) -> list[LineageBest]:
+    """Best first. Lineages that have arrived at one structure share one row (P3)."""
+    return sorted({each.id: each for each in reversed(_by_lineage(found, head))}.values(), reverse=True)
+
+
+def _by_lineage(found: Iterable[LineageBest], head: Rank) -> list[LineageBest]:
     """Best first. What is above the head does not have its copies yet, and naming it would break P4."""
     return sorted({each.lineage: each for each in sorted(found) if each[:2] <= head}.values(), reverse=True)
 
@@ -45,8 +50,11 @@ class AskLineages(Query[Bests], frozen=True):
     head: Rank
 
     def combine(self, answers: list[Bests]) -> Bests:
-        bests = best_of_each(itertools.chain.from_iterable(each.bests for each in answers), self.head)
-        return Bests(bests[: self.count], {lineage for each in answers for lineage in each.alive})
+        """A lineage that shares a row is passed on too, or a worse result might be taken for its best."""
+        bests = _by_lineage(itertools.chain.from_iterable(each.bests for each in answers), self.head)
+        ids = {each.id for each in best_of_each(bests)[: self.count]}
+        alive = {lineage for each in answers for lineage in each.alive}
+        return Bests([each for each in bests if each.id in ids], alive)
 
 
 class Lineages:

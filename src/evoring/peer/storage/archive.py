@@ -35,7 +35,7 @@ def put(connection: sqlite3.Connection, record: Record, sign: float, retention: 
     kept = get(connection, record.id)
     retention = max(retention, retention_of(connection, record.id) or retention)
     other: Record | None = record
-    if kept is None or (record.fitness * sign, _traits(record)) > (kept.fitness * sign, _traits(kept)):
+    if kept is None or _precedence(record, sign) > _precedence(kept, sign):
         kept, other = record, kept
         _replace(connection, [record], {record.id: retention})
     else:
@@ -147,6 +147,10 @@ def decode_retention(stored: int) -> Retention:
 
 def _traits(record: Record) -> bytes:
     return elites.pack(record.traits)
+
+
+def _precedence(record: Record, sign: float) -> tuple[float, bytes]:
+    return elites.precedence(record.fitness * sign, _traits(record))
 
 
 def _checksum(label: tuple[bytes, float, int], traits: bytes) -> int:

@@ -33,9 +33,13 @@ class Label(NamedTuple):
     def is_repeat(self) -> bool:
         return elites.is_repeat(self.traits)
 
+    @property
+    def precedence(self) -> tuple[float, bytes]:
+        return elites.precedence(self.score, self.traits)
+
     def outdoes(self, other: "Label") -> bool:
         """Whether this is the one of two results of a structure that its id names."""
-        return (self.score, self.traits) > (other.score, other.traits)
+        return self.precedence > other.precedence
 
     def as_repeat(self) -> "Label":
         id, traits = elites.as_repeat(self.score, self.id, self.traits)

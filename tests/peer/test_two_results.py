@@ -1,0 +1,105 @@
+"""Two results of one structure never cost an elite, mix their metrics, appear twice or stay in an outbox."""
+
+import asyncio
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.client import Client
+from evoring.model import views
+from evoring.model.candidate import Result, structure_id
+from evoring.model.record import Bundle, Traits, seal
+from evoring.peer.archive.store import Retention, label_of
+from evoring.peer.search.lineages import AskLineages, Bests, LineageBest, best_of_each
+from evoring.proving.sim.files import File
+from tests.peer.test_bundles import MB, heavy, rest
+from tests.peer.test_configure import follow
+
+ID = structure_id({"n": 1})
+
+
+def with_niches(script, niches=(1000,)):
+    scenario = heavy(5, size=MB, duration_s=30)
+    search = replace(scenario.search, problem=replace(scenario.search.problem, niches=niches))
+    return follow(replace(scenario, search=search), script)[1]
+
+
+async def made(machine, score, niche, id=ID):
+    """A result whose weights are on this machine's disk for the next few seconds."""
+    bundle = Bundle(f"{id.hex()} {score} {niche}".encode(), MB, is_folder=True)
+    machine.medium.files[bundle.name] = File(bundle.size)
+    await machine.processes[0].peer.node.ctx.bundles.port.adopt(bundle)
+    result = Result(score, metrics={"score": score, "niche": niche})
+    return seal(id, b'{"n":1}', (), result, traits=Traits(niche=(niche,)), bundle=bundle)
+
+
+def test_an_elite_that_is_listed_as_a_repeat_is_kept_though_the_better_result_never_reaches_its_holders():
+    async def script(stage, machines):
+        nodes = await rest(machines, 3)
+        nodes[0].outbox.post(worse := await made(machines[0], -5.0, 999))
+        await asyncio.sleep(8)
+        repeat = label_of(worse, 1.0).as_repeat()
+        nodes[0].index.add([repeat])
+        await asyncio.sleep(10)
+        return sum(node.archive.bundles.get(repeat.id) == worse.bundle for node in nodes.values())
+
+    assert with_niches(script) == 3
+
+
+def test_a_result_leaves_the_outbox_once_a_better_one_of_its_structure_has_its_niche():
+    async def script(stage, machines):
+        nodes = await rest(machines, 3)
+        worse, better = await made(machines[0], -5.0, 999), await made(machines[1], -4.0, 999)
+        nodes[0].outbox.post(worse)
+        nodes[1].outbox.post(better)
+        nodes[0].index.add([label_of(better, 1.0)])
+        await asyncio.sleep(10)
+        return len(nodes[0].outbox)
+
+    assert with_niches(script) == 0
+
+
+def test_an_elite_keeps_its_own_metrics_when_its_id_comes_to_name_a_tied_result():
+    async def script(stage, machines):
+        nodes = await rest(machines, 3)
+        nodes[0].outbox.post(await made(machines[0], -5.0, 998))
+        await asyncio.sleep(8)
+        await machines[1].request("get", ID.hex())
+        tied = await made(machines[0], -5.0, 999)
+        for peer in nodes[0].writer.nearest(ID):
+            nodes[peer].ctx.spawn(nodes[peer].archive.put([tied], {ID: Retention.LEADER}, sender=0))
+        await asyncio.sleep(0.3)
+        listed = (await machines[2].request("niches", None)).candidates
+        named = await machines[2].request("get", ID.hex())
+        return [(each.niche, each.metrics["niche"]) for each in listed if each.fitness == -5], named.metrics["niche"]
+
+    assert with_niches(script) == ([((998,), 998)], 999)
+
+
+def test_a_tied_leader_that_is_no_elite_gets_its_copies_before_it_is_listed():
+    async def script(stage, machines):
+        nodes = await rest(machines, 3)
+        nodes[0].outbox.post(await made(machines[0], 50.0, 998))
+        nodes[0].outbox.post(await made(machines[0], 60.0, 999, structure_id({"n": 2})))
+        await asyncio.sleep(8)
+        nodes[1].outbox.post(await made(machines[1], 50.0, 999))
+        return list(nodes[1].outbox.records), list(nodes[1].outbox.delivered)
+
+    assert with_niches(script) == ([ID], [])
+
+
+def test_lineages_that_have_arrived_at_one_structure_share_a_row():
+    bests = [LineageBest(3.0, ID, "a"), LineageBest(2.0, ID, "b"), LineageBest(1.0, b"c", "c")]
+    query = AskLineages(2, (9.0, b""))
+    relayed = query.combine([Bests([each], set()) for each in bests])
+    answer = query.combine([relayed, Bests([LineageBest(1.5, b"an earlier best", "b")], set())])
+    assert best_of_each(answer.bests) == [bests[0], bests[2]]
+
+
+def test_a_client_fills_in_no_metrics_of_another_result():
+    client, elite = Client.__new__(Client), views.Elite(ID.hex(), 1.0, True, (), (3,))
+    better = msgspec.defstruct("Entry", ["fitness", "objectives", "niche", "structure", "metrics"])
+    client._read = lambda *_: views.Elites([elite], 0, True, 0.0, ())
+    client.full_pages = lambda partial: ()
+    client.get = lambda id: better(1.0, (), (4,), {"n": 1}, {"niche": 4})
+    assert client.niches().candidates == [replace(elite, structure={"n": 1})]
