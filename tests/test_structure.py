@@ -40,6 +40,7 @@ PEER_PARTS = [
     "rpc.clock",
     "rpc.calls",
     "copies.priority",
+    "copies.deadlines",
     "copies.lending",
     "copies.bundles",
     "context",

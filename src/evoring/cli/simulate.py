@@ -26,7 +26,7 @@ from evoring.proving.generate import LAB_CHURN, generate
 from evoring.proving.scenario import Scenario, as_toml, load, shipped_names
 from evoring.proving.sim.campaign import Summary, run_all
 from evoring.proving.sim.timeline import MessageLog, timeline
-from evoring.proving.work_shapes import with_traits
+from evoring.proving.work_shapes import with_read_errors, with_repeats, with_traits
 from evoring.proving.zoned import with_zones
 from evoring.system.terminal import print_json, say
 
@@ -148,7 +148,7 @@ def simulate(
 
 def _random(seeds: range, peers: str, churn: float | None, elastic: bool, zones: bool) -> Iterable[Scenario]:
     make, sizes = (generate_elastic, _sizes(peers or "4-24")) if elastic else (generate, _sizes(peers or "1-40"))
-    runs = (with_traits(make(seed, *sizes, churn or LAB_CHURN)) for seed in seeds)
+    runs = (with_read_errors(with_repeats(with_traits(make(seed, *sizes, churn or LAB_CHURN)))) for seed in seeds)
     return map(with_zones, runs) if zones else runs
 
 

@@ -11,6 +11,7 @@ from evoring.peer.copies.stock import at_hand
 from evoring.peer.waiting import now, within
 
 KEPT_S = 60.0  # after the last request
+ENDED_S = 1.0  # after a request for its end, or an export would fill this disk
 PATIENCE_S = 2.0
 
 
@@ -40,10 +41,12 @@ class Loans:
             raise loan.refusal
         if not loan.is_settled.is_set():
             return b""
-        if not (part := await ctx.bundles.port.read(bundle, offset, size)):
+        if not (part := await ctx.bundles.read(bundle, offset, size)):
             self._end(bundle, loan)
             if ctx.bundles.has(bundle.name):  # otherwise it was damaged, and the next request fetches it again
                 raise Unsure(f"this peer cannot read that part of the weights of {record.id.hex()}")
+        if offset and offset + len(part) > bundle.size:
+            loan.ends = now() + ENDED_S
         return part
 
     def _end(self, bundle: Bundle, loan: _Loan) -> None:
@@ -59,4 +62,4 @@ async def _lend(ctx: Context, loan: _Loan) -> None:
             loan.refusal = error
         loan.is_settled.set()
         while not loan.refusal and now() < loan.ends:
-            await asyncio.sleep(loan.ends - now() + 1)
+            await asyncio.sleep(ENDED_S)

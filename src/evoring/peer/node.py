@@ -126,7 +126,7 @@ class Node:
         self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._cells_held_by)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
-        self.stock = Stock(ctx, scatter, self._spared_bundles)
+        self.stock = Stock(ctx, scatter, self._named_bundles)
         self.inventories = Inventories(ctx, self.register, self.state, self.replicator)
 
         self.import_obstacle: Callable[[], Obstacle] | None = None  # of a fork's importer, once that has begun
@@ -284,9 +284,6 @@ class Node:
             self.history,
             self.losses,
         )
-
-    def _spared_bundles(self) -> list[Bundle | None]:
-        return [*self._named_bundles(), *self.archive.unreadable_bundles()]
 
     def _named_bundles(self) -> list[Bundle | None]:
         best, committed = self.lookup.best_record, self.replicator.committed

@@ -191,16 +191,20 @@ class Bundles:
     """
 
     def attach(self, lost: Callable[[bytes], None]) -> None:
-        """Set who hears of a bundle that is no longer had, since some reader found it damaged or missing."""
+        """Set who hears of a bundle that is no longer had, as it is damaged, missing or unreadable."""
 
     def has(self, name: bytes) -> bool:
         """Whether it is whole and synced here. It asks no disk, and is right from the start of the process."""
         return False
 
+    def is_unsure(self, name: bytes) -> bool:
+        """Whether it is not had only because of an error that may pass. `verify` then finds out."""
+        return False
+
     async def names(self) -> dict[bytes, int]:
         """The bytes that each takes here. It lists partial ones too, and what earlier processes' workers left.
 
-        What a worker of this process wrote is not listed until `adopt` is called for it.
+        What a worker of this process wrote is not listed until `adopt` is called for it. Raises DiskError.
         """
         return {}
 
@@ -218,6 +222,10 @@ class Bundles:
         """
         return False
 
+    def waits_for_the_disk(self, name: bytes) -> bool:
+        """Whether its fetch does just now, and not for the other peer."""
+        return False
+
     async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
         """Copy it from the folders of an old run's peers, or of a backup. Gives `has`. Raises DiskError."""
         return False
@@ -227,7 +235,7 @@ class Bundles:
         return b""
 
     async def verify(self, bundle: Bundle) -> bool:
-        """Read it all. Gives `has`."""
+        """Read it all, even if it is not had: its file may have come back. Gives `has`."""
         return False
 
     def discard(self, names: Collection[bytes]) -> None:

@@ -22,6 +22,7 @@ from evoring.peer.waiting import within
 ACKNOWLEDGE_S = 10.0
 BUNDLE_BYTES_PER_S = 2e6  # the copies go on if they take longer, and the client asks again
 TELL_S = 0.25
+LOOK_S = 1.0
 
 
 def refuse_if_stopping(node: Node) -> None:
@@ -95,8 +96,13 @@ class Submit:
     async def _evaluate(self) -> Record:
         while self._is_wanted():
             refuse_if_stopping(self._node)
-            result = await self._node.breeder.submit(self._id, self._structure, is_clients=True)
-            if not isinstance(result, Failed):
+            breeder = self._node.breeder
+            outcome = breeder.submit(self._id, self._structure, is_clients=True)
+            while not (await asyncio.wait([outcome], timeout=LOOK_S))[0]:
+                if breeder.weights.is_held_up:
+                    breeder.withdraw_submit(self._id)
+                    raise Unsure("this peer's disk hangs; try another")
+            if not isinstance(result := outcome.result(), Failed):
                 return result
             if not result.began:
                 raise Unsure(f"this machine cannot evaluate it just now; try another: {result.error}")

@@ -127,6 +127,7 @@ class UnreadableDisk(Lasting, frozen=True, kw_only=True, tag="unreadable_disk"):
 
     share: Share = 1.0  # of the operations
     writes_fail: bool = True
+    bundles: Literal["readable", "unreadable", "absent"] = "readable"  # in the simulator; "absent" gives no error
 
 
 DiskFault = SlowDisk | FullDisk | StalledDisk | UnreadableDisk

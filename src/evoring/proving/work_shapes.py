@@ -22,6 +22,10 @@ BUNDLED_SHARE = 0.25
 FILL_COPIES = 8  # of each first member, which costs no time to make. They cross the link before the faults begin
 MOST_BUNDLE_BYTES = 20e6
 TRAITS_SHARE = 0.25
+FIRST_REPEATING_SEED = 10**12  # likewise
+REPEATS_SHARE = 0.2
+REPEATS_BUNDLE_BYTES = 300_000
+READ_ERRORS_SHARE = 0.5  # of the scenarios with bundles
 MOST_EVALUATORS = 512
 MOST_EVALUATIONS_PER_S = 120.0
 
@@ -129,3 +133,39 @@ def with_traits(scenario: Scenario, share: float = TRAITS_SHARE) -> Scenario:
             workload, weights_bytes=min(workload.weights_bytes, light), bundle_bytes=min(workload.bundle_bytes, light)
         )
     return replace(scenario, search=replace(scenario.search, problem=problem), workload=workload)
+
+
+def with_repeats(scenario: Scenario, share: float = REPEATS_SHARE) -> Scenario:
+    """Two sides evaluate the same structures, to results with bundles that tie or not, and differ in their traits."""
+    rng, search, peers = Random(f"repeats/{scenario.seed}"), scenario.search, scenario.ring.peers
+    if scenario.seed < FIRST_REPEATING_SEED or rng.random() >= share or not 1 < peers <= LONG_RING:
+        return scenario
+    problem = replace(search.problem, noisy=True)
+    if rng.random() < 0.5:
+        problem = replace(problem, objectives={"a": problem.direction, "b": rng.choice(_DIRECTIONS)})
+    else:
+        problem = replace(problem, niches=rng.choice(((3,), (12, 12))))
+    workload = replace(scenario.workload, has_noisy_traits=True, rediscover_share=0.6, pool_size=30, trend=0.0)
+    half = faults.Choice(choose="random", share=0.5)
+    return replace(
+        scenario,
+        search=replace(search, problem=problem, archive=replace(search.archive, disk_mb=1000)),
+        workload=replace(workload, noise=rng.choice((0.0, 0.3)), bundle_bytes=REPEATS_BUNDLE_BYTES),
+        faults=(*scenario.faults, faults.Partition(at_s=0, for_s=scenario.duration_s / 2, victims=half)),
+    )
+
+
+def with_read_errors(scenario: Scenario, share: float = READ_ERRORS_SHARE) -> Scenario:
+    """For a while the bundles of some peers, often all, cannot be read or seem to be gone. No byte is harmed."""
+    rng = Random(f"read errors/{scenario.seed}")
+    if scenario.seed < FIRST_REPEATING_SEED or not scenario.workload.bundle_bytes or rng.random() >= share:
+        return scenario
+    fault = faults.UnreadableDisk(
+        at_s=round(scenario.duration_s * rng.uniform(0.2, 0.9), 3),
+        for_s=rng.choice((1.5, 3.0, 20.0)),
+        victims="everyone" if rng.random() < 0.5 else faults.Choice(choose="neighbours", count=rng.choice((1, 3))),
+        share=rng.choice((1.0, 0.3)),
+        writes_fail=rng.random() < 0.5,
+        bundles="absent" if rng.random() < 0.5 else "unreadable",
+    )
+    return replace(scenario, faults=(*scenario.faults, fault))

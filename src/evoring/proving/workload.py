@@ -62,6 +62,7 @@ class Shape(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tru
     space: Annotated[int, Meta(ge=0, le=2**53)] = 0  # how many structures there are; 0: no end
     signs: tuple[float, ...] = ()  # of the objectives, if there are several
     niches: tuple[int, ...] = ()
+    has_noisy_traits: bool = False  # further objectives and the niche differ between evaluations, even if those tie
     violation_share: Share = 0.0  # of structures; these break a constraint
 
     def with_real_bytes(self) -> "Shape":
@@ -130,7 +131,7 @@ class Landscape:
         fitness = self.fitness(id, structure)
         if fitness is not None and self.shape.noise:
             fitness += Random(f"{id.hex()} {self._process} {begin}").gauss(0, self.shape.noise)
-        traits = None if fitness is None else self._traits(id, fitness)
+        traits = None if fitness is None else self._traits(id, fitness, begin)
         weights = weights_of(id, self.shape.weights_bytes)
         work_s = round(spend(), 6)
         self.worked_s += work_s
@@ -145,12 +146,13 @@ class Landscape:
             return Result(traits.objectives or fitness, weights, violation=traits.violation, niche=traits.niche)
         return Result(fitness, weights)
 
-    def _traits(self, id: bytes, fitness: float) -> Traits | None:
+    def _traits(self, id: bytes, fitness: float, begin: float) -> Traits | None:
         """Further objectives trade off against the first. With noise, they and the niche differ between evaluations."""
         shape = self.shape
         if not (shape.signs or shape.niches or shape.violation_share):
             return None
-        rng, luck = Random(f"{id.hex()} {fitness if shape.noise else ''}"), -math.log(_uniform(id[10:]))
+        draw = (self._process, begin) if shape.has_noisy_traits else fitness if shape.noise else ""
+        rng, luck = Random(f"{id.hex()} {draw}"), -math.log(_uniform(id[10:]))
         others = (rng.gauss(0, 0.3) - luck for _ in shape.signs[1:])
         others = (round(each / shape.step) * shape.step if shape.step else each for each in others)
         objectives = (fitness, *(each * sign + 0.0 for each, sign in zip(others, shape.signs[1:], strict=True)))

@@ -2,6 +2,7 @@
 
 Work on one name takes turns in the order of the calls, whether or not its callers still wait. Its outcomes reach the
 loop in that order too, so a deletion undoes all that was asked for before it and nothing that was asked for after.
+A file that gives an error is *unsure*: neither whole nor lost. Any file is whole again once it verifies.
 The threads are daemons, since a disk that hangs must not keep the process from exiting.
 """
 
@@ -9,6 +10,7 @@ import asyncio
 import contextlib
 import shutil
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
@@ -23,12 +25,13 @@ from evoring.model.record import Bundle
 from evoring.peer.ports import DiskError
 from evoring.system.background import spawn
 from evoring.system.bundles.copies import on_disks
-from evoring.system.bundles.format import BUNDLES, DRAFT, BundleDamaged, path_of
+from evoring.system.bundles.format import BUNDLES, DRAFT, BundleDamaged
 
 T = TypeVar("T")
 Turn = asyncio.Task[DiskError | None]
 
 DISK_THREADS = 16  # beside those of fetches, which the protocol bounds
+UNSURE_S = 120.0  # a file that cannot be read for so long, on a disk that works otherwise, counts as lost
 
 
 class FileBundles(CheckedBundles):
@@ -40,6 +43,7 @@ class FileBundles(CheckedBundles):
         self._carrier = Carrier(network, folder, lambda name: self.has(name) or name in self._pinned, self.doubt)
         self._lost: Callable[[bytes], None] = lambda name: None
         self._whole: set[bytes] = set()
+        self._unsure: dict[bytes, float] = {}  # since when
         self._left: set[bytes] | None = None  # the drafts of earlier processes, once the folder has been read
         self._offered: set[bytes] = set()  # to `adopt`, which has not succeeded
         self._pinned: set[bytes] = set()
@@ -62,16 +66,20 @@ class FileBundles(CheckedBundles):
     def has(self, name: bytes) -> bool:
         return name in self._whole
 
+    def is_unsure(self, name: bytes) -> bool:
+        return not self.has(name) and (self._left is None or name in self._unsure)
+
     async def names(self) -> dict[bytes, int]:
         if self._left is None:
             await self.open()
+        if self._unsure:
+            await self._give_up_the_unreadable()
         sizes = Counter[bytes]()
-        with contextlib.suppress(DiskError):
-            for name, suffix, size in await self._on_thread(self._shelf.survey):
-                if suffix != DRAFT or name in self._offered or name in (self._left or ()):
-                    sizes[name] += size
-            for name in self._whole - sizes.keys():
-                self._in_turn([name], path_of(self.folder, name).exists)
+        for name, suffix, size in await self._on_thread(self._shelf.survey):
+            if suffix != DRAFT or name in self._offered or name in (self._left or ()):
+                sizes[name] += size
+        for name in self._whole - sizes.keys() - self._turns.keys():
+            self._in_turn([name], partial(self._shelf.holds, name), is_read=True)
         return {name: size for name, size in sizes.items() if name not in self._deleting}
 
     async def adopt(self, bundle: Bundle) -> bool:
@@ -108,6 +116,9 @@ class FileBundles(CheckedBundles):
             download.is_wanted = False
             self._downloads.pop(bundle.name, None)
 
+    def waits_for_the_disk(self, name: bytes) -> bool:
+        return name in self._downloads and not self._downloads[name].is_awaited
+
     async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
         def copy() -> bool | None:
             with contextlib.suppress(BundleDamaged):
@@ -128,8 +139,8 @@ class FileBundles(CheckedBundles):
         return b""
 
     async def verify(self, bundle: Bundle) -> bool:
-        if self.has(bundle.name):
-            await asyncio.shield(self._in_turn([bundle.name], partial(self._shelf.verify, bundle)))
+        read = self._shelf.verify if self.has(bundle.name) else self._shelf.restore
+        await asyncio.shield(self._in_turn([bundle.name], partial(read, bundle), is_read=True))
         return self.has(bundle.name)
 
     def doubt(self, bundle: Bundle) -> None:
@@ -147,6 +158,8 @@ class FileBundles(CheckedBundles):
             return
         for known in (self._whole, self._offered, self._left or set()):
             known -= gone
+        for name in gone & self._unsure.keys():
+            del self._unsure[name]
         for name in gone & self._downloads.keys():
             self._downloads[name].is_wanted = False
 
@@ -161,12 +174,21 @@ class FileBundles(CheckedBundles):
             return (await self._on_thread(partial(shutil.disk_usage, self.folder.parent))).free
         return 0
 
+    async def _give_up_the_unreadable(self) -> None:
+        try:
+            await self._on_thread(self._shelf.probe)
+        except DiskError:
+            self._unsure = dict.fromkeys(self._unsure, time.monotonic())
+        self._unsure = {name: since for name, since in self._unsure.items() if time.monotonic() - since < UNSURE_S}
+
     async def _outcome(self, bundle: Bundle, work: Callable[[], bool | None], is_fetch: bool = False) -> bool:
         if error := await asyncio.shield(self._in_turn([bundle.name], work, is_fetch)):
             raise error
         return self.has(bundle.name)
 
-    def _in_turn(self, names: Collection[bytes], work: Callable[[], bool | None], is_fetch: bool = False) -> Turn:
+    def _in_turn(
+        self, names: Collection[bytes], work: Callable[[], bool | None], is_fetch: bool = False, is_read: bool = False
+    ) -> Turn:
         """`work` gives whether the bundle is whole, or None if it has not found out."""
         earlier = {self._turns[name] for name in names if name in self._turns}
 
@@ -177,12 +199,18 @@ class FileBundles(CheckedBundles):
                 async with contextlib.nullcontext() if is_fetch else self._threads:
                     is_whole = await self._on_thread(work)
             except DiskError as error:
+                for name in self._whole.intersection(names) if is_read else ():
+                    self._whole.remove(name)
+                    self._unsure[name] = time.monotonic()
+                    self._lost(name)
                 return error
             finally:
                 for name in names:
                     if self._turns.get(name) is turn:
                         del self._turns[name]
             for name in names:
+                if is_whole is not None:
+                    self._unsure.pop(name, None)
                 if is_whole and name not in self._deleting:
                     self._whole.add(name)
                 elif is_whole is False and name in self._whole:

@@ -5,7 +5,9 @@ import fcntl
 import os
 import re
 import shutil
+import tempfile
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -15,7 +17,6 @@ from evoring.model.syncing import sync
 from evoring.system.bundles import format
 from evoring.system.bundles.format import (
     DRAFT,
-    LOST,
     PARTIAL,
     PINNED,
     UNPACKED,
@@ -33,10 +34,12 @@ class Shelf:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
+        self._handle: int | None = None  # follows the folder if that is moved or unmounted
 
     def survey(self) -> list[tuple[bytes, str, int]]:
         """Each file's name, suffix and size. It deletes what workers left as they died."""
         found, seen = {}, self._seen
+        self._take_the_handle()
         with contextlib.suppress(FileNotFoundError), os.scandir(self.folder) as entries:
             for entry in entries:
                 if (known := seen.get(entry.name)) and not known[1]:
@@ -60,21 +63,42 @@ class Shelf:
             sync(self.folder.parent)
         return found
 
+    def holds(self, name: bytes) -> bool:
+        """Whether its whole file is there. An absence counts only in the folder that had it."""
+        if _exists(path := path_of(self.folder, name)):
+            return True
+        if not self._is_in_place():
+            raise OSError(f"{self.folder} has been moved or unmounted")
+        return _exists(path)  # the folder may have only just come back
+
+    def probe(self) -> None:
+        """Raises unless the disk works for another file."""
+        with tempfile.TemporaryFile(dir=self.folder.parent, buffering=0) as file:
+            file.write(b"!")
+            os.pread(file.fileno(), 1, 0)
+
     def adopt(self, bundle: Bundle, may_be_torn: bool) -> bool:
         draft = path_of(self.folder, bundle.name, DRAFT)
-        if not (_is_sound(draft, bundle) if may_be_torn else draft.exists()):
-            return self.verify(bundle)
+        if not _exists(draft) or (may_be_torn and not _is_sound(draft, bundle)):
+            return self.restore(bundle)
+        self._take_the_handle()
         _settle(draft)
         return True
 
+    def restore(self, bundle: Bundle) -> bool:
+        """Verifies one that is not had. The sync of its name may be what failed."""
+        if is_sound := self.verify(bundle):
+            sync(self.folder)
+        return is_sound
+
     def verify(self, bundle: Bundle) -> bool:
         """A damaged one becomes partial, so that a fetch goes on from its first wrong chunk."""
-        if is_sound := _is_sound(path := path_of(self.folder, bundle.name), bundle):
-            sync(self.folder)
+        if not self.holds(bundle.name):
+            return False
+        if _is_sound(path := path_of(self.folder, bundle.name), bundle):
             return True
-        if is_sound is False:
-            with contextlib.suppress(OSError):
-                path.rename(path.with_suffix(PARTIAL))
+        with contextlib.suppress(OSError):
+            path.rename(path.with_suffix(PARTIAL))
         return False
 
     def receive(self, bundle: Bundle, stream_from: Callable[[int], Stream], on_kept: Callable[[], None]) -> None:
@@ -100,6 +124,7 @@ class Shelf:
                 format.append(file, chunk)
 
     def settle(self, received: Bundle) -> None:
+        self._take_the_handle()
         _settle(path_of(self.folder, received.name, PARTIAL))
 
     def read(self, bundle: Bundle, offset: int, size: int) -> bytes | None:
@@ -127,6 +152,26 @@ class Shelf:
                 with contextlib.suppress(OSError):
                     path_of(self.folder, name, suffix).unlink()
 
+    def _take_the_handle(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._handle is None or not os.fstat(self._handle).st_nlink:
+                self._handle = handle = os.open(self.folder, os.O_RDONLY)
+                weakref.finalize(self, os.close, handle)
+
+    def _is_in_place(self) -> bool:
+        """False while the path does not lead to the folder that it led to at first, unless that was deleted."""
+        first = None if self._handle is None else os.fstat(self._handle)
+        if first and first.st_nlink:
+            return _exists(self.folder) and os.path.samestat(first, self.folder.stat())
+        return _exists(self.folder) or not self.folder.is_symlink()
+
+
+def _exists(path: Path) -> bool:
+    """Unlike `Path.exists`, it takes no other error for an absence."""
+    with contextlib.suppress(FileNotFoundError):
+        return bool(path.stat())
+    return False
+
 
 def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:
     """Its user takes the lock, and only then writes to it. A kill or a power cut can leave it empty or missing."""
@@ -151,15 +196,10 @@ def _settle(path: Path) -> None:
     sync(path.parent.parent)
 
 
-def _is_sound(path: Path, bundle: Bundle) -> bool | None:
-    """None if it is absent or cannot be read, which may pass. Only its content can show damage."""
+def _is_sound(path: Path, bundle: Bundle) -> bool:
     try:
         with path.open("rb") as file:
             deque(format.checked(file, bundle), maxlen=0)
     except BundleDamaged:
         return False
-    except OSError as error:
-        if error.errno not in LOST:
-            raise
-        return None
     return True

@@ -145,6 +145,7 @@ class Download:
 
     def __init__(self, carrier: Carrier, address: str, name: bytes, progress: Callable[[int], None]) -> None:
         self.is_wanted = True
+        self.is_awaited = False  # its reader waits for the next part
         self._carrier, self._address, self._name, self._progress = carrier, address, name, progress
         self._offset = 0  # of the next byte to ask for
         self._parts, self._rest = queue.SimpleQueue[bytes | None](), memoryview(b"")
@@ -160,7 +161,9 @@ class Download:
         parts = []
         while size:
             if not self._rest:
-                if (part := self._parts.get()) is None:
+                self.is_awaited = True
+                part, self.is_awaited = self._parts.get(), False
+                if part is None:
                     raise Interrupted
                 if not part:
                     self._parts.put(part)

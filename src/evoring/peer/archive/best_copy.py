@@ -24,7 +24,7 @@ async def keep_the_best(ctx: Context, register: Register, lookup: Lookup, archiv
     while True:
         # Spread out, so that in a large ring records in quick succession cost one fetch and no holder is swamped.
         await asyncio.sleep(ctx.tick_in(ctx.rng.uniform(1.0, 2.0 + ctx.members.size / 20)))
-        if kept and (bundle := kept.bundle) and not ctx.bundles.has(bundle.name):
+        if kept and (bundle := kept.bundle) and not ctx.bundles.may_have(bundle.name):
             kept = lookup.best_record = None
         best = register.run_state.best
         if best is None:

@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from evoring.model.record import Record
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
+from evoring.peer.copies.bundles import FETCHES
 from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
 from evoring.peer.copies.records import intact_records
 from evoring.peer.copies.transfer import Blob, Transfer
@@ -65,6 +66,7 @@ class _Walk:
     writes: list[asyncio.Task[bool]] = field(default_factory=list)
     skipped: list[Label] = field(default_factory=list)
     listed: list[Label] = field(default_factory=list)
+    turns: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2 * FETCHES))  # to wait for a bundle
     is_back: bool = False  # it has come back to those that it skipped
     has_received: bool = False
 
@@ -107,7 +109,7 @@ class Intake:
             return Answer(Stored.NOT_YET)
         if not self._differing(offer):
             if not offer.read_back:
-                return Answer(Stored.YES)
+                return Answer(self._confirmed(offer.segment))
         elif ctx.store.has_just_failed or (offer.is_optional and ctx.store.is_slow):
             return Answer(Stored.CANNOT)
         if (offer.segment, sender) in self._taking:
@@ -129,8 +131,8 @@ class Intake:
 
     async def _take(self, offer: Offer, sender: int) -> Stored:
         try:
-            if offer.read_back:
-                await self._read_all(offer.segment)
+            if offer.read_back and not await self._read_all(offer.segment):
+                return Stored.CANNOT
             stored = await self._copy(offer, self._differing(offer), sender)
         finally:
             self._taking.remove((offer.segment, sender))
@@ -140,17 +142,17 @@ class Intake:
     def _may_confirm(self, offer: Offer) -> bool:
         return self._ctx.members.stays(self._ctx.me) and offer.only_in in (None, self._ctx.config.version)
 
-    async def _read_all(self, span: Span) -> None:
-        """What is damaged is afterwards no longer in the segment."""
+    async def _read_all(self, span: Span) -> bool:
+        """What is damaged is afterwards no longer in the segment. False if some cannot be read."""
         if now() - self._read_back_at > READ_BACK_HOLDS_S:
             self._read_back = set()
         unread = [id for id in self._segment(span).entries if id not in self._read_back]
         for start in range(0, len(unread), SCRUB_BATCH):
             self._read_back_at = now()
-            for record in await self._archive.get(batch := unread[start : start + SCRUB_BATCH]):
-                if bundle := record.bundle:
-                    await self._ctx.bundles.port.verify(bundle)
+            if not await self._archive.read_back(batch := unread[start : start + SCRUB_BATCH]):
+                return False
             self._read_back.update(batch)
+        return True
 
     async def _copy(self, offer: Offer, buckets: list[int], sender: int) -> Stored:
         walk = _Walk()
@@ -170,7 +172,10 @@ class Intake:
             return Stored.NOT_YET
         if offer.only_in and any(map(self._archive.lacks, walk.listed)):
             return Stored.NOT_YET  # a leader that is under this peer's floor, which the sender has yet to hear of
-        return Stored.YES if await self._archive.follow_retentions(rest) else Stored.CANNOT
+        return self._confirmed(offer.segment) if await self._archive.follow_retentions(rest) else Stored.CANNOT
+
+    def _confirmed(self, span: Span) -> Stored:
+        return Stored.YES if self._segment(span).entries.keys().isdisjoint(self._archive.unreadable) else Stored.CANNOT
 
     async def _list(self, span: Span, buckets: list[int], sender: int, walk: _Walk) -> bool:
         """Notes what is wanted, and begins to promote what is here. False if the sender falls silent."""
@@ -210,16 +215,20 @@ class Intake:
             retentions = {record.id: walk.wanted.pop(record.id).retention for record in records}
             small = [record for record in records if not record.bundle]
             for record in [record for record in records if record.bundle]:  # each counts as soon as it has arrived
-                walk.writes.append(ctx.spawn(self._put_large(record, retentions[record.id], sender)))
+                walk.writes.append(ctx.spawn(self._put_large(walk, record, retentions[record.id], sender)))
             if size_bytes := sum(len(record.body) + OVERHEAD_BYTES for record in small):
                 walk.writes.append(await self._offers.write_behind(self._archive.put(small, retentions), size_bytes))
         return not (ctx.store.trouble and any(write.done() and not write.result() for write in walk.writes))
 
-    async def _put_large(self, record: Record, retention: Retention, sender: int) -> bool:
+    async def _put_large(self, walk: _Walk, record: Record, retention: Retention, sender: int) -> bool:
         """A leader may be displaced before it has arrived."""
         label = label_of(record, self._ctx.sign, retention)
-        is_stored = await self._archive.put([record], {record.id: retention}, sender=sender)
-        return is_stored or not self._is_wanted(label)
+        assert record.bundle
+        with self._archive.expecting([record.id]), self._ctx.bundles.holding([record.bundle]):
+            async with walk.turns:
+                storing = self._ctx.spawn(self._archive.put([record], {record.id: retention}, sender=sender))
+                await self._ctx.bundles.arrival(record.bundle, storing)
+            return await storing or not self._is_wanted(label)
 
     def _is_wanted(self, label: Label) -> bool:
         return self._archive.wants(label)

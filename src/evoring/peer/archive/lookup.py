@@ -35,7 +35,9 @@ T = TypeVar("T")
 ASK_S = 0.12
 HOLDER_TRIES = 2
 FETCH_HEDGE_S = 0.3
-REFETCH_S = 2.0
+REFETCH_S, LONGEST_REFETCH_S = 2.0, 16.0
+MOST_MISSES = 30
+MENDED_AT_ONCE = 64
 FOUND = "found"  # the kind of set: whatever a client may fetch from this peer
 POLL_EVERY = 5
 REMEMBER_S = 30.0
@@ -125,6 +127,7 @@ class Lookup:
         self._summaries: dict[bytes, Summary] = {}  # least recently read first
         self._found: dict[bytes, tuple[Found, object, float]] = {}  # with what it depends on, and when
         self._transfer = transfer
+        self._mending = asyncio.Semaphore(MENDED_AT_ONCE)
         ctx.rpc.serve(Describe, self._on_describe)
         ctx.rpc.serve(DescribeBatch, self._on_describe_batch)
         transfer.serve(FOUND, self._read, lambda _: Priority.LEADERS)
@@ -320,18 +323,22 @@ class Lookup:
         return Sightings(me if holds else b"", me if caught_up else b"", me if self._lineage_best(query.id) else b"")
 
     async def _fetch_again(self, label: Label) -> None:
-        id = label.id
-        for attempt in range(30):
-            if self._archive.is_displaced(label):
-                return
-            found = await self.find_nearby(id)
-            if found is None and attempt % POLL_EVERY == 1:  # a spare copy may be the last
-                with contextlib.suppress(NotFound, Unsure):
-                    found = await self.find(id)
-            record = await self.fetch(id, found.holders) if found else None
-            if record and await self._archive.put([record], {id: label.retention}):
-                return
-            await asyncio.sleep(REFETCH_S)
+        """It gives up only on one that is not found. Any disk that fails meanwhile may be mended."""
+        id, misses, pause_s = label.id, 0, REFETCH_S
+        while misses < MOST_MISSES:
+            async with self._mending:
+                if not self._archive.lacks(label) or self._archive.is_displaced(label):
+                    return
+                found = await self.find_nearby(id)
+                if found is None and misses % POLL_EVERY == 1:  # a spare copy may be the last
+                    with contextlib.suppress(NotFound, Unsure):
+                        found = await self.find(id)
+                record = await self.fetch(id, found.holders) if found else None
+                if record and await self._archive.put([record], {id: label.retention}):
+                    return
+            misses += found is None
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, LONGEST_REFETCH_S) if found else REFETCH_S
 
 
 def _cache(cache: dict[bytes, T], id: bytes, value: T, summary: Summary) -> None:

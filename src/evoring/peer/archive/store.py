@@ -4,7 +4,8 @@ A leader that the floor has passed, and that the index has no use for as an elit
 therefore had all its copies. It belongs to no segment any more, so nobody lists or repairs it, but it can still be
 read until its room is needed.
 
-An entry is here only with its bundle. One whose bundle is lost counts as damaged.
+An entry is here only with its bundle. One whose bundle is lost counts as damaged, until that is back. One whose
+bundle only cannot be read stays listed, but confirms nothing. Either row names its bundle for as long as it is there.
 """
 
 import asyncio
@@ -40,6 +41,7 @@ BUCKETS = 16
 LEAVES = 256  # an id's last byte is its leaf
 INSERTED_SINGLY = 64
 SETTLE_S = 1.0
+REVIEW_S = 0.5
 SCRUB_AFTER_S = 3.0  # the restart comes first
 SCRUB_BATCH = 32
 SCRUB_PAUSE_S = 0.1
@@ -124,8 +126,10 @@ class ArchiveStore:
         self.damaged: list[Label] = []  # for `Lookup` to fetch again
         self.found_damage = AutoResetEvent()
         self.listeners: list[Callable[[bytes], None]] = []  # told the id of each entry that comes, changes or goes
-        self.bundles: dict[bytes, Bundle] = {}  # by id
-        self._lost: dict[bytes, Bundle] = {}  # by id: of rows that are still on the disk
+        self.bundles: dict[bytes, Bundle] = {}  # by id, of every row on the disk
+        self.unreadable: set[bytes] = set()  # the entries whose bundles are, as far as it has been noticed
+        self._lost: dict[bytes, Label] = {}  # the rows whose bundles are
+        self._is_reviewing = False
         self._ctx = ctx
         self._register = register
         self._labels: dict[bytes, Label] = {}
@@ -153,9 +157,8 @@ class ArchiveStore:
     def label(self, id: bytes) -> Label | None:
         return self._labels.get(id)
 
-    def unreadable_bundles(self) -> list[Bundle]:
-        """Rows on the disk still name these. They may be intact, and so must not be collected."""
-        return list(self._lost.values())
+    def has_weights(self, id: bytes) -> bool:
+        return id not in self.bundles or self._ctx.bundles.has(self.bundles[id].name)
 
     def score(self, id: bytes) -> float | None:
         label = self._labels.get(id)
@@ -176,7 +179,7 @@ class ArchiveStore:
     def lacks(self, label: Label) -> bool:
         """Whether its id names neither this result here, nor one that outdoes it."""
         held = self._labels.get(label.id)
-        return held is None or label.outdoes(held)
+        return held is None or label.outdoes(held) or not self.has_weights(label.id)
 
     def is_displaced(self, label: Label) -> bool:
         if label.retention > Retention.LEADER or label.leads(self._floor, self._ctx.elites):
@@ -248,8 +251,9 @@ class ArchiveStore:
         async for some in in_slices(sorted(map(self._from_disk, labels))):
             for label in some:
                 self._add(label)
-        self._note_bundles(bundles)
-        self._ctx.bundles.port.attach(lambda _: self._note_bundles(dict(self.bundles)))
+        self.bundles.update(bundles)
+        self._review(list(bundles))
+        self._ctx.bundles.port.attach(lambda _: self._keep_reviewing())
 
     async def obtain(self, record: Record, retention: Retention, sender: int | None = None) -> Got:
         """Its bundle, unless this result is not needed. The caller is to hold that."""
@@ -261,8 +265,10 @@ class ArchiveStore:
             return not self.is_displaced(label) and (ctx.is_applicant or ctx.members.stays(ctx.me))
 
         held = self._labels.get(label.id)
-        if not (bundle := record.bundle) or (held and not label.outdoes(held)):
+        if not (bundle := record.bundle) or not self.lacks(label):
             return Got.HERE
+        if held and held.outdoes(label):  # which cannot be read just now, and must not give way for that
+            return Got.NO_ROOM
         sources = ([] if sender is None else [sender]) + likely_sources(ctx, record)
         priority = Priority.ENTRIES if retention > Retention.LEADER else Priority.LEADERS
         if (got := await ctx.bundles.obtain(bundle, sources, priority, is_wanted)) == Got.NO_ROOM:
@@ -278,25 +284,21 @@ class ArchiveStore:
     ) -> bool:
         """Whether each, or a better evaluation of it, is now synced here. The caller has checked them."""
         ids, bundles = [record.id for record in records], dict[bytes, Bundle]()
-        bundled = [
-            record for record in records if record.bundle or record.id in self.bundles or record.id in self._lost
-        ]
+        bundled = [record for record in records if record.bundle or record.id in self.bundles]
 
         def work(connection: sqlite3.Connection) -> list[archive.LabelRow]:
             if lost:
                 archive.void(connection, lost)
             stored = archive.put_all(connection, records, self._ctx.sign, retentions)
-            repeats = [id for id, *_, traits in stored if bundled and elites.is_repeat(traits)]
-            bundles.update(archive.bundles(connection, [record.id for record in bundled] + repeats))
+            if bundled or self._ctx.bundles.in_use.is_set():  # an earlier write may have just stored one
+                bundles.update(archive.bundles(connection, [id for id, *_ in stored]))
             return stored
 
         with self.expecting(ids), self._ctx.bundles.holding(record.bundle for record in bundled):
             for record in bundled:
                 if await self.obtain(record, retentions[record.id], sender) != Got.HERE:
                     return False
-            lost = {
-                id: self._lost[id] for id in ids if id in self._lost and not self._ctx.bundles.has(self._lost[id].name)
-            }
+            lost = {record.id: self.bundles[record.id] for record in bundled if self._mends(record)}
             size_bytes = sum(charge(record.size) for record in records)
             evicted = self._to_evict(size_bytes)
             self.size_bytes += size_bytes
@@ -306,12 +308,20 @@ class ArchiveStore:
                 if self.lacks(label):
                     self._arrived[label.id] = now()
                 self._add(label)
-            for record in bundled if stored else ():
-                self.bundles.pop(record.id, None)
-                self._lost.pop(record.id, None)
-            self._note_bundles(bundles if stored else {})
+                self.bundles.pop(label.id, None)
+                self._lost.pop(label.id, None)
+            if stored:
+                self.bundles.update(bundles)
+                self._review(list(bundles))
         self._make_room()
-        return stored is not None and not any(id in self._lost for id in ids)
+        return stored is not None and all(self.has_weights(id) for id, *_ in stored)
+
+    def _mends(self, record: Record) -> bool:
+        """Whether it is to take a row that it may not outdo, since that row's weights are not to be had."""
+        if self.has_weights(record.id) or not self._ctx.bundles.has_all(filter(None, [record.bundle])):
+            return False
+        held = self._labels.get(record.id)
+        return held is None or held.precedence == label_of(record, self._ctx.sign).precedence
 
     async def promote(self, ids: Sequence[bytes], retention: Retention, commit_delay_s: float = 0.0) -> list[bytes]:
         """Those that are now synced here with at least this retention."""
@@ -341,8 +351,17 @@ class ArchiveStore:
         records = await self._ctx.store.read(work) if held else []
         for label, record in zip(held, records or (), strict=False):
             if record is None and self._labels.get(label.id) is label:
+                self._forget(label)
+                self.bundles.pop(label.id, None)
                 self._note_damage(label)
         return [record for record in records or () if record]
+
+    async def read_back(self, ids: Sequence[bytes]) -> bool:
+        """Reads them with their bundles. Those that prove damaged are gone afterwards. False if it cannot tell."""
+        records = await self.get(ids)
+        unread = [each.id for each in records if each.bundle and not await self._ctx.bundles.verify(each.bundle)]
+        self._review(unread)
+        return not any(id in self._labels for id in unread)
 
     async def drop(self, labels: Sequence[Label]) -> None:
         """Only those that have not changed since."""
@@ -375,24 +394,50 @@ class ArchiveStore:
         for label in dropped:
             self._forget(label)
         stored = await self._ctx.store.write(delete_first, commit_delay_s)
-        for label in dropped if stored is None else ():
-            if label.id not in self._labels and label.id not in self.arriving:
+        for label in (each for each in dropped if each.id not in self._labels):
+            if stored is None:
                 self._add(label)
-        for label in dropped if self.bundles else ():
-            if label.id not in self._labels:
+                self._review([label.id])
+            else:
                 self.bundles.pop(label.id, None)
         return stored
 
-    def _note_bundles(self, bundles: Mapping[bytes, Bundle]) -> None:
-        self.bundles.update(bundles)
-        for id, bundle in bundles.items():
-            if not self._ctx.bundles.has(bundle.name) and id in self._labels:
-                self._lost[id] = bundle
-                self._note_damage(self._labels[id])
+    def _review(self, ids: Sequence[bytes]) -> None:
+        """Brings these entries into line with their bundles."""
+        for id in ids:
+            if self.has_weights(id):
+                if label := self._lost.pop(id, None):
+                    self._add(label)
+            elif label := self._labels.get(id):
+                if id not in self.unreadable:
+                    self.unreadable.add(id)
+                    self._note_damage(label)
+                if not self._ctx.bundles.port.is_unsure(self.bundles[id].name):
+                    self._forget(label)
+                    self._lost[id] = label
+                self._keep_reviewing()
+
+    def _keep_reviewing(self) -> None:
+        async def review() -> None:
+            while self._is_reviewing:
+                self._review(list(self.bundles))
+                self.unreadable = {id for id in self.unreadable if id in self._labels and not self.has_weights(id)}
+                if useless := list(filter(self.is_displaced, self._lost.values())):
+                    await self._delete_lost(useless)
+                await asyncio.sleep(REVIEW_S)
+                self._is_reviewing = bool(self._lost or self.unreadable) or not all(map(self.has_weights, self.bundles))
+
+        if not self._is_reviewing:
+            self._is_reviewing = True
+            self._ctx.spawn(review())
+
+    async def _delete_lost(self, labels: list[Label]) -> None:
+        if labels := [self._lost.pop(label.id) for label in labels if label.id not in self.arriving]:
+            for label in labels:
+                self._add(label)
+            await self.drop(labels)
 
     def _note_damage(self, label: Label) -> None:
-        self._forget(label)
-        self.bundles.pop(label.id, None)
         self.damaged.append(label)
         self.found_damage.set()
 

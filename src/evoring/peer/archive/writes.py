@@ -13,7 +13,7 @@ entry, it is ranked all the same, so the best moves and the run can finish (P5).
 made the rest.
 
 A bundle may take any time. So the peer that has the entry coordinates, and asks each holder again for as long as that
-answers that the bytes are coming.
+answers that the bytes are coming. A stand-in is put off only while they do come, and briefly for their sync.
 """
 
 import asyncio
@@ -55,6 +55,7 @@ class KeepReply(Message, frozen=True):
     is_kept: bool
     disk_s: float = 0.0  # how long it waited for the disk, beyond the commit delay
     is_coming: bool = False  # its bundle is, for as long as the sender keeps asking
+    is_late: bool = False  # but it has made no progress lately
 
 
 class Keep(Request[KeepReply], frozen=True):
@@ -237,7 +238,7 @@ class Writer:
                 call, timeout_s = self._call(peer, keep), self._timeout_s(record)
                 # A call to itself has no limit, and this peer's disk may have stalled.
                 answer = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
-                coming_s = now() - began if answer and answer.is_coming else coming_s
+                coming_s = now() - began if answer and answer.is_coming and not answer.is_late else coming_s
             answers[peer] = answer
             return peer if answer and answer.is_kept else None
 
@@ -294,8 +295,10 @@ class Writer:
             return None
         if record.bundle:
             got = await within(BUNDLE_ANSWER_S, self._archive.obtain(record, request.retention, sender))
+            if got is None:
+                return KeepReply(False, is_coming=True, is_late=self._ctx.bundles.is_late(record.bundle))
             if got != Got.HERE:
-                return KeepReply(False, is_coming=got is None) if got in (None, Got.NO_ROOM) else None
+                return KeepReply(False) if got == Got.NO_ROOM else None
         if not all(map(Record.is_intact, request.others)):
             return None
         records, due = [record, *request.others], now() + request.commit_delay_s

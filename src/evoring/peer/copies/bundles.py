@@ -6,6 +6,7 @@ synced and listed. So a confirmed copy has its bytes, and the collector (`stock.
 All who want one bundle share one fetch, at the best of their priorities. It lasts as long as bytes arrive and somebody
 waits for it, whatever the size. It tries the peers that the callers suggest, and then asks the ring who has it.
 Its turn ends with its last byte, so a slow sync holds up no other fetch, and goes on if the source dies.
+Nobody waits for this disk beyond a deadline (`deadlines.py`).
 """
 
 import asyncio
@@ -16,8 +17,10 @@ import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from evoring.model.record import Bundle
+from evoring.peer.copies.deadlines import SYNC_BYTES_PER_S, Deadlines, DiskHangs
 from evoring.peer.copies.lending import ANSWER_S, Borrow, Lender, Return, Turn
 from evoring.peer.copies.priority import Priority
 from evoring.peer.membership.members import Members
@@ -31,7 +34,7 @@ TRIES = 8
 RENEW_S = 0.5
 LINGER_S = 2.0  # a caller that asks again within this time finds its fetch still going
 STALLED_S = 10.0
-SYNC_BYTES_PER_S = 5e6  # the least that is expected of a disk that checks a partial bundle, or syncs a whole one
+LATE_S = 3.0  # without progress, after which another peer might as well stand in
 QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
 COURIER_S = 30.0
 FETCHES = 6  # at once, not counting less urgent ones
@@ -45,9 +48,9 @@ class Got(enum.IntEnum):
     HERE = 0
     LOST = 1  # every member says that it lacks it
     ABSENT = 2  # every member in reach does
-    UNREACHED = 3  # a peer that may have it fell silent
+    UNREACHED = 3  # a peer that may have it fell silent, or cannot read it
     UNWANTED = 4
-    NO_ROOM = 5  # this disk is full or fails
+    NO_ROOM = 5  # this disk is full, fails or hangs
 
 
 @dataclass(eq=False)
@@ -55,12 +58,15 @@ class _Want:
     bundle: Bundle
     priority: Priority
     since: float
+    moved_at: float  # when it last made progress
     got: asyncio.Future[Got]
     arrived: asyncio.Future[None]
     asked_at: float = 0.0
+    synced_by: float = math.inf
     sources: list[int] = field(default_factory=list)
     has_begun: bool = False
     has_room: bool = False
+    is_fetching: bool = False
 
     @property
     def is_abandoned(self) -> bool:
@@ -73,7 +79,8 @@ class Fetcher:
     ) -> None:
         self.port = port
         self.has = port.has
-        self.lender = Lender(rpc, port.has)
+        self.lender = Lender(rpc, port)
+        self.deadlines = Deadlines(store, tasks)
         self.in_use = asyncio.Event()  # this search has bundles
         self.no_room_at = -math.inf
         self.who_has: Callable[[bytes], Awaitable[tuple[list[int], bool]]] | None = None  # and whether all answered
@@ -86,6 +93,7 @@ class Fetcher:
         self._couriers: dict[str, float] = {}  # by address: when each last offered a state. No poll finds them
         self._taking_room = asyncio.Lock()
         self._held: Counter[bytes] = Counter()
+        self._moved_at = -math.inf  # of any fetch
 
     @property
     def held(self) -> set[bytes]:
@@ -108,10 +116,31 @@ class Fetcher:
         """Whether what a worker wrote is now synced. Raises DiskError."""
         self.in_use.set()
         try:
-            return await self.port.adopt(bundle)
+            return await self.deadlines.wait(
+                ("adopt", bundle), lambda: self.port.adopt(bundle), bundle.size, is_sync=True
+            )
         except DiskError as error:
             self._note(error)
             raise
+
+    async def verify(self, bundle: Bundle) -> bool:
+        """Whether it has just been read whole. Behind a fetch, the read would pass for one that hangs."""
+        if (want := self._wants.get(bundle.name)) and want.is_fetching:
+            return False
+        with contextlib.suppress(DiskHangs):
+            return await self.deadlines.wait(("verify", bundle), lambda: self.port.verify(bundle), bundle.size)
+        return False
+
+    async def read(self, bundle: Bundle, offset: int, size: int) -> bytes:
+        """As the port's, and empty if the disk hangs."""
+        with contextlib.suppress(DiskHangs):
+            return await self.deadlines.wait((bundle, offset, size), lambda: self.port.read(bundle, offset, size), size)
+        return b""
+
+    def is_late(self, bundle: Bundle) -> bool:
+        """Whether its fetch has stood still for a while, or those that it waits for."""
+        want = self._wants.get(bundle.name)
+        return want is not None and now() - max(want.moved_at, -math.inf if want.has_begun else self._moved_at) > LATE_S
 
     async def obtain(
         self, bundle: Bundle, sources: Sequence[int], priority: Priority, is_wanted: Callable[[], bool] = lambda: True
@@ -121,17 +150,26 @@ class Fetcher:
             return Got.HERE
         self.in_use.set()
         loop = asyncio.get_running_loop()
-        new = _Want(bundle, priority, now(), loop.create_future(), loop.create_future())
+        new = _Want(bundle, priority, now(), now(), loop.create_future(), loop.create_future())
         want = self._wants.setdefault(bundle.name, new)
         want.priority, want.asked_at = min(want.priority, priority), now()
         likely = dict.fromkeys([*sources[:1], *filter(self._members.is_alive, sources[1:])])
         want.sources += [peer for peer in likely if peer != self._members.me and peer not in want.sources]
         self._begin([want])
-        while not (await asyncio.wait([want.got], timeout=RENEW_S))[0]:
+        while now() < want.synced_by and not (now() - want.moved_at > RENEW_S and self.deadlines.hangs):
+            if (await asyncio.wait([want.got], timeout=RENEW_S))[0]:
+                return want.got.result()
             if not is_wanted():
                 return Got.UNWANTED
             want.asked_at = now()
-        return want.got.result()
+        self._note(DiskHangs())
+        return Got.NO_ROOM
+
+    async def arrival(self, bundle: Bundle, obtaining: asyncio.Task[Any]) -> None:
+        """Waits until that task, which has just been made, has ended, or until only the bundle's sync is left."""
+        await asyncio.sleep(0)
+        want = self._wants.get(bundle.name)
+        await asyncio.wait([obtaining, want.arrived if want else obtaining], return_when=asyncio.FIRST_COMPLETED)
 
     async def obtain_all(self, bundles: Collection[Bundle], source: int, priority: Priority) -> Got:
         """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring."""
@@ -151,9 +189,7 @@ class Fetcher:
             begun = []
             while worst < Got.UNREACHED and (bundle := next(lacking, None)):
                 begun.append(task := self._spawn(obtain(bundle)))
-                await asyncio.sleep(0)
-                want = self._wants.get(bundle.name)
-                await asyncio.wait([task, want.arrived if want else task], return_when=asyncio.FIRST_COMPLETED)
+                await self.arrival(bundle, task)
             for task in begun:
                 await task
 
@@ -161,6 +197,9 @@ class Fetcher:
             note_the_source()
             await asyncio.wait([self._spawn(work()) for _ in range(FETCHES // 3)])
         return worst
+
+    def may_have(self, name: bytes) -> bool:
+        return self.has(name) or self.port.is_unsure(name)
 
     def has_all(self, bundles: Iterable[Bundle]) -> bool:
         return all(self.has(each.name) for each in bundles)
@@ -171,7 +210,7 @@ class Fetcher:
         for want in sorted(wants, key=lambda want: want.priority):
             is_first_of_its_kind = want.priority not in running
             if not want.has_begun and (is_first_of_its_kind or sum(p <= want.priority for p in running) < FETCHES):
-                want.has_begun = True
+                want.has_begun, want.moved_at = True, now()
                 running.append(want.priority)
                 self._spawn(self._satisfy(want))
 
@@ -187,6 +226,8 @@ class Fetcher:
 
     async def _try_the_sources(self, want: _Want) -> Got:
         name, got, who_has = want.bundle.name, Got.LOST if self.who_has else Got.ABSENT, self.who_has
+        if self.port.is_unsure(name) and await self.verify(want.bundle):
+            return Got.HERE
         await self._take_room(want)
         while not self.has(name):
             if want.is_abandoned:
@@ -195,7 +236,7 @@ class Fetcher:
                 turn = await self._borrow(want, want.sources[0])
                 source = want.sources.pop(0)
                 want.sources += [source] * (turn == Turn.WAIT)
-                got = Got.UNREACHED if turn is None else got
+                got = Got.UNREACHED if turn in (None, Turn.UNSURE) else got
             elif who_has:
                 (found, have_all_answered), who_has = await who_has(name), None
                 want.sources += found + [
@@ -203,7 +244,7 @@ class Fetcher:
                 ]
                 got = max(got, Got.LOST if have_all_answered else Got.ABSENT)
             else:
-                return got
+                return Got.UNREACHED if self.port.is_unsure(name) else got
         return Got.HERE
 
     async def _take_room(self, want: _Want) -> None:
@@ -211,9 +252,10 @@ class Fetcher:
         async with self._taking_room:
             bundles = [each.bundle for each in self._wants.values() if each.has_room or each is want]
             needed_bytes = RESERVE_BYTES + sum(each.size for each in bundles)
-            if needed_bytes > await self.port.free_bytes():
-                written = await self.port.names()
-                if needed_bytes - sum(written.get(each.name, 0) for each in bundles) > await self.port.free_bytes():
+            if needed_bytes > await self.deadlines.wait("room", self.port.free_bytes):
+                written = await self.deadlines.wait("names", self.port.names)
+                needed_bytes -= sum(written.get(each.name, 0) for each in bundles)
+                if needed_bytes > await self.deadlines.wait("room", self.port.free_bytes):
                     raise DiskError(f"the disk is too full for weights of {want.bundle.size:,} bytes")
             want.has_room = True
 
@@ -224,28 +266,34 @@ class Fetcher:
         def progress(more_bytes: int) -> None:
             nonlocal arrived_bytes, moved_at
             arrived_bytes, moved_at = arrived_bytes + more_bytes, now()
+            want.moved_at = self._moved_at = moved_at
 
         def ask() -> asyncio.Future[Turn | None]:
             request = Borrow(number, want.bundle, want.priority, now() - want.since, arrived_bytes)
             return self._rpc.call(source, request, ASK_S, TRIES)
 
         async def fetch(address: str) -> bool | DiskError:
+            want.is_fetching = True
             try:
                 return await self.port.fetch(want.bundle, address, progress, lambda: resolve(arrived, None))
             except DiskError as error:
                 return error
+            finally:
+                want.is_fetching = False
 
         outcome: bool | DiskError | None = None
         arrived: asyncio.Future[object] = asyncio.get_running_loop().create_future()
-        if (turn := await ask()) == Turn.GO:
-            fetching, began = self._spawn(fetch(self._address_of(source))), now()
+        if (turn := await ask()) == Turn.WAIT:
+            progress(0)
+        elif turn == Turn.GO:
+            fetching, began, hangs = self._spawn(fetch(self._address_of(source))), now(), False
             fetching.add_done_callback(lambda _: resolve(arrived, None))
             while turn == Turn.GO and not (await asyncio.wait([arrived], timeout=RENEW_S))[0]:
                 if now() - began > QUANTUM_S:
                     want.since = began = now()
                 has_stalled = now() - moved_at > STALLED_S + min(want.bundle.size / SYNC_BYTES_PER_S, 5 * STALLED_S)
                 if has_stalled or want.is_abandoned:
-                    turn = None
+                    turn, hangs = None, has_stalled and self.port.waits_for_the_disk(want.bundle.name)
                 else:
                     either: list[asyncio.Future[object]] = [asking := ask(), arrived]  # type: ignore[list-item]
                     await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
@@ -256,10 +304,12 @@ class Fetcher:
                 self._rpc.call(source, Return(number, arrived_bytes), ANSWER_S, tries=2)
                 resolve(want.arrived, None)
                 self._begin(self._wants.values())
+                want.moved_at = now() + want.bundle.size / SYNC_BYTES_PER_S
+                want.synced_by = self.deadlines.watch(want, fetching, want.bundle.size, is_sync=True)
                 if await fetching is True:
                     return Turn.GO
             await asyncio.wait([fetching])
-            outcome = None if fetching.cancelled() else fetching.result()
+            outcome = DiskHangs() if hangs else None if fetching.cancelled() else fetching.result()
         if outcome is False:  # the source may have just found its copy damaged
             turn = Turn.LACKS if await ask() == Turn.LACKS else Turn.WAIT if arrived_bytes else None
         self._rpc.call(source, Return(number, arrived_bytes), ANSWER_S, tries=2)

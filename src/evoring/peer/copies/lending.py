@@ -16,6 +16,7 @@ from dataclasses import dataclass
 
 from evoring.model.record import Bundle
 from evoring.peer.copies.priority import Priority
+from evoring.peer.ports import Bundles
 from evoring.peer.rpc.calls import Request, Rpc
 from evoring.peer.waiting import now, resolve
 
@@ -33,6 +34,7 @@ class Turn(enum.IntEnum):
     GO = 0
     WAIT = 1
     LACKS = 2
+    UNSURE = 3  # the lender cannot read it just now
 
 
 class Borrow(Request[Turn], frozen=True):
@@ -62,11 +64,11 @@ class _Loan:
 
 
 class Lender:
-    def __init__(self, rpc: Rpc, has: Callable[[bytes], bool]) -> None:
+    def __init__(self, rpc: Rpc, port: Bundles) -> None:
         self.priority_of_copy: Callable[[int], Priority] = lambda holder: Priority.LATE_COPIES  # of the own islands
         self.lent_bytes = 0
         self._rpc = rpc
-        self._has = has
+        self._port = port
         self._loans: dict[int, _Loan] = {}
         self._asked_at: dict[int, float] = {}  # by borrower
         self._carried_bytes = self._busy_s = self._measured_at = 0.0  # the earlier parts of both sums fade
@@ -86,8 +88,8 @@ class Lender:
     async def _on_borrow(self, request: Borrow, borrower: int) -> Turn:
         number, priority = request.number, request.priority
         self._measure(number, request.arrived_bytes)
-        if not self._has(request.bundle.name):
-            return Turn.LACKS
+        if not self._port.has(request.bundle.name):
+            return Turn.UNSURE if self._port.is_unsure(request.bundle.name) else Turn.LACKS
         new = _Loan(borrower, request.bundle.size, asyncio.get_running_loop().create_future())
         loan = self._loans.setdefault(number, new)
         priority = self.priority_of_copy(borrower) if priority == Priority.LATE_COPIES else priority

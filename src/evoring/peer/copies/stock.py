@@ -4,6 +4,8 @@ The collector takes one look at all that names a bundle, and deletes in the same
 stored is also listed in memory, and whatever is on its way between two lists is held (`bundles.py`), so no commit,
 fetch or reader can be missed. It begins once the disk has been read and the state restored.
 
+A file that is named and not had is read again and again, so whatever was away or unreadable comes back by itself.
+
 A search without bundles costs one listing of an empty folder.
 """
 
@@ -18,11 +20,13 @@ from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.priority import Priority
 from evoring.peer.membership import peerset
+from evoring.peer.ports import DiskError
 from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 
 COLLECT_EVERY_S = 1.0
 SPARED_LOOKS = 2  # another peer may have just been given the name
 SPARED_PARTIAL_LOOKS = 15  # a fetch that broke off is usually taken up again
+LONGEST_RETRY_S = 8.0
 SOURCES = 8
 SCRUB_AFTER_S = 3.0
 SCRUB_BYTES_PER_S = 20e6
@@ -30,6 +34,8 @@ SCRUB_EVERY_S = 6 * 3600.0
 
 
 class WhoHas(Query[bytes], frozen=True):
+    """A peer that cannot tell answers that it has."""
+
     name: bytes
 
     def combine(self, answers: list[bytes]) -> bytes:
@@ -52,7 +58,7 @@ async def at_hand(ctx: Context, record: Record, priority: Priority = Priority.LE
         if bundle and (
             got := await ctx.bundles.obtain(bundle, ctx.members.others(2) + likely_sources(ctx, record), priority)
         ):
-            why = "this peer's disk has no room for" if got == Got.NO_ROOM else "no peer in reach has"
+            why = "this peer's disk fails, or has no room for" if got == Got.NO_ROOM else "no peer in reach has"
             raise Unsure(f"{why} the weights of {record.id.hex()}")
         yield
 
@@ -62,28 +68,46 @@ class Stock:
         self._ctx = ctx
         self._port = ctx.bundles.port
         self._scatter = scatter
+        self._unread: list[Bundle] = []  # named, on the disk and not had, at the last look
+        self._is_retrying = False
         self._named: Callable[[], dict[bytes, Bundle]] = lambda: {bundle.name: bundle for bundle in named() if bundle}
-        ctx.rpc.serve(WhoHas, lambda query, _: peerset.pack(peerset.of([ctx.me] * self._port.has(query.name))))
+        ctx.rpc.serve(WhoHas, lambda query, _: peerset.pack(peerset.of([ctx.me] * ctx.bundles.may_have(query.name))))
         ctx.bundles.who_has = self._who_has
 
     async def run(self, all_is_read: asyncio.Event) -> None:
         ctx, port = self._ctx, self._port
         await all_is_read.wait()
-        if not (on_disk := await port.names()):
+        if not (on_disk := await self._list()) and not self._named():
             await ctx.bundles.in_use.wait()
         ctx.spawn(self._scrub(set(on_disk)))
         unnamed: dict[bytes, int] = {}  # at how many looks in a row
         while True:
-            had = [bundle for name, bundle in self._named().items() if port.has(name)]
-            on_disk = await port.names()
-            kept = self._named().keys() | ctx.bundles.held
+            on_disk, named = await self._list(), self._named()
+            kept = named.keys() | ctx.bundles.held
             unnamed = {name: unnamed.get(name, 0) + 1 for name in on_disk if name not in kept}
             spared = {name: SPARED_LOOKS if port.has(name) else SPARED_PARTIAL_LOOKS for name in unnamed}
             port.discard([name for name, looks in unnamed.items() if looks > spared[name]])
-            for bundle in had:
-                if bundle.name not in on_disk:
-                    await port.verify(bundle)
+            self._unread = [bundle for name, bundle in named.items() if not port.has(name) and name in on_disk]
+            if self._unread and not self._is_retrying:
+                self._is_retrying = True
+                ctx.spawn(self._retry())
             await asyncio.sleep(ctx.tick_in(COLLECT_EVERY_S))
+
+    async def _list(self) -> dict[bytes, int]:
+        while True:
+            with contextlib.suppress(DiskError):
+                return await self._port.names()
+            await asyncio.sleep(COLLECT_EVERY_S)
+
+    async def _retry(self) -> None:
+        bundles, pause_s = self._ctx.bundles, COLLECT_EVERY_S
+        while self._unread:
+            for bundle in self._unread:
+                if not bundles.has(bundle.name):
+                    await bundles.verify(bundle)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, LONGEST_RETRY_S)
+        self._is_retrying = False
 
     async def _scrub(self, unread: set[bytes]) -> None:
         """A file that was here at the start may be named only later, as after the loss of the database."""

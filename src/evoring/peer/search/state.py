@@ -64,6 +64,7 @@ class State:
         self.reported = Watermark()
         self.folder = ctx.session  # names the folder that it runs in, unless that already has a name
         self.borrowed: set[bytes] = set()  # the bundles of migrants, which other peers answer for
+        self.set_aside: dict[bytes, tuple[int, Record]] = {}  # by ref, with their islands: until their weights are here
         self.unsynced: dict[int, float] = {}  # by job: since when its result has waited for its bundle's sync
         self._spooled: deque[tuple[int, Bundle]] = deque()  # of results, each with the last step that lacks it
         self._ctx = ctx
@@ -142,7 +143,13 @@ class State:
 
     def give_up(self, record: Record, for_good: bool) -> None:
         """Its bundle cannot be had."""
-        self.islands.drop(record)
+        islands = self.islands
+        if for_good:
+            self.set_aside.pop(record.ref, None)
+        elif record.ref in islands.records or record in islands.bests.values():
+            island = next((each for each in range(islands.count) if record in islands.members(each)), OPEN)
+            self.set_aside[record.ref] = island, record
+        islands.drop(record)
         for child in self.children.values():
             child.parents = () if record in child.parents else child.parents
         if for_good and self.outbox.records.get(record.id) == record:
@@ -151,11 +158,16 @@ class State:
         if for_good and self.outbox.delivered.get(record.id) == record:
             del self.outbox.delivered[record.id]
 
+    def take_back(self, record: Record) -> None:
+        """Its bundle is here."""
+        if record.ref in self.set_aside:
+            self.islands.inherit(*self.set_aside.pop(record.ref))
+
     def _members(self) -> list[Record]:
         return [*self.islands.records.values(), *(each for child in self.children.values() for each in child.parents)]
 
     def _own(self) -> list[Record]:
-        return [*self.outbox.saved(), *self.islands.bests.values()]
+        return [*self.outbox.saved(), *self.islands.bests.values(), *(each for _, each in self.set_aside.values())]
 
     def snapshot(self, holders: tuple[int, ...]) -> SavedState:
         self._step += 1

@@ -4,12 +4,12 @@ A result is passed on only once its bundle is synced, so no commit names bytes t
 is passed on only once its parents' bundles are here, so a migrant costs nothing until it is chosen.
 
 A member whose bytes no peer in reach has leaves its island, and a child that waits for it is evaluated without parents.
-A result leaves the outbox only when every member says that it lacks the bytes (P8).
+It returns with its bytes. It is given up, and a result leaves the outbox, only when every member lacks them (P8).
 """
 
 import asyncio
-import contextlib
 import enum
+import math
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from evoring.model.record import Bundle, Record
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
+from evoring.peer.copies.deadlines import DiskHangs
 from evoring.peer.copies.priority import Priority
 from evoring.peer.copies.stock import likely_sources
 from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluated, Failed, Held, Job, Output, Parents
@@ -27,9 +28,10 @@ from evoring.peer.waiting import now
 
 LOOK_EVERY_S = 1.0
 PATIENCE_S = 15.0  # with peers that may have the bytes of this peer's own work
+SET_ASIDE_LOOK_S = 5.0
 LIMITING_SHARE = 0.15  # of the evaluators' time
 LOOKS_AVERAGED = 20
-SYNC_TRIES = 120
+REFUSED_S = 120.0  # after which a result that the disk does not take is evaluated again
 SYNC_S, SLOWEST_BYTES_PER_S = 5.0, 10e6  # a disk that is slower is taken to hang
 NOT_SYNCED = "this machine's disk did not take the result's weights"
 
@@ -81,6 +83,11 @@ class Weights:
         has_failed = now() - self._bundles.no_room_at < 2 * LOOK_EVERY_S
         return any(has_failed or due < now() for due in self._syncing.values())
 
+    @property
+    def is_held_up(self) -> bool:
+        """Whether all outcomes wait behind one whose sync hangs."""
+        return bool(self._syncing) and self._bundles.deadlines.hangs
+
     def submit(self, orders: list[Job]) -> None:
         if self._bundles.in_use.is_set():
             orders = [part for order in orders for part in self._ready_parts(order)]
@@ -126,7 +133,7 @@ class Weights:
                 self._state.outbox.expect(record)
                 self._syncing[output.job] = now() + SYNC_S + bundle.size / SLOWEST_BYTES_PER_S
                 self._state.unsynced[output.job] = self._ctx.wall_clock()
-                if not await self._sync(bundle):
+                if not await self._sync(bundle, is_awaited=output.job in self._state.submitted):
                     self._state.outbox.expected.pop(record.id, None)
                     output = Failed(output.job, NOT_SYNCED, "", 0.0, began=False)
                 del self._syncing[output.job], self._state.unsynced[output.job]
@@ -135,12 +142,16 @@ class Weights:
             self._state.note_spooled(bundle)
             self._on_outputs([output])
 
-    async def _sync(self, bundle: Bundle) -> bool:
-        for _ in range(SYNC_TRIES):
-            with contextlib.suppress(DiskError):
+    async def _sync(self, bundle: Bundle, is_awaited: bool) -> bool:
+        """A client does not wait for a disk that hangs, since another peer can evaluate its structure."""
+        ends = math.inf
+        while now() < ends:
+            try:
                 return await self._bundles.adopt(bundle)
+            except DiskError as error:
+                ends = min(ends, now() + (0.0 if is_awaited and isinstance(error, DiskHangs) else REFUSED_S))
             await asyncio.sleep(LOOK_EVERY_S)
-        return False
+        return self._bundles.has(bundle.name)
 
     def _are_here(self, parents: Parents) -> bool:
         return self._bundles.has_all(filter(None, [parent.bundle for parent in parents]))
@@ -183,20 +194,23 @@ class Weights:
         self._on_outputs([Failed(job, WITHDRAWN, "", 0.0) for job in order.jobs])
 
     async def _mend(self, record: Record, bundle: Bundle) -> None:
-        state, began, is_reported = self._state, now(), False
+        state, failing_since, is_reported = self._state, math.inf, False
         while bundle in state.owed():
             sources = self._sources(record, bundle)
             got = await self._bundles.obtain(bundle, sources, Priority.FURTHER_COPIES, lambda: bundle in state.owed())
             if got == Got.HERE:
+                state.take_back(record)
+                self.given_up -= is_reported
                 break
-            if got == Got.LOST or (got < Got.UNWANTED and now() - began > PATIENCE_S):
+            failing_since = min(failing_since, now()) if got < Got.UNWANTED else math.inf
+            if got == Got.LOST or now() - failing_since > PATIENCE_S:
                 state.give_up(record, for_good=got == Got.LOST)
                 if not is_reported:
                     self.given_up += 1
                     self._ctx.log("weights_lost", id=record.id.hex(), bundle=bundle.name.hex())
                 is_reported = True
                 self._on_outputs([])
-            await asyncio.sleep(LOOK_EVERY_S)
+            await asyncio.sleep(SET_ASIDE_LOOK_S if record.ref in state.set_aside else LOOK_EVERY_S)
         self._mending.remove(bundle.name)
 
     def _sources(self, record: Record, bundle: Bundle) -> list[int]:

@@ -1,6 +1,7 @@
 """Simulated bundles: sizes without bytes, which take the time of the links and the disks.
 
 A power cut takes or tears what was not synced. Harm to a synced file shows only when somebody reads it.
+So does an error that passes, or a folder that is away for a while.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from evoring.peer.orders import Job, Output
 from evoring.peer.ports import DiskError
 from evoring.peer.saved.store import read_everything
 from evoring.peer.storage import archive, blobs, meta
-from evoring.proving.faults import SlowDisk, StalledDisk, disk_error
+from evoring.proving.faults import SlowDisk, StalledDisk, UnreadableDisk, disk_error
 from evoring.proving.sim.disk import Health, Medium
 from evoring.proving.sim.files import File
 from evoring.proving.sim.network import Socket
@@ -38,6 +39,10 @@ class Bundles(ports.Bundles):
         self._socket = socket
         self._rng = stage.rng(f"bundles/{socket.address}/{stage.now()}")
         self._had = {name for name, file in self._files.items() if file.is_synced}
+        self._unsure: set[bytes] = set()
+        if self._are("unreadable") or self._are("absent"):
+            self._had, self._unsure = self._unsure, self._had
+        self._writing: set[bytes] = set()
         self._drafts: set[bytes] = set()
         self._parents: dict[int, list[bytes]] = {}  # by job
         self._lost: Callable[[bytes], None] = lambda name: None
@@ -50,8 +55,16 @@ class Bundles(ports.Bundles):
     def has(self, name: bytes) -> bool:
         return name in self._had
 
+    def is_unsure(self, name: bytes) -> bool:
+        return name in self._unsure and name not in self._had
+
     async def names(self) -> dict[bytes, int]:
-        return {name: file.size for name, file in self._files.items() if name not in self._drafts}
+        if self._are("unreadable"):
+            raise DiskError("Input/output error")
+        files = {} if self._are("absent") else self._files
+        for name in sorted(self._had - files.keys()):
+            self._read(name)
+        return {name: file.size for name, file in files.items() if name not in self._drafts}
 
     async def free_bytes(self) -> int:
         return 2**60
@@ -77,21 +90,35 @@ class Bundles(ports.Bundles):
             wait_s = source.carry(me, size_bytes)
             await asyncio.sleep(wait_s or LOOK_S)
             if wait_s:
-                await self._write()
+                self._writing.add(name)
+                try:
+                    await self._write()
+                finally:
+                    self._writing.remove(name)
                 self._files[name], file.size = file, file.size + size_bytes
                 progress(size_bytes)
         arrived()
         await self._sync(name, file, min(chunk_bytes, bundle.size))
         return self.has(name)
 
+    def waits_for_the_disk(self, name: bytes) -> bool:
+        return name in self._writing
+
     async def verify(self, bundle: Bundle) -> bool:
         await asyncio.sleep(bundle.size / DISK_BYTES_PER_S)
+        if not (self.has(bundle.name) or self._are("unreadable") or self._are("absent")):
+            self._unsure.discard(bundle.name)
+            self._had.update([bundle.name] * self._files.is_whole(bundle.name))
+            return self.has(bundle.name)
         return self._read(bundle.name)
 
     def discard(self, names: Collection[bytes]) -> None:
         for name in names:
             assert name not in self._had or all(name not in each for each in self._parents.values()), "a job needs it"
+            if name not in self._had and self._files.is_whole(name):
+                assert name not in _of_entries(self._medium), "an intact file is deleted while a row names it"
             self._had.discard(name)
+            self._unsure.discard(name)
             self._files.pop(name, None)
 
     def written(self, record: Record) -> Record:
@@ -107,7 +134,9 @@ class Bundles(ports.Bundles):
     def open_parents(self, order: Job) -> bool:
         """Whether a worker can."""
         names = [[bundle.name for each in parents if (bundle := each.bundle)] for parents in order.parents]
-        assert set().union(*names) <= self._had | self._stage.harmed, "an order came before its parents' bytes"
+        assert set().union(*names) <= self._had | self._unsure | self._stage.harmed, (
+            "an order came before its parents' bytes"
+        )
         self._parents.update(zip(order.jobs, names, strict=True))
         return all(self._read(name) for some in names for name in some)
 
@@ -117,11 +146,23 @@ class Bundles(ports.Bundles):
                 self._parents.pop(job, None)
 
     def _read(self, name: bytes) -> bool:
-        if name in self._had and not self._files.is_whole(name):
-            self._had.remove(name)
+        if name not in self._had:
+            return False
+        if self._are("unreadable") or self._are("absent"):
+            self._unsure.add(name)
+        elif self._files.is_whole(name):
+            return True
+        else:
+            self._unsure.discard(name)
             self._files.pop(name, None)
-            self._socket.call_soon(self._lost, name)
-        return name in self._had
+        self._had.remove(name)
+        self._socket.call_soon(self._lost, name)
+        return False
+
+    def _are(self, state: str) -> bool:
+        """For one operation."""
+        faults = (each for each in self._health.faults if isinstance(each, UnreadableDisk) and each.bundles == state)
+        return any(state == "absent" or self._rng.random() < each.share for each in faults)
 
     async def _write(self) -> None:
         while any(isinstance(fault, StalledDisk) for fault in self._health.faults):
@@ -138,6 +179,12 @@ class Bundles(ports.Bundles):
         if self._files.get(name) is file:
             file.is_synced, file.synced_at = True, self._stage.now()
             self._had.add(name)
+
+
+def _of_entries(medium: Medium) -> set[bytes]:
+    with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
+        return {bundle.name for bundle in archive.bundles(medium.connection).values()}
+    return set()
 
 
 def holders_of(stage: Stage, name: bytes) -> tuple[int, ...]:
