@@ -4,6 +4,7 @@ BODY_BYTES = 256 * 1024
 HEAD_BYTES = 32 * 1024
 REQUESTS_IN_FLIGHT = 256
 DOWNLOADS_IN_FLIGHT = 8  # of weights and of full pages
+STREAMS_IN_FLIGHT = 32  # of large weights, each of which takes a chunk or two of memory for as long as it lasts
 CONNECTIONS = 400  # with the peer's own sockets, within the usual limit of 1,024 open files
 BACKLOG = 2048
 
@@ -32,6 +33,7 @@ SUBMIT_BYTE_PRICE_S = 0.3e-6
 
 TURN_WAIT_S = 1.0  # a request or a handshake that has waited this long for its turn is refused
 PLACE_WAIT_S = 2.0  # and so is a connection, for a place in a table that is full of clients
+SLOT_WAIT_S = 5.0  # and a download, for its slot
 STRANGER_S = 10.0  # from connecting to showing a token
 IDLE_S = 75.0
 EVICTABLE_AFTER_S = 0.5  # of silence, when the table of connections is full

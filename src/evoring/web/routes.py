@@ -179,10 +179,11 @@ class Routes:
 
         # Weights can be large, so the slot is held until they have left this process.
         async with self._downloads.of(read) as weights:
-            if isinstance(weights, Record):
-                return await send_weights(request, self._api, self._budget, weights)
-            self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
-            return await send(request, answer(weights, "application/octet-stream"))
+            if not isinstance(weights, Record):
+                self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
+                return await send(request, answer(weights, "application/octet-stream"))
+        async with self._downloads.stream():
+            return await send_weights(request, self._api, self._budget, weights)
 
     async def _record(self, request: web.BaseRequest) -> web.StreamResponse:
         async with self._downloads.of(lambda: self._look_up(self._api.record, request)) as record:
