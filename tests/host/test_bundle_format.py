@@ -96,6 +96,16 @@ def test_a_file_that_changes_is_refused_and_leaves_nothing(folders, later):
     assert os.listdir(bundles) == []
 
 
+@pytest.mark.parametrize("name", ["a copied file", "empty", "new"])
+def test_a_folder_that_changes_while_another_of_its_files_is_copied_is_refused(tmp_path, name):
+    (given := tmp_path / "given").mkdir()
+    for each, size in (("a copied file", 1), ("b", 3 * CHUNK_BYTES), ("empty", 0)):
+        (given / each).write_bytes(bytes(size))
+        os.utime(given / each, (0, 0))
+    with pytest.raises(InvalidInput, match=f"{name}' changed after evaluate"):
+        Source(given).pack(tmp_path / "bundles", on_chunk=lambda: (given / name).write_bytes(b"!"))
+
+
 @pytest.mark.parametrize(
     "entries",
     [

@@ -35,6 +35,7 @@ class Source:
         return write_draft(folder, len(self._list), size_of(self._entries), self._chunks(), on_chunk)
 
     def _chunks(self) -> Iterator[bytes]:
+        before = self._stamps()
         whole = len(self._list) - len(self._list) % CHUNK_BYTES
         yield from (self._list[at : at + CHUNK_BYTES] for at in range(0, whole, CHUNK_BYTES))
         parts, room = [self._list[whole:]], whole + CHUNK_BYTES - len(self._list)
@@ -44,8 +45,20 @@ class Source:
                 if not (room := room - len(part)):
                     yield b"".join(parts)
                     parts, room = [], CHUNK_BYTES
+        for path, _ in sorted(before.items() ^ self._stamps().items()):
+            raise _changed(os.path.join(self._root, path))
         if room < CHUNK_BYTES:
             yield b"".join(parts)
+
+    def _stamps(self) -> dict[bytes, int]:
+        """When each file was last written. A folder that something still writes to would be kept torn."""
+        try:
+            for path in sorted(entry.path for entry in set(self._entries) ^ set(list_folder(self._root))):
+                raise _changed(os.path.join(self._root, path))
+            files = (entry.path for entry in self._entries if entry.size)
+            return {path: os.lstat(os.path.join(self._root, path)).st_mtime_ns for path in files}
+        except OSError as error:
+            raise _unreadable(error, self._root) from None
 
 
 def pack_weights(folder: Path, weights: bytes, on_chunk: Callable[[], None] = lambda: None) -> Bundle:
@@ -96,18 +109,21 @@ def unpack(stream: Stream, bundle: Bundle, target: Path, *, is_read_only: bool =
 
 
 def _read(path: bytes, size: int, first_bytes: int) -> Iterator[bytes]:
-    """In parts that end where chunks do. A file that something still writes would be kept torn."""
+    """In parts that end where chunks do."""
     try:
         with open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
-            before, left, most = os.fstat(file.fileno()), size, first_bytes
+            left, most = size, first_bytes
             while left and len(part := file.read(min(left, most)) or b"") == min(left, most):
                 left, most = left - len(part), CHUNK_BYTES
                 yield part
-            after = os.fstat(file.fileno())
     except OSError as error:
         raise _unreadable(error, path) from None
-    if left or (after.st_size, after.st_mtime_ns) != (size, before.st_mtime_ns):
-        raise InvalidInput(f"{shown(path)} changed after evaluate had returned; finish writing the files first")
+    if left:
+        raise _changed(path)
+
+
+def _changed(path: bytes) -> InvalidInput:
+    return InvalidInput(f"{shown(path)} changed after evaluate had returned; finish writing the files first")
 
 
 def _unreadable(error: OSError, path: bytes) -> InvalidInput:
