@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from dataclasses import dataclass, field
 
 from evoring.model.errors import Unsure
@@ -12,6 +13,7 @@ from evoring.peer.waiting import now, within
 
 KEPT_S = 60.0  # after the last request
 ENDED_S = 1.0  # after a request for its end, or an export would fill this disk
+COLLECTED_S = 6.0  # after that request, its room is free again
 PATIENCE_S = 2.0
 
 
@@ -26,6 +28,7 @@ class _Loan:
 class Loans:
     def __init__(self) -> None:
         self._loans: dict[bytes, _Loan] = {}
+        self._read_at = -math.inf
 
     def record_of(self, name: bytes) -> Record | None:
         return loan.record if (loan := self._loans.get(name)) else None
@@ -34,7 +37,9 @@ class Loans:
         """Of its file. Empty while it is on its way here. Raises Unsure."""
         if (loan := self._loans.get(bundle.name)) is None:
             loan = self._loans[bundle.name] = _Loan(record, 0.0)
-            ctx.spawn(_lend(ctx, loan)).add_done_callback(lambda _: self._end(bundle, loan))
+            ctx.spawn(_lend(ctx, loan, self._read_at + COLLECTED_S)).add_done_callback(
+                lambda _: self._end(bundle, loan)
+            )
         loan.ends = now() + KEPT_S
         await within(PATIENCE_S, loan.is_settled.wait())
         if loan.refusal:
@@ -45,6 +50,7 @@ class Loans:
             self._end(bundle, loan)
             if ctx.bundles.has(bundle.name):  # otherwise it was damaged, and the next request fetches it again
                 raise Unsure(f"this peer cannot read that part of the weights of {record.id.hex()}")
+        self._read_at = now()
         if offset and offset + len(part) > bundle.size:
             loan.ends = now() + ENDED_S
         return part
@@ -54,12 +60,17 @@ class Loans:
             del self._loans[bundle.name]
 
 
-async def _lend(ctx: Context, loan: _Loan) -> None:
+async def _lend(ctx: Context, loan: _Loan, has_room_by: float) -> None:
     async with contextlib.AsyncExitStack() as held:
-        try:
-            await held.enter_async_context(at_hand(ctx, loan.record))
-        except Unsure as error:
-            loan.refusal = error
+        while not loan.refusal:
+            try:
+                await held.enter_async_context(at_hand(ctx, loan.record))
+                break
+            except Unsure as error:
+                if now() < has_room_by:
+                    await asyncio.sleep(ENDED_S / 2)
+                else:
+                    loan.refusal = error
         loan.is_settled.set()
         while not loan.refusal and now() < loan.ends:
             await asyncio.sleep(ENDED_S)

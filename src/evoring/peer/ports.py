@@ -173,8 +173,12 @@ class History:
         """The files whose names match a glob, in order. Of a segment, at least the rows from `offset` on."""
         return {}
 
+    async def read_back(self, name: str) -> int:
+        """Up to which offset a file is intact. Its size shows no damage before its end."""
+        return (await self.sizes()).get(name, 0)
+
     async def keep(self, name: str, offset: int, content: bytes) -> int:
-        """Takes what `find` gave at another peer, if that makes the copy here larger. Gives the copy's size."""
+        """Takes what `find` gave at another peer, if the copy here lacks some of it. Gives the copy's size."""
         return 0
 
     async def discard(self, name: str, size: int) -> None:

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
+from evoring.host.absence import exists
 from evoring.model.record import Bundle
 from evoring.model.syncing import sync
 from evoring.system.bundles import format
@@ -65,11 +66,11 @@ class Shelf:
 
     def holds(self, name: bytes) -> bool:
         """Whether its whole file is there. An absence counts only in the folder that had it."""
-        if _exists(path := path_of(self.folder, name)):
+        if exists(path := path_of(self.folder, name)):
             return True
         if not self._is_in_place():
             raise OSError(f"{self.folder} has been moved or unmounted")
-        return _exists(path)  # the folder may have only just come back
+        return exists(path)  # the folder may have only just come back
 
     def probe(self) -> None:
         """Raises unless the disk works for another file."""
@@ -79,7 +80,7 @@ class Shelf:
 
     def adopt(self, bundle: Bundle, may_be_torn: bool) -> bool:
         draft = path_of(self.folder, bundle.name, DRAFT)
-        if not _exists(draft) or (may_be_torn and not _is_sound(draft, bundle)):
+        if not exists(draft) or (may_be_torn and not _is_sound(draft, bundle)):
             return self.restore(bundle)
         self._take_the_handle()
         _settle(draft)
@@ -162,15 +163,8 @@ class Shelf:
         """False while the path does not lead to the folder that it led to at first, unless that was deleted."""
         first = None if self._handle is None else os.fstat(self._handle)
         if first and first.st_nlink:
-            return _exists(self.folder) and os.path.samestat(first, self.folder.stat())
-        return _exists(self.folder) or not self.folder.is_symlink()
-
-
-def _exists(path: Path) -> bool:
-    """Unlike `Path.exists`, it takes no other error for an absence."""
-    with contextlib.suppress(FileNotFoundError):
-        return bool(path.stat())
-    return False
+            return exists(self.folder) and os.path.samestat(first, self.folder.stat())
+        return exists(self.folder) or not self.folder.is_symlink()
 
 
 def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:

@@ -5,10 +5,12 @@ import os
 import time
 from pathlib import Path
 
+from evoring.host.absence import exists
 from evoring.host.history import folder
 from evoring.migrate.history_lines import LINES, lines_in
 from evoring.model import segments
 from evoring.model.history import DESCENT, ROTATED, SEGMENT, WITH_ROWS, order_of, size_of
+from evoring.model.syncing import sync
 
 SEGMENT_BYTES = 2_000_000
 IDLE_S = 15.0  # a copy that has not grown for so long is packed
@@ -22,6 +24,7 @@ class Files:
         self.path = path
         self.segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
         self.being_written = ""
+        self._is_named = False  # the folder's own name is synced
         self._room_bytes = limit_bytes - self.segment_bytes
         self._aside: dict[str, bytes] = {}  # files that are only in memory
         self._on_disk: dict[str, int] = {}  # the bytes of each segment
@@ -63,6 +66,15 @@ class Files:
         except OSError:
             self.set_aside(name, content)
 
+    def read_back(self, name: str) -> int:
+        """As `History.read_back`."""
+        if not (held := self.sizes.get(name, 0)) or not name.endswith(SEGMENT) or name in self._aside:
+            return held or self.keep(name, 0, b"")
+        intact = 0
+        for frame in self._frames(name):
+            intact = frame.end if frame.first <= intact else intact
+        return intact
+
     def keep(self, name: str, offset: int, content: bytes) -> int:
         """As `History.keep`."""
         held = self.sizes.get(name, 0)
@@ -72,6 +84,8 @@ class Files:
         if not content or name == self.being_written:
             return held
         if name.endswith(SEGMENT):
+            if offset < held and name not in self._aside:
+                return self._merge(name, segments.frames_in(content))
             if offset > held or not (frames := segments.in_order(segments.frames_in(content), held)):
                 return held
             self._extend(name, frames)
@@ -124,16 +138,37 @@ class Files:
             draft.replace(self.path / name)
         finally:
             draft.unlink(missing_ok=True)
+        self.sync_names()
         if name.endswith(WITH_ROWS):
             self._on_disk[name] = len(content)
 
+    def sync_names(self) -> None:
+        sync(self.path)
+        if not self._is_named:
+            sync(self.path.parent)
+            self._is_named = True
+
+    def _frames(self, name: str) -> list[segments.Frame]:
+        return segments.in_order(segments.frames_in(folder.find(self.path, name).get(name, b"")))
+
+    def _merge(self, name: str, given: list[segments.Frame]) -> int:
+        """Fills the gaps that damage has left. Gives the size."""
+        merged = segments.in_order([*(here := self._frames(name)), *given])
+        if segments.count_rows(merged) > segments.count_rows(here):
+            self.put(name, segments.joined(merged))
+            self._loose[name] = time.monotonic()
+        self.sizes[name] = merged[-1].end if merged else 0
+        return self.sizes[name]
+
     def _extend(self, name: str, frames: list[segments.Frame]) -> None:
         path, held = self.path / name, self.sizes.get(name, 0)
-        if held and (found := folder.size_of(path) if path.exists() else 0) < held:
+        if held and (found := folder.size_of(path) if exists(path) else 0) < held:
             self.sizes[name] = found
             raise OSError("the copy was damaged")
         self.path.mkdir(0o700, exist_ok=True)
         _write_synced(path, "ab", segments.joined(frames))
+        if not held:
+            self.sync_names()
         self.note_growth(name, frames)
 
     def _pack(self, name: str) -> None:

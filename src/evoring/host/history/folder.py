@@ -5,6 +5,7 @@ import os
 from fnmatch import fnmatchcase
 from pathlib import Path
 
+from evoring.host.absence import exists
 from evoring.migrate.history_lines import LINES, OPEN_LINES, size_on_disk
 from evoring.model import segments
 from evoring.model.history import FAILURES, NAME, SEGMENT, table_size
@@ -26,9 +27,9 @@ def find(folder: Path, pattern: str, offset: int = 0) -> dict[str, bytes]:
 def paths(folder: Path, pattern: str) -> dict[str, Path]:
     """A crash may have left a segment of lines in both forms. The uncompressed one then has every row."""
     if NAME.fullmatch(pattern):
-        files = [file for file in forms_of(pattern) if (folder / file).exists()]
+        files = [file for file in forms_of(pattern) if exists(folder / file)]
     else:
-        files = sorted(os.listdir(folder), reverse=True) if folder.exists() else []
+        files = sorted(os.listdir(folder), reverse=True) if exists(folder) else []
     named = {file + ".gz" * file.endswith(OPEN_LINES): file for file in files}
     return {name: folder / named[name] for name in sorted(named) if matches(name, pattern) and NAME.fullmatch(name)}
 

@@ -102,6 +102,15 @@ class HistoryLog(History):
 
         await self._on_the_thread(work)
 
+    async def read_back(self, name: str) -> int:
+        def work() -> int:
+            intact = self._files.read_back(name)
+            if name == self._files.being_written and intact < self._files.sizes[name]:
+                self._writer.close()  # so that a copy can mend it
+            return intact
+
+        return await self._on_the_thread(work)
+
     async def keep(self, name: str, offset: int, content: bytes) -> int:
         def work() -> int:
             held = self._files.sizes.get(name, 0)
@@ -174,16 +183,22 @@ class HistoryLog(History):
         return await asyncio.wrap_future(future)
 
     def _serve(self) -> None:
-        while chore := self._chores.get():
+        while chore := self._next_chore():
             self._flush()
             chore()
         self._flush()
         with suppress(OSError):
             self._writer.close()
 
+    def _next_chore(self) -> Callable[[], None] | None:
+        """An empty one if a sync is due first."""
+        with suppress(queue.Empty):
+            return self._chores.get(timeout=self._writer.sync_in_s)
+        return lambda: None
+
     def _flush(self) -> None:
         self._was_refused = False
-        for write in (self._writer.append, lambda: self._tables.write(self._peer)):
+        for write in (self._writer.append, self._writer.sync_if_due, lambda: self._tables.write(self._peer)):
             try:
                 write()
             except OSError:

@@ -1,6 +1,7 @@
 """Appends a peer's own rows to its latest segment."""
 
 import os
+import time
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from evoring.model import segments
 from evoring.model.history import SEGMENT
 
 BACKLOG_BYTES = 64_000_000
+SYNC_AFTER_S = 5.0  # a row may have no other copy, and a power cut is to cost at most 15 s of them
 BEHIND_AT = 1 / 8  # of that; blocks are then written as they are
 HASTY_BYTES_PER_S = 4_000_000  # beyond which the search for repeats would take over a tenth of a core
 
@@ -45,7 +47,7 @@ class Backlog:
 
 
 class Writer:
-    """Its methods block, and raise OSError. A segment is synced when it is closed."""
+    """Its methods block, and raise OSError."""
 
     def __init__(self, files: Files, backlog: Backlog, on_full_segment: Callable[[], None] = lambda: None) -> None:
         self._files = files
@@ -53,6 +55,18 @@ class Writer:
         self._on_full_segment = on_full_segment
         self._segment: int | None = None  # a descriptor
         self._peer = self._rows = self._bytes = 0  # of that segment
+        self._sync_at: float | None = None  # if some of it is not synced
+        self._is_named = False  # its name is
+
+    @property
+    def sync_in_s(self) -> float | None:
+        return None if self._sync_at is None else max(0.0, self._sync_at - time.monotonic())
+
+    def sync_if_due(self) -> None:
+        if self.sync_in_s == 0.0 and self._segment is not None:
+            self._sync_at = time.monotonic() + SYNC_AFTER_S  # in case it fails
+            self._sync(self._segment)
+            self._sync_at = None
 
     def append(self) -> None:
         """Writes the blocks that wait now. What a full disk refuses is left for the next try."""
@@ -68,14 +82,15 @@ class Writer:
             if written < len(frame.whole):  # readers skip the torn frame
                 raise OSError("short write")
             self._files.note_growth(self._files.being_written, [frame])
-            self._rows = frame.end
+            self._rows, self._sync_at = frame.end, self._sync_at or time.monotonic() + SYNC_AFTER_S
             self._backlog.take()
 
     def close(self) -> None:
         descriptor, self._segment, self._files.being_written = self._segment, None, ""
+        self._sync_at = None
         if descriptor is not None:
             try:
-                os.fsync(descriptor)
+                self._sync(descriptor)
             finally:
                 os.close(descriptor)
 
@@ -88,6 +103,12 @@ class Writer:
         if frames:
             self._files.set_aside(self._files.new_name(peer, SEGMENT), segments.joined(frames))
 
+    def _sync(self, descriptor: int) -> None:
+        os.fsync(descriptor)
+        if not self._is_named:
+            self._files.sync_names()
+            self._is_named = True
+
     def _begin(self, peer: int) -> int:
         files, finished = self._files, self._files.being_written
         self.close()
@@ -98,6 +119,7 @@ class Writer:
         name = files.new_name(peer, SEGMENT)
         descriptor = os.open(files.path / name, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         self._peer, self._rows, self._bytes, files.being_written, files.sizes[name] = peer, 0, 0, name, 0
+        self._is_named = False
         return descriptor
 
     def _effort(self, block: Encoded) -> segments.Effort:

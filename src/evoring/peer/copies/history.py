@@ -2,7 +2,8 @@
 
 A file is a set whose version is its size. Files only grow, so of two copies the larger has everything, and the one blob
 that a holder lacks is the end of the file. A peer that is no holder drops its copy once both holders have confirmed
-theirs. It confirms nothing meanwhile, so two peers never drop a file on each other's word.
+theirs. It confirms nothing meanwhile, so two peers never drop a file on each other's word. A size shows no
+damage, so before a copy is dropped or leaves, the holders read theirs back, and fill their gaps from it.
 
 A holder that is down or fails keeps its place for a while, since it usually returns with its disk: the longer, the more
 there is to copy. New rows do not wait for it.
@@ -63,6 +64,7 @@ class KeepHistory(Request[Answer], frozen=True):
     traffic = "repair"
     name: str
     size: int
+    read_back: bool = False  # the sender is about to give up its copy
 
 
 class _Placed(NamedTuple):
@@ -157,7 +159,7 @@ class HistoryCopies(Keeper[str, int]):
         return self._sizes[key]
 
     def _offer(self, key: str, version: int, peer: int) -> KeepHistory:
-        return KeepHistory(key, version)
+        return KeepHistory(key, version, key in self._dropping or not self._ctx.members.stays(self._ctx.me))
 
     def _others(self, key: str) -> list[int]:
         return self._holders.get(key, [])
@@ -310,21 +312,23 @@ class HistoryCopies(Keeper[str, int]):
     async def _take(self, offer: KeepHistory, sender: int) -> Stored:
         ctx, name = self._ctx, offer.name
         held = await ctx.history.keep(name, 0, b"")
+        start = await ctx.history.read_back(name) if offer.read_back and held else held
+        has_all = start >= offer.size
 
         async def keep(blobs: list[Blob]) -> bool:
-            nonlocal held
-            for blob in blobs:
-                held = await ctx.history.keep(name, held, blob.content) if blob.head == _head_of(blob.content) else held
+            nonlocal has_all
+            for blob in (each for each in blobs if each.head == _head_of(each.content)):
+                has_all = await ctx.history.keep(name, start, blob.content) >= offer.size
             return True
 
-        is_wanted = held < offer.size and ctx.members.stays(ctx.me)
-        if is_wanted and not await self._transfer.pull(sender, (HISTORY, held), [name.encode()], keep):
+        is_wanted = not has_all and ctx.members.stays(ctx.me)
+        if is_wanted and not await self._transfer.pull(sender, (HISTORY, start), [name.encode()], keep):
             return Stored.CANNOT
         if name in self._dropping or not ctx.members.stays(ctx.me):
             return Stored.NOT_YET
         self._listed_to_leave = None  # a drain may have been called off
         self._confirmed[name, sender] = Confirmation(ctx.members.incarnation_of(sender), offer.size, now())
-        return Stored.YES if held >= offer.size else Stored.UNREADABLE
+        return Stored.YES if has_all else Stored.UNREADABLE
 
 
 def _head_of(content: bytes) -> bytes:

@@ -1,0 +1,59 @@
+"""Rows outlast a power cut, and a copy is given up only for copies that are intact."""
+
+import os
+from unittest.mock import MagicMock
+
+import pytest
+
+from evoring.host.history import writer
+from evoring.host.history.log import HistoryLog
+from evoring.peer.copies.history import HistoryCopies
+from evoring.peer.copies.offers import Stored
+from evoring.peer.copies.transfer import Wanted
+from tests.host.support import until
+from tests.host.test_bundles import flip
+from tests.host.test_history import add, read, session, single_rows  # noqa: F401
+
+
+def test_rows_and_their_files_name_are_synced_though_no_more_come(tmp_path, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(writer, "SYNC_AFTER_S", 0.05, raising=False)
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+
+    async def work(log):
+        add(log, [1])
+        (name,) = await log.sizes()
+        paths = tmp_path, tmp_path / "history", tmp_path / "history" / name
+        await until(lambda: synced >= {path.stat().st_ino for path in paths})
+
+    session(tmp_path / "history", work)
+
+
+@pytest.mark.parametrize("is_leaving", [False, True])
+@pytest.mark.parametrize("are_both_damaged", [False, True])
+@pytest.mark.usefixtures("single_rows")
+def test_a_holder_fills_its_gaps_from_a_copy_that_is_about_to_go(tmp_path, is_leaving, are_both_damaged):
+    stays, goes = tmp_path / "stays", tmp_path / "goes"
+
+    async def work(log):
+        async def pull(_, wanted, names, keep):
+            return await keep(await sender._read(Wanted(wanted[1], names, 0), 10**6))
+
+        other = HistoryLog(goes, 1e9)
+        holder, sender = (
+            HistoryCopies(MagicMock(history=each), int, MagicMock(), MagicMock(pull=pull)) for each in (log, other)
+        )
+        add(log, range(1, 11))
+        ((name, content),) = (await log.find("*")).items()
+        await other.keep(name, 0, content)
+        flip(stays / name, len(content) // 10 * 3 + 60)
+        if are_both_damaged:
+            flip(goes / name, len(content) // 10 * 6 + 60)
+        sender._ctx.members.stays.return_value = not is_leaving
+        sender._dropping.update([] if is_leaving else [name])
+        stored = await holder._take(sender._offer(name, 10, 0), 1)
+        other.close()
+        return stored
+
+    assert session(stays, work) == Stored.YES
+    assert [row.number for row in read([stays], {0: 10})[0]] == list(range(1, 11))
