@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from evoring.model.candidate import structure_id
 from evoring.model.errors import Unsure
 from evoring.peer.waiting import within
 from evoring.proving.sim import bundles
@@ -26,11 +27,11 @@ def with_a_hung_peer(monkeypatch, step, work):
     async def script(stage, machines):
         await rest(machines, 5)
         monkeypatch.setattr(bundles.Bundles, step, hanging)
-        outcome = await within(80, work(machines))
+        outcome = await within(58, work(machines))
         is_over.append(True)
         return outcome
 
-    scenario = heavy(5, duration_s=100)
+    scenario = heavy(5, duration_s=70)
     search = replace(scenario.search, archive=replace(scenario.search.archive, disk_mb=5000))
     return play(replace(scenario, search=search), script, must_pass=False)[1]
 
@@ -44,8 +45,9 @@ async def finishes(machines):
 @pytest.mark.parametrize("step", ["_sync", "_write", "free_bytes"])
 def test_another_peer_stands_in_for_a_holder_whose_disk_hangs(monkeypatch, step):
     async def work(machines):
-        for n in range(4):
-            assert 0 not in (await machines[1].request("submit", submission(n))).holders
+        nearest = evolving(machines)[1].writer.nearest
+        structure = next(each for each in map(submission, range(99)) if 0 in nearest(structure_id(each)))
+        assert 0 not in (await machines[1].request("submit", structure)).holders
         return await finishes(machines)
 
     assert with_a_hung_peer(monkeypatch, step, work)
