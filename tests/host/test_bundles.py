@@ -171,3 +171,16 @@ async def test_a_full_disk_is_an_error_and_a_deleted_folder_a_loss(tmp_path, mon
         shutil.rmtree(one.folder)
         assert await one.names() == {}
         await until(lambda: one.lost == [bundle.name])
+
+
+@on_uvloop
+async def test_small_bundles_are_checked_and_synced_together(tmp_path, monkeypatch):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        damaged, missing, *sound = some = [await kept(one, WEIGHTS[:size]) for size in range(100, 110)]
+        flip(path_of(one.folder, damaged.name), 150)
+        path_of(one.folder, missing.name).unlink()
+        monkeypatch.setattr(shelf, "sync", (synced := []).append)
+        await other.keep(await one.contents(some))
+        assert [each for each in some if other.has(each.name)] == sound and content(other, sound[0]) == WEIGHTS[:102]
+        assert set(synced[:-2]) == {path_of(other.folder, each.name, PARTIAL) for each in sound}
+        assert synced[-2:] == [other.folder, other.folder.parent]

@@ -1,4 +1,6 @@
-"""Weights that a peer fetches for a client make room for the next as soon as they have been read."""
+"""Weights that a peer fetches for a client make room for the next once nobody reads them."""
+
+import pytest
 
 from evoring.model.candidate import Result
 from evoring.model.record import Bundle, seal
@@ -9,7 +11,8 @@ from tests.peer.test_bundles import MB, heavy, rest
 from tests.peer.test_configure import follow, sleep
 
 
-def test_a_peer_serves_more_weights_in_a_row_than_its_disk_has_room_for():
+@pytest.mark.parametrize("size", [MB, 100])
+def test_a_peer_serves_more_weights_in_a_row_than_its_disk_has_room_for(size):
     some, served = [Bundle(bytes([at]) * 16, MB, is_folder=False) for at in range(5)], []
 
     async def script(stage, machines):
@@ -24,7 +27,7 @@ def test_a_peer_serves_more_weights_in_a_row_than_its_disk_has_room_for():
 
         async def export():
             for each in some:
-                while not await loans.read(ctx, seal(each.name, b"1", (), Result(1.0), bundle=each), each, 72, MB):
+                while not await loans.read(ctx, seal(each.name, b"1", (), Result(1.0), bundle=each), each, 72, size):
                     continue
                 served.append(each)
 

@@ -13,7 +13,7 @@ from evoring.peer.waiting import now, within
 
 KEPT_S = 60.0  # after the last request
 ENDED_S = 1.0  # after a request for its end, or an export would fill this disk
-COLLECTED_S = 6.0  # after that request, its room is free again
+COLLECTED_S = 8.0  # by then its room is free again
 PATIENCE_S = 2.0
 
 
@@ -37,9 +37,7 @@ class Loans:
         """Of its file. Empty while it is on its way here. Raises Unsure."""
         if (loan := self._loans.get(bundle.name)) is None:
             loan = self._loans[bundle.name] = _Loan(record, 0.0)
-            ctx.spawn(_lend(ctx, loan, self._read_at + COLLECTED_S)).add_done_callback(
-                lambda _: self._end(bundle, loan)
-            )
+            ctx.spawn(self._lend(ctx, loan)).add_done_callback(lambda _: self._end(bundle, loan))
         loan.ends = now() + KEPT_S
         await within(PATIENCE_S, loan.is_settled.wait())
         if loan.refusal:
@@ -59,18 +57,21 @@ class Loans:
         if self._loans.get(bundle.name) is loan:
             del self._loans[bundle.name]
 
-
-async def _lend(ctx: Context, loan: _Loan, has_room_by: float) -> None:
-    async with contextlib.AsyncExitStack() as held:
-        while not loan.refusal:
-            try:
-                await held.enter_async_context(at_hand(ctx, loan.record))
-                break
-            except Unsure as error:
-                if now() < has_room_by:
-                    await asyncio.sleep(ENDED_S / 2)
-                else:
-                    loan.refusal = error
-        loan.is_settled.set()
-        while not loan.refusal and now() < loan.ends:
-            await asyncio.sleep(ENDED_S)
+    async def _lend(self, ctx: Context, loan: _Loan) -> None:
+        """The room that it needs may be taken by other loans. Those that nobody is reading then end early."""
+        gives_up_at = (now() if len(self._loans) > 1 else self._read_at) + COLLECTED_S
+        async with contextlib.AsyncExitStack() as held:
+            while True:
+                try:
+                    await held.enter_async_context(at_hand(ctx, loan.record))
+                    break
+                except Unsure as error:
+                    if now() > gives_up_at or now() - ctx.bundles.no_room_at > ENDED_S:
+                        loan.refusal = error
+                        break
+                for other in (each for each in self._loans.values() if each.is_settled.is_set()):
+                    other.ends = min(other.ends, now() + ENDED_S)
+                await asyncio.sleep(ENDED_S / 2)
+            loan.is_settled.set()
+            while not loan.refusal and now() < loan.ends:
+                await asyncio.sleep(ENDED_S)

@@ -6,7 +6,7 @@ only tells people when something happened, and sets the tick. `monotonic` drives
 
 import asyncio
 import sqlite3
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Protocol, TypeVar
@@ -229,6 +229,13 @@ class Bundles:
     def waits_for_the_disk(self, name: bytes) -> bool:
         """Whether its fetch does just now, and not for the other peer."""
         return False
+
+    async def contents(self, bundles: Sequence[Bundle]) -> dict[Bundle, bytes]:
+        """The whole files of small ones, unchecked, as far as they can be read."""
+        return {}
+
+    async def keep(self, contents: Mapping[Bundle, bytes]) -> None:
+        """Syncs together those that are right, of what `contents` gave at another peer. Raises DiskError."""
 
     async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
         """Copy it from the folders of an old run's peers, or of a backup. Gives `has`. Raises DiskError."""

@@ -8,17 +8,18 @@ The threads are daemons, since a disk that hangs must not keep the process from 
 
 import asyncio
 import contextlib
+import io
 import shutil
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from evoring.evaluate.drafts import CheckedBundles
-from evoring.host.bundles.shelf import Shelf
+from evoring.host.bundles.shelf import Shelf, is_sound
 from evoring.host.bundles.transfer import Carrier, Doubt, Download, Interrupted
 from evoring.host.network.transport import SocketNetwork
 from evoring.model.record import Bundle
@@ -118,6 +119,15 @@ class FileBundles(CheckedBundles):
 
     def waits_for_the_disk(self, name: bytes) -> bool:
         return name in self._downloads and not self._downloads[name].is_awaited
+
+    async def contents(self, bundles: Sequence[Bundle]) -> dict[Bundle, bytes]:
+        return await self._on_thread(partial(self._shelf.contents, bundles))
+
+    async def keep(self, contents: Mapping[Bundle, bytes]) -> None:
+        right = await self._on_thread(lambda: [each for each in contents if is_sound(io.BytesIO(contents[each]), each)])
+        new = {each.name: contents[each] for each in right if not (self.has(each.name) or each.name in self._turns)}
+        if new and (error := await asyncio.shield(self._in_turn(new, partial(self._shelf.keep, new), is_fetch=True))):
+            raise error
 
     async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
         def copy() -> bool | None:

@@ -6,15 +6,17 @@ import os
 import re
 import shutil
 import tempfile
+import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 from evoring.host.absence import exists
 from evoring.model.record import Bundle
 from evoring.model.syncing import sync
+from evoring.peer.copies.bundles import SYNCS
 from evoring.system.bundles import format
 from evoring.system.bundles.format import (
     DRAFT,
@@ -28,6 +30,8 @@ from evoring.system.bundles.format import (
 )
 
 LOCKED_WITHIN_S = 600.0
+BLOCK_BYTES = 4096
+_syncs = threading.Semaphore(SYNCS)  # each takes a descriptor
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
 
 
@@ -128,6 +132,23 @@ class Shelf:
         self._take_the_handle()
         _settle(path_of(self.folder, received.name, PARTIAL))
 
+    def contents(self, bundles: Iterable[Bundle]) -> dict[Bundle, bytes]:
+        found = {}
+        for bundle in bundles:
+            with contextlib.suppress(OSError):  # it is then fetched by itself, which finds out why
+                found[bundle] = path_of(self.folder, bundle.name).read_bytes()
+        return found
+
+    def keep(self, contents: Mapping[bytes, bytes]) -> bool:
+        """Whole files, by name. Their syncs overlap, so that the disk can serve many with one commit."""
+        format.require_room(self.folder, sum(len(each) + BLOCK_BYTES for each in contents.values()))
+        self._take_the_handle()
+        paths = [path_of(self.folder, name, PARTIAL) for name in contents]
+        for path, content in zip(paths, contents.values(), strict=True):
+            path.write_bytes(content)
+        _settle(*paths)
+        return True
+
     def read(self, bundle: Bundle, offset: int, size: int) -> bytes | None:
         """None if it is damaged."""
         with contextlib.suppress(BundleDamaged), path_of(self.folder, bundle.name).open("rb") as file:
@@ -177,23 +198,42 @@ def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:
     return is_old and not lock.exists()
 
 
-def _settle(path: Path) -> None:
+def _settle(*paths: Path) -> None:
     """After a failed sync the cache shows bytes that the disk lacks, and a second sync succeeds. So the file goes."""
-    try:
-        sync(path)
-    except OSError as error:
-        if error.filename is None:  # it was opened
-            path.unlink()
-        raise
-    path.rename(path.with_suffix(""))
-    sync(path.parent)
-    sync(path.parent.parent)
+    errors, unsynced = list[OSError](), iter(paths)
+
+    def sync_some() -> None:
+        for path in unsynced:
+            try:
+                with _syncs:
+                    sync(path)
+            except OSError as error:
+                errors.append(error)
+                if error.filename is None:  # it was opened
+                    with contextlib.suppress(OSError):
+                        path.unlink()
+
+    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:SYNCS]]
+    for helper in helpers:
+        helper.start()
+    sync_some()
+    for helper in helpers:
+        helper.join()
+    if errors:
+        raise errors[0]
+    for path in paths:
+        path.rename(path.with_suffix(""))
+    sync(paths[0].parent)
+    sync(paths[0].parent.parent)
 
 
 def _is_sound(path: Path, bundle: Bundle) -> bool:
-    try:
-        with path.open("rb") as file:
-            deque(format.checked(file, bundle), maxlen=0)
-    except BundleDamaged:
-        return False
-    return True
+    with path.open("rb") as file:
+        return is_sound(file, bundle)
+
+
+def is_sound(stream: Stream, bundle: Bundle) -> bool:
+    with contextlib.suppress(BundleDamaged):
+        deque(format.checked(stream, bundle), maxlen=0)
+        return True
+    return False

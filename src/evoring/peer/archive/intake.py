@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from evoring.model.record import Record
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import FETCHES
+from evoring.peer.copies.bundles import FETCHES, SMALL_BYTES
 from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
 from evoring.peer.copies.records import intact_records
 from evoring.peer.copies.transfer import Blob, Transfer
@@ -27,6 +27,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now
 
 ENTRIES = "entries"  # the kind of set
+SMALL_BUNDLES = "small bundles"  # another, whose blobs are named by the ids of their entries
 PAGE_LABELS = 2000
 OVERDUE_S = 5.0  # then another sender is asked for the same entries
 LOOK_AGAIN_S = 0.1
@@ -67,6 +68,8 @@ class _Walk:
     skipped: list[Label] = field(default_factory=list)
     listed: list[Label] = field(default_factory=list)
     turns: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(2 * FETCHES))  # to wait for a bundle
+    pulling: asyncio.Lock = field(default_factory=asyncio.Lock)  # small bundles
+    gets_batches: bool = True  # of those
     is_back: bool = False  # it has come back to those that it skipped
     has_received: bool = False
 
@@ -214,14 +217,40 @@ class Intake:
         if records := [each for each in intact if not walk.wanted[each.id].outdoes(label_of(each, ctx.sign))]:
             retentions = {record.id: walk.wanted.pop(record.id).retention for record in records}
             small = [record for record in records if not record.bundle]
-            for record in [record for record in records if record.bundle]:  # each counts as soon as it has arrived
+            if batched := [each for each in records if each.bundle and each.bundle.size <= SMALL_BYTES]:
+                walk.writes.append(ctx.spawn(self._put_together(walk, batched, retentions, sender)))
+            for record in [each for each in records if each.bundle and each.bundle.size > SMALL_BYTES]:
                 walk.writes.append(ctx.spawn(self._put_large(walk, record, retentions[record.id], sender)))
             if size_bytes := sum(len(record.body) + OVERHEAD_BYTES for record in small):
                 walk.writes.append(await self._offers.write_behind(self._archive.put(small, retentions), size_bytes))
         return not (ctx.store.trouble and any(write.done() and not write.result() for write in walk.writes))
 
+    async def _put_together(
+        self, walk: _Walk, records: list[Record], retentions: dict[bytes, Retention], sender: int
+    ) -> bool:
+        """Entries whose bundles are small. Any that does not come in a batch is then fetched by itself."""
+        fetcher, writes = self._ctx.bundles, list[asyncio.Task[bool]]()
+        bundles = {record.id: bundle for record in records if (bundle := record.bundle)}
+
+        async def keep(blobs: list[Blob]) -> bool:
+            if contents := {bundles[blob.name]: blob.content for blob in blobs if blob.head == bundles[blob.name].name}:
+                writes.append(await self._offers.write_behind(fetcher.keep(contents), sum(map(len, contents.values()))))
+            return not self._ctx.store.has_just_failed
+
+        with self._archive.expecting(list(bundles)), fetcher.holding(bundles.values()):
+            async with walk.pulling:
+                lacking = (id for id, bundle in bundles.items() if not fetcher.has(bundle.name))
+                if walk.gets_batches:
+                    walk.gets_batches = await self._transfer.pull(sender, (SMALL_BUNDLES, 0), lacking, keep)
+            await asyncio.gather(*writes)
+            here = [each for each in records if fetcher.has(bundles[each.id].name)]
+            rest = (each for each in records if not fetcher.has(bundles[each.id].name))
+            puts = [self._ctx.spawn(self._put_large(walk, each, retentions[each.id], sender)) for each in rest]
+            is_stored = not here or await self._archive.put(here, retentions)
+            return all(await asyncio.gather(*puts)) and is_stored
+
     async def _put_large(self, walk: _Walk, record: Record, retention: Retention, sender: int) -> bool:
-        """A leader may be displaced before it has arrived."""
+        """It counts as soon as it has arrived. A leader may be displaced before that."""
         label = label_of(record, self._ctx.sign, retention)
         assert record.bundle
         with self._archive.expecting([record.id]), self._ctx.bundles.holding([record.bundle]):

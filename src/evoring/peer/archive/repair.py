@@ -19,10 +19,11 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
-from evoring.peer.archive.intake import ENTRIES, Intake, Offer
+from evoring.peer.archive.intake import ENTRIES, SMALL_BUNDLES, Intake, Offer
 from evoring.peer.archive.store import ArchiveStore, Rank
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
+from evoring.peer.copies.bundles import SMALL_BYTES
 from evoring.peer.copies.credit import Priority
 from evoring.peer.copies.keeper import Confirmation, Keeper
 from evoring.peer.copies.offers import SLOW_JOB_S, Offers, Stored
@@ -79,6 +80,7 @@ class Repair(Keeper[Span, Version]):
         self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
         register.listeners.append(self._on_run_state)
         transfer.serve(ENTRIES, self._read, self._priority)
+        transfer.serve(SMALL_BUNDLES, self._read_bundles, self._priority)
 
     def missing_copies(self) -> int:
         missing = 0
@@ -156,6 +158,12 @@ class Repair(Keeper[Span, Version]):
 
     async def _read(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         return [as_blob(record.id, record) for record in await self._archive.get(wanted.names, room_bytes)]
+
+    async def _read_bundles(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
+        ids = self._archive.first_that_fit(wanted.names, room_bytes)
+        bundles = {id: each for id in ids if (each := self._archive.bundles.get(id)) and each.size <= SMALL_BYTES}
+        contents = await self._ctx.bundles.port.contents(list(bundles.values()))
+        return [Blob(id, bundle.name, contents[bundle]) for id, bundle in bundles.items() if bundle in contents]
 
     def _priority(self, wanted: Wanted) -> Priority:
         label, span = self._archive.label(wanted.names[0]), self._ctx.config.span_of(wanted.names[0])

@@ -15,7 +15,7 @@ import enum
 import itertools
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -39,6 +39,7 @@ QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
 COURIER_S = 30.0
 FETCHES = 6  # at once, not counting less urgent ones
 SYNCS = 256  # at once, beside those
+SMALL_BYTES = 128_000  # up to here a fetch costs more than its bytes do, so repair takes many in one batch
 RESERVE_BYTES = 16_000_000  # left to the database, which must commit before any bundle can go
 
 
@@ -122,6 +123,16 @@ class Fetcher:
         except DiskError as error:
             self._note(error)
             raise
+
+    async def keep(self, contents: Mapping[Bundle, bytes]) -> bool:
+        """Small ones that have come in a batch. False if the disk fails."""
+        size_bytes = sum(max(len(each), SMALL_BYTES) for each in contents.values())
+        try:
+            await self.deadlines.wait(object(), lambda: self.port.keep(contents), size_bytes, is_sync=True)
+        except DiskError as error:
+            self._note(error)
+            return False
+        return True
 
     async def verify(self, bundle: Bundle) -> bool:
         """Whether it has just been read whole. Behind a fetch, the read would pass for one that hangs."""

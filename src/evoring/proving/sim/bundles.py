@@ -7,7 +7,7 @@ So does an error that passes, or a folder that is away for a while.
 import asyncio
 import contextlib
 import sqlite3
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from evoring.model.candidate import Result
 from evoring.model.record import Bundle, Record, seal
@@ -72,7 +72,7 @@ class Bundles(ports.Bundles):
     async def adopt(self, bundle: Bundle) -> bool:
         self._drafts.discard(bundle.name)
         if (file := self._files.get(bundle.name)) and file.size == bundle.size and not file.is_synced:
-            await self._sync(bundle.name, file, bundle.size)
+            await self._sync({bundle.name: file}, bundle.size)
         return self.has(bundle.name)
 
     async def fetch(
@@ -98,11 +98,19 @@ class Bundles(ports.Bundles):
                 self._files[name], file.size = file, file.size + size_bytes
                 progress(size_bytes)
         arrived()
-        await self._sync(name, file, min(chunk_bytes, bundle.size))
+        await self._sync({name: file}, min(chunk_bytes, bundle.size))
         return self.has(name)
 
     def waits_for_the_disk(self, name: bytes) -> bool:
         return name in self._writing
+
+    async def contents(self, bundles: Sequence[Bundle]) -> dict[Bundle, bytes]:
+        return {bundle: bytes(bundle.size) for bundle in bundles if self._read(bundle.name)}
+
+    async def keep(self, contents: Mapping[Bundle, bytes]) -> None:
+        await self._write()
+        self._files.update(new := {each.name: File(each.size) for each in contents if each.name not in self._files})
+        await self._sync(new, sum(file.size for file in new.values()))
 
     async def verify(self, bundle: Bundle) -> bool:
         await asyncio.sleep(bundle.size / DISK_BYTES_PER_S)
@@ -170,15 +178,16 @@ class Bundles(ports.Bundles):
         if error := disk_error(self._health.faults, self._rng, writes=True, of_twin=self._medium.of_twin):
             raise DiskError(error)
 
-    async def _sync(self, name: bytes, file: File, unwritten_bytes: int) -> None:
+    async def _sync(self, files: Mapping[bytes, File], unwritten_bytes: int) -> None:
         sync_s = max(
             [self._health.sync_s, *(each.sync_s for each in self._health.faults if isinstance(each, SlowDisk))]
         )
         await asyncio.sleep(sync_s + unwritten_bytes / DISK_BYTES_PER_S)
         await self._write()
-        if self._files.get(name) is file:
-            file.is_synced, file.synced_at = True, self._stage.now()
-            self._had.add(name)
+        for name, file in files.items():
+            if self._files.get(name) is file:
+                file.is_synced, file.synced_at = True, self._stage.now()
+                self._had.add(name)
 
 
 def _of_entries(medium: Medium) -> set[bytes]:
