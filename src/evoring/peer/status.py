@@ -336,7 +336,18 @@ def _obstacles_to_membership(node: Node) -> Iterator[views.Obstacle]:
         message = "After a `recover`, or a rollback of most disks, some changes have been replaced by others."
         yield views.Obstacle("forked", message, [], "Check the members, the stop rules and the settings.")
     if leaving := list(ctx.config.everyone - ctx.config.staying):
-        yield views.Obstacle("leaving", "Peers are handing their work over.", leaving, "Wait. They exit by themselves.")
+        yield views.Obstacle("leaving", "Peers are handing their work over.", leaving, _remedy_for_leavers(node))
+
+
+def _remedy_for_leavers(node: Node) -> str:
+    staying = node.ctx.config.staying
+    able = staying & node.ctx.members.up - node.progress.failing_disks()
+    if len(able) >= node.register.copies or able == staying:
+        return "Wait. They exit by themselves."
+    return (
+        f"Too few can take their copies, since peers {list(staying - able)} are down or have failing disks. "
+        "Start or mend those, give them up with `evoring retire`, or add a machine."
+    )
 
 
 def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> Iterator[views.Obstacle]:
