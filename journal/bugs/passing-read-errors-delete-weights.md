@@ -8,6 +8,9 @@
 
 **Fix.** The collector spares the bundle of every row that is on the disk. A file is renamed only if its content is wrong. Deleting the rename altogether was considered, but a fetch could then not go on from the first wrong chunk.
 
-**Test.** `tests/host/test_unreadable_bundles.py`.
+The first fix stopped there. The entries were then back only after a restart, and peers still gave up their islands' members, since they answered that they lacked what they could not read.
+Now such a file is [unsure](../unreadable-is-not-lost.md), and is read again until it is back.
 
-**Cost.** A damaged file stays until its row is written again, which may be never for a displaced entry. Counting these bundles among those that must be whole was tried first, and failed `test_files_that_come_to_harm_under_intact_rows_are_fetched_again`, so they are listed apart. A running peer does not yet look again at a file that has returned, so if no holder could read it, the entry is back only after a restart.
+**Test.** `tests/host/test_unreadable_bundles.py`, `tests/peer/test_passing_errors.py`.
+
+**Cost.** A result whose only file has a bad sector holds up the finish for 2 minutes.

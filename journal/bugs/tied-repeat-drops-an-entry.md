@@ -10,4 +10,4 @@
 
 **Test.** `tests/peer/test_tied_results.py`.
 
-**Cost.** None. Other places still compare the score alone, and the README lists what follows from that.
+**Cost.** None. [Other places](two-results-had-two-orders.md) compared the score alone too.

@@ -28,7 +28,7 @@ os.mkdir(sys.argv[2])
 """
 
 
-@known("an acknowledgement is told to its witnesses once, and nobody knows whether they heard it")
+@known("an acknowledgement does not wait for witnesses that are cut off, and they cannot know that they missed it")
 def test_recover_counts_an_entry_whose_witnesses_were_not_reached(monkeypatch):
     monkeypatch.setattr(Promoter, "run", lambda _: asyncio.sleep(0))
     monkeypatch.setattr(witnesses, "to_tell", lambda *_: [])

@@ -8,6 +8,7 @@ small enough to list. Keys merge in any order, and one that is acknowledged twic
 The latest verdict on which keys are lost travels in the same way.
 """
 
+import asyncio
 import itertools
 import sqlite3
 from collections.abc import Collection, Iterable
@@ -32,6 +33,7 @@ LISTED = 64  # a span with so few keys is not divided
 DIFFERENCES_BORNE = 1  # two censuses at once make one that soon passes
 PEERS_COMPARED = 3  # after a wave of lost disks, one may know no more
 COMMIT_DELAY_S = 2.0
+TELL_S, TELL_TRIES = 0.1, 20
 EVERYWHERE: Span = (0, 0)
 
 
@@ -52,7 +54,7 @@ class CatalogueNews(Message, frozen=True):
     edition: Edition | None = None  # the sender's, if these keys are hereby published
 
 
-class Witness(Request[None], frozen=True):
+class Witness(Request[bool], frozen=True):
     keys: list[int]
 
 
@@ -83,20 +85,25 @@ class Catalogue:
         self._differences = 0
         self._is_saving = self._is_reconciling = False
         archive.listeners.append(self._on_entry)
-        ctx.rpc.serve(Witness, lambda witness, _: self._note(witness.keys))
+        ctx.rpc.serve(Witness, self._on_witness)
         ctx.rpc.serve(CompareKeys, self._on_compare)
 
     @property
     def edition(self) -> Edition:
         return Edition(self.published.fingerprint, (self._verdict.number, self.lost.fingerprint))
 
-    def acknowledge(self, ids: list[bytes], holders: Collection[int]) -> None:
-        """Entries of one segment. The witnesses leave a trace even if all holders fail before the next census."""
-        if keys := [key for key in map(key_of, ids) if key not in self.published]:
-            self._note(keys)
-            members = self._ctx.members
-            if members.config.spans:  # damage may have taken the config
-                self._ctx.rpc.tell(witnesses.to_tell(members, members.position_of(ids[0]), holders), Witness(keys))
+    def acknowledge(self, ids: list[bytes], holders: Collection[int]) -> list[asyncio.Future[bool | None]]:
+        """Entries of one segment. The witnesses leave a trace even if all holders fail before the next census.
+
+        Each is told until it answers. Gives the calls that are worth waiting for.
+        """
+        keys, members = [key for key in map(key_of, ids) if key not in self.published], self._ctx.members
+        self._note(keys)
+        if not (keys and members.config.spans):  # damage may have taken the config
+            return []
+        told = (peer for peer in witnesses.to_tell(members, members.position_of(ids[0]), holders) if peer != members.me)
+        calls = {peer: self._ctx.rpc.call(peer, Witness(keys), TELL_S, TELL_TRIES) for peer in told}
+        return [call for peer, call in calls.items() if peer not in members.suspects]
 
     def news(self) -> CatalogueNews | None:
         return CatalogueNews(list(itertools.islice(self.fresh, KEYS_PER_CENSUS))) if self.fresh else None
@@ -161,6 +168,10 @@ class Catalogue:
             self._note([key_of(id)])
         elif label and label.retention == Retention.LEADER and key_of(id) in self.published:
             self._ctx.spawn(self._archive.promote([id], Retention.PINNED, COMMIT_DELAY_S))
+
+    def _on_witness(self, witness: Witness, sender: int) -> bool:
+        self._note(witness.keys)
+        return True
 
     def _note(self, keys: Iterable[int]) -> None:
         self.fresh.update((key, None) for key in keys if key not in self.published)

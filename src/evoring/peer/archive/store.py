@@ -129,7 +129,7 @@ class ArchiveStore:
         self.bundles: dict[bytes, Bundle] = {}  # by id, of every row on the disk
         self.unreadable: set[bytes] = set()  # the entries whose bundles are, as far as it has been noticed
         self._lost: dict[bytes, Label] = {}  # the rows whose bundles are
-        self._is_reviewing = False
+        self._misses_bundles = asyncio.Event()
         self._ctx = ctx
         self._register = register
         self._labels: dict[bytes, Label] = {}
@@ -253,7 +253,8 @@ class ArchiveStore:
                 self._add(label)
         self.bundles.update(bundles)
         self._review(list(bundles))
-        self._ctx.bundles.port.attach(lambda _: self._keep_reviewing())
+        self._ctx.bundles.port.attach(lambda _: self._misses_bundles.set())
+        self._ctx.spawn(self._keep_reviewing())
 
     async def obtain(self, record: Record, retention: Retention, sender: int | None = None) -> Got:
         """Its bundle, unless this result is not needed. The caller is to hold that."""
@@ -415,21 +416,16 @@ class ArchiveStore:
                 if not self._ctx.bundles.port.is_unsure(self.bundles[id].name):
                     self._forget(label)
                     self._lost[id] = label
-                self._keep_reviewing()
+                self._misses_bundles.set()
 
-    def _keep_reviewing(self) -> None:
-        async def review() -> None:
-            while self._is_reviewing:
-                self._review(list(self.bundles))
-                self.unreadable = {id for id in self.unreadable if id in self._labels and not self.has_weights(id)}
-                if useless := list(filter(self.is_displaced, self._lost.values())):
-                    await self._delete_lost(useless)
-                await asyncio.sleep(REVIEW_S)
-                self._is_reviewing = bool(self._lost or self.unreadable) or not all(map(self.has_weights, self.bundles))
-
-        if not self._is_reviewing:
-            self._is_reviewing = True
-            self._ctx.spawn(review())
+    async def _keep_reviewing(self) -> None:
+        while await self._misses_bundles.wait():
+            self._review(list(self.bundles))
+            self.unreadable = {id for id in self.unreadable if id in self._labels and not self.has_weights(id)}
+            if not (self._lost or self.unreadable):
+                self._misses_bundles.clear()
+            await self._delete_lost(list(filter(self.is_displaced, self._lost.values())))
+            await asyncio.sleep(REVIEW_S)
 
     async def _delete_lost(self, labels: list[Label]) -> None:
         if labels := [self._lost.pop(label.id) for label in labels if label.id not in self.arriving]:

@@ -100,7 +100,7 @@ class Writer:
         self, ctx: Context, archive: ArchiveStore, index: Index, register: Register, transfer: Transfer
     ) -> None:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
-        self.on_archived: Callable[[list[bytes], Sequence[int]], None] = lambda ids, holders: None
+        self.on_archived: Callable[[list[bytes], Sequence[int]], Sequence[asyncio.Future[Any]]] = lambda *_: ()
         self._ctx = ctx
         self._archive = archive
         self._index = index
@@ -169,9 +169,10 @@ class Writer:
         self, labels: list[Label], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
         """The holders that have synced each entry with it."""
-        if retention == Retention.ARCHIVED:
-            self.on_archived([label.id for label in labels], peers)
+        told = self.on_archived([label.id for label in labels], peers) if retention == Retention.ARCHIVED else ()
         calls = {peer: self._ctx.rpc.call(peer, Promote(labels, retention), timeout_s / 2, tries=2) for peer in peers}
+        if told:
+            await asyncio.wait(told, timeout=HEDGE_S)
         if calls:
             await asyncio.wait(calls.values())
         holders: dict[bytes, list[int]] = {}
