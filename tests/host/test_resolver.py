@@ -81,3 +81,11 @@ async def test_a_fleet_s_addresses_are_tried_in_turn_until_one_answers():
     assert await world.talk(1) == "192.0.2.7"
     assert await world.talk(8, b"alive") == "192.0.2.1"
     assert {await world.talk(1, b"alive") for _ in range(700)} == {"192.0.2.1"}
+
+
+@on_uvloop
+async def test_all_of_a_fleet_s_addresses_are_offered_though_one_answers():
+    world = World()
+    world.ip = "192.0.2.1 192.0.2.9"
+    await world.talk(8, b"a newcomer that knows of no ring")
+    assert world.resolver.all_behind("host7:7000") == ["192.0.2.1:7000", "192.0.2.9:7000"]

@@ -21,7 +21,7 @@ from evoring.model.views import Ranked, Recovery
         {"stop": StopRules(target_fitness=5)},
     ],
 )
-def test_an_absent_member_is_given_up_a_minute_after_the_end(tmp_path, monkeypatch, margin, remedy, ending):
+def test_an_absent_member_is_waited_for_and_the_remedy_is_named(tmp_path, monkeypatch, margin, remedy, ending):
     clock, said = SimpleNamespace(), []
     monkeypatch.setattr(hosting, "time", clock)
     monkeypatch.setattr(hosting, "id_in", lambda data: 0)
@@ -34,13 +34,13 @@ def test_an_absent_member_is_given_up_a_minute_after_the_end(tmp_path, monkeypat
     def commands_at(seconds, **news):
         clock.monotonic = lambda: seconds
         fields = {"epoch": 1, "state": "running", "stop_reason": None, "obstacles": [], "absent": [1], "margin": margin}
-        fields |= {"evaluations_since_improvement": 5, "stop": StopRules(6, 6, 6, 6, 6)}
+        fields |= {"peers": 3, "evaluations_since_improvement": 5, "stop": StopRules(6, 6, 6, 6, 6)}
         host.look(client, SimpleNamespace(**fields | news))
         return [name for name, _, _ in client.method_calls if name in ("retire", "recover")]
 
-    assert commands_at(0) == commands_at(1000) == commands_at(1001, **ending) == commands_at(1060, **ending) == []
-    assert commands_at(1062, **ending) == [remedy]
-    assert "gave up" in said[-1]
+    assert commands_at(0) == [] and not any("waiting" in each for each in said)
+    assert commands_at(1001, **ending) == commands_at(100_000, **ending) == []
+    assert sum(f"evoring {remedy} " in each for each in said) == 1
 
 
 def test_a_wrong_address_or_invitation_is_refused(tmp_path):

@@ -1,10 +1,13 @@
 """What a user learns of the search: the best of each lineage, whether it still improves, and a stop if it does not."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.candidate import Result, structure_id
+from evoring.model.candidate import Result, canonical, structure_id
 from evoring.model.errors import Conflict
+from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
 from evoring.peer.search import islands as policy
 from evoring.proving.faults import Churn, Partition
@@ -127,3 +130,24 @@ def test_a_run_that_stopped_improving_is_continued_only_with_a_longer_rule():
 
     scenario = calm(4, ISLANDS, stop=StopRules(evaluations_without_improvement=400), workload=QUICK)
     assert 1000 < follow(replace(scenario, duration_s=70), script, problem)[1] < 1500
+
+
+def test_small_islands_keep_the_bests_of_sixteen_lineages():
+    islands = policy.Islands(IslandSettings(count=1, population=4), 1, Random(0))
+    for number in range(20):
+        islands.note_best(seal(structure_id(number), canonical(number), (), Result(number)), str(number))
+    assert sorted(map(int, islands.bests)) == list(range(4, 20))
+
+
+def test_a_lineage_that_has_just_improved_stays_listed():
+    async def script(stage, machines):
+        await sleep(stage, 6)
+        lists = []
+        for _ in range(40):
+            lists.append({each.lineage for each in (await machines[0].request("lineages", 16)).candidates})
+            await sleep(stage, 0.13)
+        return lists
+
+    islands = IslandSettings(count=3, population=1, founders=1, draw_every=0)
+    lists = follow(calm(4, islands, workload=QUICK, duration_s=60), script, Rising(10**6))[1]
+    assert len(lists[0]) > 3 and all(lists[0] <= each for each in lists)

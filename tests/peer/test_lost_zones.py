@@ -11,7 +11,7 @@ from evoring.model.search import MemberSettings
 from evoring.peer import status
 from evoring.peer.change import standing_order
 from evoring.peer.change.lost_zones import may_retire
-from evoring.peer.change.next_config import Seen, next_config
+from evoring.peer.change.next_config import Application, Seen, next_config
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, LostZone, Member
 from evoring.peer.membership.place import Place
@@ -252,3 +252,38 @@ def test_machines_that_are_alone_in_their_zones_are_retired_one_after_another():
     faults = Leave(at_s=1, victims=(9,)), Leave(at_s=18, victims=(8,))
     run, configs = followed(zoned(10, (2, 2, 2, 1, 1, 1, 1), *faults, duration_s=35))
     assert retired_at(run)[9] < 18 < retired_at(run)[8] < 32 and configs[-1].lost_zone is None
+
+
+def joined(config, up, zones):
+    """The config in which newcomers to those zones vote, and who is then up."""
+    seats = enumerate(zones, 100 * config.next_id)
+    applications = [Application(None, seat, seat, config.next_id, Place(zone)) for seat, zone in seats]
+    after = next_config(config, RunState(), Seen({}, up, up, up, peerset.NOBODY, applications))
+    return after.changed(after.by_id, voter=True), up | after.everyone - config.everyone
+
+
+@pytest.mark.parametrize(
+    ("dead", "zones"),
+    [([0], "0"), ([0, 1], "00"), ([0, 1, 2], "000"), ([0, 1, 2], "112"), ([0, 3], "10"), ([0, 1], "0")],
+)
+def test_it_does_not_matter_whether_the_dead_are_replaced_before_or_after_their_retirement(dead, zones):
+    outcomes, dead = set(), peerset.of(dead)
+    for early in range(len(zones) + 1):
+        config = config_of((3, 3, 3))
+        config, up = joined(config, config.everyone - dead, zones[:early])
+        config, up = joined(following(config, up, dead), up, zones[early:])
+        config = following(config, up)
+        outcomes.add((config.lost_zone, config.worn))
+    assert len(outcomes) == 1
+
+
+def test_a_newcomer_replaces_nobody_if_the_absent_member_returns():
+    config, absent = config_of((3, 3, 3)), peerset.of([0])
+    config, up = joined(config, config.everyone - absent, "0")
+    config = following(config, config.everyone)
+    assert following(config, up, absent).worn == (("0", 1),)
+
+
+def test_a_second_death_in_a_zone_does_not_put_off_the_first_retirement():
+    config, first = config_of((4, 4, 3)), peerset.of([8])
+    assert may_retire(config, config.everyone - peerset.of([8, 9]), first) == first

@@ -110,7 +110,7 @@ def disk_need(run: Run, evaluators: int) -> Need:
     spools = evaluators * min(SPOOL_BYTES, SPOOLED_CANDIDATES * _record_bytes(run))
     spools += BUNDLES_IN_HAND * (evaluators + 1) * (run.candidate_bytes - _record_bytes(run))
     history = 2e6 * run.history.disk_mb  # with its copies of others'
-    bests = min(LINEAGES, _members(run)) * run.candidate_bytes  # of lineages, which outlast their members
+    bests = LINEAGES * run.candidate_bytes  # of lineages, which outlast their members
     known = KNOWN_ID_BYTES * _within_the_budget(run, REMEMBERED)
     most = PAGE_SLACK * (cached * (islands + bests) + archive) + spools + LOGS_BYTES + history + known
     return Need(copies * islands, most, copies * _leaders(run) * run.candidate_bytes)

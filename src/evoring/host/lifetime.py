@@ -127,6 +127,7 @@ class Lifetime:
                 monotonic=time.monotonic,
                 is_local=self._options.is_local,
                 zone=self._options.zone,
+                behind_seeds=network.behind_seeds,
                 history=history,
                 bundles=bundles,
                 merge_rungs=lambda lines: asyncio.to_thread(rungs.merge, self._setup.trials / rungs.FOLDER, lines),

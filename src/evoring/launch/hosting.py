@@ -1,14 +1,14 @@
-"""Opens the ring of `evoring run` or `minimize` to other machines, and is its operator as far as they need one.
+"""Opens the ring of `evoring run` or `minimize` to other machines.
 
-Somebody waits for such a ring's result, and may not be watching. So once the peers here have done their part, members
-that are down get `ABSENT_S` to come back, and are then given up. Until then nobody is, as a laptop may just be offline.
+A member that is down may hold the only copies of results, so the finish waits for it (P5). Once the peers here have
+done their part, the user is told which command gives it up.
 """
 
 import math
 import os
+import shlex
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -21,13 +21,12 @@ from evoring.launch.folder import RingFolder
 from evoring.launch.invitation import contacts_in, for_joiners, merged, note_members, write_invitation
 from evoring.launch.share import spell_ids
 from evoring.launch.supervisor import Plan, Supervisor
-from evoring.model.errors import Conflict, InvalidInput, Unsure
+from evoring.model.errors import InvalidInput
 from evoring.model.files import is_invitation
 from evoring.model.search import Contacts
 from evoring.model.views import Status
 from evoring.web.link import Endpoint
 
-ABSENT_S = 60.0
 JOINING = "--dir DIR --host ITS_ADDRESS"
 LOOK_S = 5.0
 MOST_PORT = 65535
@@ -66,7 +65,7 @@ class Listening(msgspec.Struct, frozen=True):
             example = "".join(f", such as {each}" for each in folder.contacts().peers[:1])
             raise InvalidInput(
                 f"the ring in {folder.path} has members on other machines{example}, so give `listen` "
-                "again. Those that have gone for good are given up at the finish"
+                "again. If they have gone for good, it will then say how to give them up"
             )
 
     def applied_to(self, plan: Plan) -> Plan:
@@ -109,7 +108,7 @@ class Hosting:
         self._invitation = Path(listening.invitation or folder.path / "invitation.toml")
         self._written: Contacts | None = None
         self._epoch, self._look_at = 0, 0.0
-        self._absent_since: dict[int, float] = {}
+        self._advice = ""
 
     def look(self, client: Client, status: Status) -> None:
         """Raises Unsure."""
@@ -121,7 +120,10 @@ class Hosting:
             is_known = all(each.http for each in members if each.up or not (others.peers or each.id in ours))
             self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known
         absent = [each for each in status.absent if each not in ours]
-        self._wait_for(client, absent if absent and _would_finish(client, status) else [], status)
+        advice = self._remedy(absent, status) if absent and _would_finish(client, status) else ""
+        if advice not in ("", self._advice):
+            self._report(advice)
+        self._advice = advice
 
     def _invite(self, contacts: Contacts) -> None:
         if (before := self._written) != contacts:
@@ -134,27 +136,12 @@ class Hosting:
                 if not before:
                     self._report(f"copy {path} to each machine, and run: evoring join {path.name} {JOINING}")
 
-    def _wait_for(self, client: Client, absent: list[int], status: Status) -> None:
-        now = time.monotonic()
-        if set(absent) - self._absent_since.keys():
-            self._report(f"waiting up to {ABSENT_S:g} s for the members that are down: {spell_ids(absent)}")
-        self._absent_since = {each: self._absent_since.get(each, now) for each in absent}
-        if absent != status.absent or now - max(self._absent_since.values(), default=now) < ABSENT_S:
-            return None
-        with suppress(Conflict):  # one of them answers after all
-            if status.margin >= 0:
-                with suppress(Unsure):  # those that do not vote yet may be most of the ring
-                    client.retire(*absent)
-                    return self._tell(absent, 0)
-            if (recovery := client.recover(confirm=True)).given_up:
-                self._tell(recovery.given_up, recovery.lost.leaders)
-        return None
-
-    def _tell(self, given_up: list[int], leaders: int) -> None:
-        self._absent_since = {each: time.monotonic() for each in given_up}
-        self._report(
-            f"gave up the members that stayed down: {spell_ids(given_up)}. Results that only they hold are missing"
-            + f", among them {leaders:,} of the leaders" * bool(leaders)
+    def _remedy(self, absent: list[int], status: Status) -> str:
+        may_retire = status.margin >= 0 and 2 * len(status.absent) < status.peers
+        command = f"retire {spell_ids(absent)}" if may_retire else "recover --confirm"
+        return (
+            f"waiting for the members that are down: {spell_ids(absent)}. If they are gone for good, give up what only "
+            f"they hold with: evoring {command} --dir {shlex.quote(str(self._folder.path))}"
         )
 
 

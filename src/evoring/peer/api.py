@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -29,7 +30,7 @@ from evoring.peer.peer import Peer
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.submits import Submit, refuse_if_stopping
 from evoring.peer.termination.progress import ProgressSnapshot
-from evoring.peer.waiting import in_turn, now, resolve, within
+from evoring.peer.waiting import in_turn, now, resolve, until, within
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -39,6 +40,7 @@ FINAL_BEST_S = 8.0  # more, at most
 COUNTS_S = 1.0
 FINAL_COUNTS_S = 2.0
 SLACKS_FOR_COUNTS = 6
+COPIES_S = 5.0  # within which a new best has them (P8)
 FOUNDING_S = 5.0
 
 
@@ -116,6 +118,11 @@ class PeerApi:
         if self.node.ctx.is_applicant:
             raise Unsure("this peer knows of no started ring; if the run is new, `evoring start` begins it")
         return self.node
+
+    def _present_member(self) -> Node:
+        if not _is_a_member(node := self.member):
+            raise Unsure(f"this peer is no longer a member; ask another. {status.LET_IN}")
+        return node
 
     def _restored(self, partial: bool = False) -> Node:
         """Raises Unsure while a backup is being restored, since acknowledged entries would seem not to exist."""
@@ -241,17 +248,24 @@ class PeerApi:
     @_in_the_node
     async def lineages(self, k: int) -> views.Lineages:
         check_k(k, self.node.ctx.run)
-        if (best := await self._restored().best.best()) is None:
-            return views.Lineages([], 0)
+        register, replies = self._restored().register, await self.node.lineages.top(k, (math.inf, b""))
+        unreachable = self.node.listing.unreachable(replies.silent)
+        if (bests := replies.answer.bests) and not unreachable and register.run_state.best_rank < bests[0][:2]:
+            # A peer keeps one result for each lineage, so leaving that out would leave out the lineage.
+            await within(COPIES_S, until(register.listeners, lambda: register.run_state.best_rank >= bests[0][:2]))
+        best = await self.node.best.best()
+        if bests and not unreachable and (best is None or (best.score, best.id) < bests[0][:2]):
+            raise Unsure("the best of a lineage still waits for its copies; try again")
+        if best is None:
+            return views.Lineages([], unreachable)
         try:
             origin = (await self.node.lookup.find(best.id)).summary.origin
         except NotFound:
             raise Unsure(f"no reachable peer holds the best, {best.id.hex()}") from None
         head = LineageBest(best.score, best.id, origin.lineage if origin else "")
-        replies = await self.node.lineages.top(k, head[:2])
-        found = best_of_each([head, *replies.answer.bests], head[:2])[:k]
+        found = best_of_each([head, *bests], head[:2])[:k]
         listed = [each.view(self.node.ctx.sign, each.lineage in replies.answer.alive) for each in found]
-        return views.Lineages(listed, self.node.listing.unreachable(replies.silent))
+        return views.Lineages(listed, unreachable)
 
     @_sheddable
     @_in_the_node
@@ -351,15 +365,15 @@ class PeerApi:
         return result
 
     async def status(self, read_best: bool = True, of_a_member: bool = False) -> views.Status:
-        """An applicant tells what it knows, which is not the ring's counts. With `of_a_member` it refuses, as it does
-        after the finish, when its counts would pass for the last."""
-        of_a_member |= self.node.ctx.is_applicant and self.node.register.finished
+        """A peer that is no member tells what it knows, which is not the ring's counts. With `of_a_member` it refuses,
+        as it does after the finish, when its counts would pass for the last."""
         best = await within(STATUS_BEST_S, _caught(self.best())) if read_best else None
         if read_best and best is None and self.node.register.finished:  # the read may be waiting for slow syncs
             best = await within(min(FINAL_BEST_S, 2 * self.node.ctx.store.patience_s), _caught(self.best()))
         await self._refresh_the_counts()
         ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
-        return status.of_ring(self.member if of_a_member else self.node, ranked, best_refused=isinstance(best, Unsure))
+        node = self._present_member() if of_a_member or self.node.register.finished else self.node
+        return status.of_ring(node, ranked, best_refused=isinstance(best, Unsure))
 
     async def _refresh_the_counts(self) -> None:
         node = self.node

@@ -31,7 +31,7 @@ class Context:
         self.rng = ports.rng
         self.log = ports.log
         self.has_passed = ports.evaluator.has_passed
-        self.mark, self.is_local = ports.mark, ports.is_local
+        self.mark, self.is_local, self.behind_seeds = ports.mark, ports.is_local, ports.behind_seeds
         self.http = ports.http
         self.history = ports.history
         self.in_flight = ports.in_flight

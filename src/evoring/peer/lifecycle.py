@@ -68,7 +68,7 @@ class Lifecycle:
         for early in (node.register, node.detector, node.gossip, node.recovery):
             ctx.spawn(early.run())
         await within(JOIN_S, node.detector.joined.wait())
-        keepers = node.repair, node.replica, node.index_heirs, node.history
+        keepers = node.repair, node.replica, node.index_heirs, node.history, node.claim_heirs
         for part in (*keepers, node.token, node.promoter, node.standing_order):
             ctx.spawn(part.run())
         for work in (

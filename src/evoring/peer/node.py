@@ -58,6 +58,7 @@ from evoring.peer.saved.replicator import Replicator
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.bulletin import Bulletin
+from evoring.peer.search.claim_heirs import ClaimHeirs
 from evoring.peer.search.claims import Claims
 from evoring.peer.search.earlier import EarlierResults
 from evoring.peer.search.failures import Failures
@@ -256,6 +257,7 @@ class Node:
             ctx, register, reconfigurer, self.progress.accounts, self.census.accounts_of, lambda: self.progress.is_whole
         )
         self.joining = Joining(ctx, register, coordinator, self.repair.intake, seeds, ports.seat, ports.unnamed_seat)
+        self.claim_heirs = ClaimHeirs(ctx, self.offers, self.claims)
         self.generations = Generations(ctx, register, reconfigurer)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
@@ -356,6 +358,7 @@ class Node:
             hand_over.OTHERS_ISLANDS: self.replica,
             hand_over.ENTRIES: self.repair,
             hand_over.INDEX: self.index_heirs,
+            hand_over.KNOWN_IDS: self.claim_heirs,
             hand_over.HISTORY: self.history,
         }
         behind = hand_over.hand_over(holdings, heirs, self.evaluates_until)

@@ -281,3 +281,4 @@ class Ports:
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)
     merge_rungs: MergeRungs = no_rungs
+    behind_seeds: Callable[[], list[str]] = list  # all the addresses of the join addresses that are names of many

@@ -97,7 +97,7 @@ def keeping_the_leaders_of_one_zone_at_home(patch):
 
 @bug("P9", "zones-cut-in-turn", "had already given up zone0")
 def forgetting_the_zone_that_was_retired(patch):
-    patch(lost_zones, "after_retiring", lambda *_: None)
+    patch(lost_zones, "LostZone", lambda *_: None)
 
 
 @bug("P9", "two-lost", "as well as zone")

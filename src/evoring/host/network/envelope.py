@@ -176,10 +176,10 @@ class Postmaster:
         self.has_heard_another_peer = False
         self._envelopes = Envelopes(key, senders)
         self._own_address = own_address.encode()
-        self._seeds = seeds
+        self.seeds = seeds
 
     def seal(self, address: str, payload: bytes, kind: Kind = Kind.DATAGRAM) -> bytes:
-        if address in self._seeds:
+        if address in self.seeds:
             return self._envelopes.seal(_UNBOUND[kind], payload)
         return self._envelopes.seal(kind, payload, address.encode())
 

@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from evoring.host.network.addresses import parse_address
+from evoring.host.network.addresses import Address, parse_address
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.system.background import spawn
@@ -33,6 +33,7 @@ Target = tuple[str, int]
 class _Host:
     name: str
     ip: str | None = None
+    ips: list[str] = field(default_factory=list)  # all of the last answer
     answered_at: float = 0.0
     refresh_at: float = 0.0  # infinite during a look-up
     is_still_there: bool = False
@@ -62,6 +63,12 @@ class Resolver:
             host, port = self._named[address]
             if host.refresh_at == math.inf:
                 host.waiters.append((port, use))
+
+    def all_behind(self, address: str) -> list[str]:
+        """The addresses of a name that has several. The one that answers for it may know of no ring."""
+        self.known(address)
+        host, port = self._named.get(address, (None, 0))
+        return [str(Address(ip, port)) for ip in host.ips] if host and len(host.ips) > 1 else []
 
     def heard(self, ip: str, process: bytes) -> None:
         """An authentic datagram came from `ip`. `process` is the same for as long as its sender runs."""
@@ -113,7 +120,7 @@ class Resolver:
             host.refresh_at = self._loop.time() + RETRY_S
             host.waiters.clear()
             return
-        ips = [str(each[4][0]) for each in found]
+        ips = host.ips = [str(each[4][0]) for each in found]
         is_searching = len(set(ips)) > 1 and not (host.is_heard and host.ip in ips)
         if (ip := _choice(ips, host.ip, is_searching)) != host.ip:
             if self._hosts_by_ip.get(host.ip or "") is host:

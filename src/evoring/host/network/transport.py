@@ -52,7 +52,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self.sender, self.receiver = Sender(self.address, self._dialer, self._send_small), Receiver()
         self.packer = Packer(lambda to, payload, kind: self._send_small(to, payload, self.sender.copies_for(to), kind))
         self.listener = Listener(self._postmaster, self._hear)
-        others = [seed for seed in endpoint.seeds if seed != self.address]
+        others = self._seeds = [seed for seed in endpoint.seeds if seed != self.address]
         self.handshake = Handshake(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
         self._is_closed = False
@@ -65,6 +65,11 @@ class SocketNetwork(asyncio.DatagramProtocol):
             self.packer.send(address, payload, is_lossy=address in self.sender.lossy)
             return True
         return len(payload) <= limits.MESSAGE_BYTES and not self._is_closed and self.sender.send(address, payload)
+
+    def behind_seeds(self) -> list[str]:
+        found = [each for seed in self._seeds for each in self._resolver.all_behind(seed) if each != self.address]
+        self._postmaster.seeds = frozenset([*self._seeds, *found])
+        return found
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._datagrams = cast(asyncio.DatagramTransport, transport)

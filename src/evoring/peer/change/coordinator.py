@@ -258,7 +258,9 @@ class Coordinator:
             self._long_down(),
             self._places,
         )
-        return next_config(committed.config, committed.run_state, seen)
+        config = next_config(committed.config, committed.run_state, seen)
+        is_left_to_newcomers = config.stop is None and config.everyone - committed.config.everyone
+        return replace(config, stop=self._ctx.run_file.stop) if is_left_to_newcomers else config
 
     def _removable(self) -> PeerSet:
         going = peerset.of(peer for peer, wish in self._wishes().items() if wish == Wish.GO)

@@ -11,12 +11,14 @@ All founders vote in the first config. Each is named there by its nonce, so it k
 
 import asyncio
 import math
+import zlib
 from collections.abc import Callable, Iterable, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, InvalidInput, Unsure
-from evoring.model.search import Restored
+from evoring.model.search import Restored, StopRules
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Member
@@ -51,6 +53,7 @@ class Applicant(Message, frozen=True, order=True):
     has_islands: bool = False
     granted: int = 0  # the nonce with which `id` was, if its disk knows
     place: Place = NOWHERE
+    rules: int = 0  # `digest_of` its run file's
 
     @property
     def ticket(self) -> str:
@@ -83,6 +86,10 @@ class KeepTicket(Request[str], frozen=True):
     """Answered with the first that this process was offered."""
 
     ticket: str
+
+
+def digest_of(rules: StopRules) -> int:
+    return zlib.crc32(msgspec.json.encode(rules))
 
 
 def distinct(applicants: Iterable[Applicant]) -> list[Applicant]:
@@ -230,9 +237,14 @@ class Founding:
             return TicketOffer(
                 refusal=there + f"; peers {','.join(map(str, absent[:ABSENT_NAMED]))} are not" * bool(absent)
             )
+        for other in (each for each in founders if each.rules != me.rules):
+            return TicketOffer(
+                refusal=f"the run files of the peers at {me.address} and {other.address} have different stop rules; "
+                "launch the wrong one again with the right file and an empty --dir"
+            )
         if request.ticket:
-            ring = ctx.rng.randrange(1, 1 << 32)
-            self._announce(first_config(ctx.run.peers, founders, ring, ctx.run.fork.restores), founders)
+            config = first_config(ctx.run.peers, founders, ctx.rng.randrange(1, 1 << 32), ctx.run.fork.restores)
+            self._announce(replace(config, stop=ctx.run_file.stop), founders)
         elif not (is_whole_roster or self._reports or self._seeds == [me.address]):
             return TicketOffer(
                 refusal="no peer at this one's join addresses has answered, and the run may have been started there; "

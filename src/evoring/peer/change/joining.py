@@ -24,7 +24,16 @@ from evoring.model import limits
 from evoring.model.errors import Unsure
 from evoring.peer.archive.intake import Intake
 from evoring.peer.change.coordinator import Coordinator
-from evoring.peer.change.founding import ASK_S, UNCHECKED, Applicant, AskFounder, Election, Founding, KeepTicket
+from evoring.peer.change.founding import (
+    ASK_S,
+    UNCHECKED,
+    Applicant,
+    AskFounder,
+    Election,
+    Founding,
+    KeepTicket,
+    digest_of,
+)
 from evoring.peer.change.next_config import Application
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config, Member
@@ -118,7 +127,8 @@ class Joining:
         self._unnamed_seats = _seats_from(_hashed(unnamed_seat)) if unnamed_seat else range(0)
         self._seeds = [seed for seed in seeds if seed != address]
         id = None if ctx.me == ANYONE else ctx.me
-        self._me = Applicant(True, ctx.session, address, host, id, seat_hash, place=ctx.place)
+        rules = digest_of(ctx.run_file.stop)
+        self._me = Applicant(True, ctx.session, address, host, id, seat_hash, place=ctx.place, rules=rules)
         self._is_applying = self._has_relayed = False
         self._rows: list[MemberState] = []
         self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
@@ -193,7 +203,7 @@ class Joining:
     def _addresses(self) -> list[str]:
         """The join addresses may all leave before this process is let in."""
         rows = self._rows or self._ctx.members.table()
-        return [*self._seeds, *(row.address for row in rows if row.peer != self._ctx.me)]
+        return [*self._seeds, *self._ctx.behind_seeds(), *(row.address for row in rows if row.peer != self._ctx.me)]
 
     async def _free_id(self) -> int | None:
         while (id := self.id) is not None and id not in self._taken and await self._runs_elsewhere(id):

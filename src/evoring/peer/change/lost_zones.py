@@ -8,9 +8,13 @@ splits would shrink the ring to one zone, where the copies of all the others are
 that removes most of a zone also names it, and while it does, nobody is retired from another zone that has fallen.
 Those who have been retired from a zone count as absent until they are replaced there, or smaller splits would take it
 piece by piece. A zone that has only had one member is just a machine, unless that is over a quarter of the ring.
+
+A dead machine may be replaced before it is retired. The config remembers such newcomers for as long as members are
+absent, so joining and then retiring gives the same sizes as retiring and then joining.
 """
 
 from collections import Counter
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -21,11 +25,12 @@ from evoring.peer.membership.peerset import NOBODY, PeerSet
 WIDE_MARGIN = 3 / 4
 
 
-def fallen(config: Config, absent: PeerSet) -> list[str]:
-    """The zones of which most members are absent, the largest first."""
+def fallen(config: Config, absent: PeerSet, but: Sequence[str] = ()) -> list[str]:
+    """The zones of which most members are absent, the largest first. `but` has the zones of some to leave out."""
     ids, zones, least = set(absent), config.zones if len(config.zones) > 1 else {}, _least_zone(config)
-    sizes = {name: _former_size(config, name) for name in zones if zones[name] & ids}
-    names = (name for name, size in sizes.items() if size >= least and size > 2 * len(zones[name] - ids))
+    sizes = {name: _former_size(config, name) - but.count(name) for name in zones if zones[name] & ids}
+    present = {name: len(zones[name] - ids) - but.count(name) for name in sizes}
+    names = (name for name, size in sizes.items() if size >= least and size > 2 * present[name])
     return sorted(names, key=lambda name: -len(zones[name]))
 
 
@@ -39,31 +44,37 @@ def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet =
     for name in fallen(config, config.everyone - up | retired):
         if name in given_up:
             counted -= peerset.of(config.zones[name])
-        else:
+        elif given_up:
             held |= peerset.of(config.zones[name])
     is_wide = len(up & counted) >= WIDE_MARGIN * len(counted) and config.may_retire_others(up)
     return overdue - held if is_wide else NOBODY
 
 
-def after_retiring(config: Config, retired: PeerSet) -> LostZone | None:
-    """The lost zone, if any, that is named by the config which removes these members."""
-    lost = (LostZone(name, _former_size(config, name), len(config.staying)) for name in fallen(config, retired))
-    return config.lost_zone or next(lost, None)
+def after_retiring(before: Config, config: Config, retired: PeerSet) -> Config:
+    """`config` has removed these members. It is given the lost zone, if any, and each zone's unreplaced losses."""
+    early, losses = Counter(before.replacements), Counter(map(before.zone_of, retired & before.everyone))
+    ring_members = len(before.staying) - early.total()
+    names = fallen(before, retired, but=before.replacements)
+    lost = (LostZone(name, _former_size(before, name) - early[name], ring_members) for name in names)
+    worn = Counter(dict(before.worn)) + losses - early if len(before.zones) > 1 else Counter()
+    return replace(
+        config,
+        lost_zone=before.lost_zone or next(lost, None),
+        worn=tuple(sorted(each for each in worn.items() if each[0] in config.zones)),
+        replacements=tuple((early - losses).elements()),
+    )
 
 
-def worn_by(config: Config, retired: PeerSet) -> tuple[tuple[str, int], ...]:
-    """How many members each zone has lost to retirement and not replaced, once these are removed too."""
-    worn = Counter(dict(config.worn)) + Counter(map(config.zone_of, retired & config.everyone))
-    remaining = {name for name, ids in config.zones.items() if len(config.zones) > 1 and ids - set(retired)}
-    return tuple(sorted(each for each in worn.items() if each[0] in remaining))
-
-
-def after_joins(before: Config, config: Config) -> Config:
-    """Each newcomer replaces one member that has been retired from its zone."""
-    if not config.worn or config is before:
+def after_joins(before: Config, config: Config, up: PeerSet) -> Config:
+    """Each newcomer replaces one member that has been retired from its zone, or else one that is absent."""
+    if len(config.zones) <= 1 and not (config.worn or config.replacements):
         return config
-    worn = Counter(dict(config.worn)) - Counter(map(config.zone_of, config.everyone - before.everyone))
-    return replace(config, worn=tuple(worn.items()))
+    worn, new = Counter(dict(config.worn)), Counter(map(config.zone_of, config.everyone - before.everyone))
+    early, absent = Counter(config.replacements) + (new - worn), Counter(map(config.zone_of, config.voters - up))
+    kept = [*(early & absent).elements(), *(early - absent).elements()][: absent.total()]
+    if not new and len(kept) == len(config.replacements):
+        return config
+    return replace(config, worn=tuple((worn - new).items()), replacements=tuple(sorted(kept)))
 
 
 def forgotten_if_replaced(config: Config) -> Config:

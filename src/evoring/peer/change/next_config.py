@@ -94,7 +94,7 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     if (wanted := next_committee(voters, named, voters - seen.up, seen.long_down, following.zone_of)) != named:
         following = replace(following, committee=peerset.pack(wanted))
     joined = _joined(following, [each for each in seen.applications if _is_fresh(each, following)])
-    return lost_zones.after_joins(following, joined)
+    return lost_zones.after_joins(following, joined, seen.up)
 
 
 def can_vote_alone(voters: PeerSet, able: PeerSet) -> bool:
@@ -106,9 +106,8 @@ def can_vote_alone(voters: PeerSet, able: PeerSet) -> bool:
 
 
 def removing(config: Config, peers: Sequence[int], retired: Sequence[int], totals: Mapping[int, Account]) -> Config:
-    former, given_up = config.former.credited(totals, peers), peerset.of(retired)
-    lost_zone, worn = lost_zones.after_retiring(config, given_up), lost_zones.worn_by(config, given_up)
-    return replace(config.without(set(peers)).with_retired(retired), former=former, lost_zone=lost_zone, worn=worn)
+    following = replace(config.without(set(peers)).with_retired(retired), former=config.former.credited(totals, peers))
+    return lost_zones.after_retiring(config, following, peerset.of(retired))
 
 
 def _is_fresh(application: Application, config: Config) -> bool:

@@ -13,6 +13,7 @@ OWN_ISLANDS = "its islands and latest results"
 OTHERS_ISLANDS = "its copies of other peers' islands"
 ENTRIES = "some archive entries"
 INDEX = "its list of the leaders"
+KNOWN_IDS = "its list of evaluated structures"
 HISTORY = "its history"
 
 

@@ -91,7 +91,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     continuation: int = 0  # grows when a finished run is continued
     rules_version: int = 0  # grows then, and when the stop rules change
     done: bytes = b""  # when those rules began
-    stop: StopRules | None = None  # None: the run file's
+    stop: StopRules | None = None  # None: the run file's, in a ring of an earlier release that has not changed since
     settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
     retired: tuple[int, ...] = ()  # the latest that were given up on
     former_evaluations: int = 0  # of former members that `former` does not cover
@@ -109,6 +109,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     previous_committee: bytes = b""
     lost_zone: LostZone | None = None
     worn: tuple[tuple[str, int], ...] = ()  # by zone: how many members were retired, and have not been replaced there
+    replacements: tuple[str, ...] = ()  # the zones of newcomers that came while as many members were absent
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":

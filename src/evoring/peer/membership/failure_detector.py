@@ -188,7 +188,7 @@ class FailureDetector:
     def _greet_seeds(self, everyone: bool) -> None:
         """An address that the table does not have may lead to an absent peer, or to the other side of a fork."""
         members = self._members
-        seeds = [*self._seeds, *members.given_up]
+        seeds = [*self._seeds, *self._ctx.behind_seeds(), *members.given_up]
         if not everyone:
             seeds = [seed for seed in seeds if not members.is_alive_at(self._aliases.get(seed, seed))]
         for seed in self._ctx.rng.sample(seeds, min(len(seeds), SEEDS_AT_ONCE)):

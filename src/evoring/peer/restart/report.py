@@ -26,6 +26,7 @@ from evoring.peer.waiting import now
 
 COPY_LAG_S = 5.0
 JUST_S = 2.0
+LAST_WORK_S = 15.0  # the loss of so much is made up for (P2)
 
 
 class Evidence:
@@ -164,6 +165,13 @@ class Reporter:
         if lost and lost != self.lost_evaluations:
             state.record_descent(undone=missing)
         self.lost_evaluations = lost
+        state.forgotten = max([0, *map(self._forgotten_of, self._evidence.heard)])
+
+    def _forgotten_of(self, heard: Heard) -> int:
+        """A state that is lost or long outdated must not give its part of the budget back."""
+        lacking = heard.counted - (self._state.evaluations - self._state.made)
+        is_recent = self._newest is not None and heard.time - self._newest.stamp.time <= LAST_WORK_S
+        return min(lacking, heard.forgotten) if is_recent else lacking
 
     def _was_resumed_from(self, stamp: Stamp) -> bool:
         """That proof stands, though those who gave it may no longer be a majority."""

@@ -24,6 +24,8 @@ class Heard(Message, frozen=True):
     version: Session  # with the evaluations that it had made, saved or not
     time: float  # of its last commit
     losses: Losses
+    counted: int = 0  # all the peer's evaluations until then
+    forgotten: int = 0  # of those
 
 
 class CopiesFound(Message, frozen=True):

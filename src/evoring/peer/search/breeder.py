@@ -114,6 +114,10 @@ class Breeder:
     def awaits_the_evaluator(self) -> bool:
         return self.begun + len(self._breeding.jobs) > len(self._evaluating.unordered)
 
+    def forget_the_repeats(self) -> None:
+        """An update may have widened the search space."""
+        self._repeats.note_new(at_random=True)
+
     @property
     def is_stuck(self) -> bool:
         return self._repeats.stuck and not (self._evaluating or self._state.inherited or self.failures.to_retry)

@@ -246,7 +246,7 @@ class Claims:
             for span, peer in unsynced:
                 if span != spans[0]:
                     self._answers_from = 0.0
-                if not await self._sync(peer, span):
+                if not await self.sync(peer, span):
                     self._synced.discard((span, peer))
             self._answers_from = 0.0
             await self._wake.wait(SAVE_EVERY_S)
@@ -259,7 +259,7 @@ class Claims:
             )
         )
 
-    async def _sync(self, peer: int, span: Span) -> bool:
+    async def sync(self, peer: int, span: Span) -> bool:
         first, end = span[0] * BUCKETS // KEYS, -(-span[1] * BUCKETS // KEYS)
         ranges = [(first, end)] if span[0] < span[1] else [(first, BUCKETS), (0, end)]
         return all([await self._sync_buckets(peer, *each) for each in ranges])

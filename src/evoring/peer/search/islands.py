@@ -325,7 +325,7 @@ class Islands:
             return
         if score > scores.get(lineage := record.lineage if lineage is None else lineage, -math.inf):
             self.bests[lineage], scores[lineage] = record, score
-        if len(scores) > min(LINEAGES, len(self.slots)):
+        if len(scores) > LINEAGES:
             del self.bests[worst := min(scores, key=scores.__getitem__)]
             self._least_best = scores.pop(worst)
 

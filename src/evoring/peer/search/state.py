@@ -59,6 +59,7 @@ class State:
         self.failures = 0
         self.infeasible = self.pruned = 0
         self.evaluations = 0
+        self.forgotten = 0  # evaluations of a state that is lost. The ring still counts them
         self.made = 0  # in this session
         self.losses = Losses()
         self.reported = Watermark()

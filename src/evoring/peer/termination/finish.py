@@ -62,7 +62,7 @@ class Termination:
         self._migration = migration
         self._replicator = replicator
         self._shares = shares
-        self._all_stuck_since = math.inf
+        self._all_stuck_since, self._stuck_in = math.inf, 0  # a time, and a continuation
         self._counted = 0  # of this session's evaluations, for the stall
         self._announced: str | None = None
         self._reconfigurer = reconfigurer
@@ -97,8 +97,11 @@ class Termination:
 
     def rule_met(self, rules: StopRules) -> str | None:
         """Why these rules would end the run now."""
-        if rules.evaluations_per_peer and self._progress.signs().fewest_evaluations >= rules.evaluations_per_peer:
-            return f"every peer has made {rules.evaluations_per_peer:,} evaluations"
+        if limit := rules.evaluations_per_peer:
+            if (signs := self._progress.signs()).fewest_evaluations >= limit:
+                return f"every peer has made {limit:,} evaluations"
+            if signs.fewest_at_work >= limit and not self._register.finished:
+                return f"every peer that is not done has made {limit:,} evaluations"
         return self._ring_wide_reason(rules) or self._stall_reason(rules, NOBODY)
 
     def look(self) -> None:
@@ -240,6 +243,9 @@ class Termination:
 
     def _note_exhaustion(self) -> None:
         """Rows are up to two heartbeats old, so they have to agree for longer than that."""
+        if self._stuck_in != (continuation := self._register.run_state.continuation):
+            self._stuck_in = continuation
+            self._breeder.forget_the_repeats()
         awaited = self._register.awaited if self._breeder.is_stuck else NOBODY
         if not awaited or awaited - self._progress.flagged(Flag.STUCK):
             self._all_stuck_since = math.inf

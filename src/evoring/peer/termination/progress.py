@@ -164,9 +164,8 @@ class ProgressTable:
 
     def heard_of(self, peer: int) -> list[Heard]:
         rows = (self.rows.get(peer), *self._displaced.get(peer, {}).values())
-        return [
-            Heard(Session(r.session, r.incarnation, r.step, r.made, r.started), r.time, r.losses) for r in rows if r
-        ]
+        sessions = ((Session(r.session, r.incarnation, r.step, r.made, r.started), r) for r in rows if r)
+        return [Heard(session, r.time, r.losses, r.totals.evaluations, r.forgotten) for session, r in sessions]
 
     def accounts(self) -> dict[int, Account]:
         """Of each member that has a row here, and of each former one of which more is known than the config says."""
@@ -274,8 +273,8 @@ class ProgressTable:
             if table.sums and table.sums.groups:
                 self._merge_sums(table.sums, summary)
         self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in self.rows}
-        own = self.rows.get(self._ctx.me) or self._former.get(self._ctx.me, Account())
-        self.others_evaluations = max(0, self.total.evaluations - own.totals.evaluations)
+        own = self.rows.get(self._ctx.me) or self._former.get(self._ctx.me, Account()).totals
+        self.others_evaluations = max(0, self.total.evaluations - own.evaluations)
         self._on_merged()
 
     def _merge_sums(self, sums: Sums, summary: Summary | None) -> None:

@@ -72,6 +72,8 @@ class ProgressReporter:
     @property
     def evaluations(self) -> int:
         """Ring-wide, as far as this peer has heard."""
+        if self._ctx.me not in self._ctx.config.by_id:  # the config has credited it
+            return self._progress.total.evaluations
         own = self._progress.rows.get(self._ctx.me)
         mine = own.evaluations if own and not self._is_restored else self._state.evaluations
         return self._progress.others_evaluations + mine
@@ -147,6 +149,7 @@ class ProgressReporter:
             doubts_its_segment=self._losses.doubts_own_segment(),
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
             lost_evaluations=self._reporter.lost_evaluations,
+            forgotten=state.forgotten,
             pruned=state.pruned,
             limit=breeder.weights.limit,
             given_up=breeder.weights.given_up,

@@ -60,8 +60,9 @@ class Row(Message, frozen=True, gc=False):
     lineages: tuple[int, ...] = ()  # digests of those that head its islands
     limit: int = 0  # for this and the next, see `search.weights`
     given_up: int = 0
+    forgotten: int = 0  # see `search.state`
 
     @property
     def totals(self) -> Totals:
-        losses = self.losses
-        return Totals(self.evaluations, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost)
+        made, losses = self.evaluations + self.forgotten, self.losses
+        return Totals(made, self.failures, self.infeasible, self.pruned, losses.recovered, losses.lost)

@@ -43,6 +43,7 @@ class Use(Message, frozen=True):
     submitted: int = 0  # of those begun
     sharing: int = 0  # the highest that it knows of
     dryness: int = 0  # the higher, the less likely it is to find anything to evaluate
+    forgotten: int = 0  # made as well, by a state that is lost
 
 
 class Frozen(Message, frozen=True):
@@ -178,7 +179,8 @@ class Shares:
         rate = breeder.rate if self._may_work() and not is_unused else 0.0
         begun = max(breeder.begun, breeder.advanced if self._may_work() else 0)
         submitted = breeder.submitted + state.reserved
-        use = Use(state.evaluations, begun + state.reserved, rate, submitted, self._progress.sharing, breeder.dryness)
+        made, sharing = state.evaluations, self._progress.sharing
+        use = Use(made, begun + state.reserved, rate, submitted, sharing, breeder.dryness, state.forgotten)
         down = self._progress.group - self._ctx.members.up
         return Frozen({self._ctx.me: use} if state.is_restored else {}, {peer: self._claimed(peer) for peer in down})
 
@@ -202,6 +204,7 @@ class Shares:
         absent = {peer: self._made_by(peer, rows.get(peer), heard) for peer in members if peer not in uses}
         absent |= {peer: each.totals.evaluations for peer, each in self._census.estimates(unheard).items()}
         made = self._progress.former_total.evaluations + sum(absent.values()) + sum(use.made for use in uses.values())
+        made += sum(each.forgotten for peer, each in (rows | uses).items() if peer in members)
         advanced = (row for peer, row in rows.items() if peer in absent and row.advanced)
         return budget - made, uses | {row.peer: Use(absent[row.peer], row.advanced, 0.0) for row in advanced}, absent
 

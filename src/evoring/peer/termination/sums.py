@@ -73,6 +73,7 @@ class Signs(Message, frozen=True):
 
     flags: dict[Flag, bytes] = msgspec.field(default_factory=dict)  # the peers that have each
     fewest_evaluations: int = 0  # of any member
+    fewest_at_work: float = 0  # of any that is not done
     outcomes: dict[int, int] = msgspec.field(default_factory=dict)  # how many members' last starts had each
     lost_state_at: int = 0  # the latest of those starts that lost its state
     # The rest is of the live peers only.
@@ -93,9 +94,12 @@ class Signs(Message, frozen=True):
         live = [row for row in rows if ctx.members.is_alive(row.peer)]
         successes = [row.successes for row in live if row.successes is not None]
         all_fail = [row.peer for row in live if row.evaluations_fail]
+        made = {peer: table[peer].evaluations if peer in table else 0 for peer in peers}
+        done = flagged(ctx, rows, Flag.HAS_LAST_COUNTS) | peerset.unpack(ctx.config.done)
         return cls(
             flags={flag: peerset.pack(named) for flag in Flag if (named := flagged(ctx, rows, flag))},
-            fewest_evaluations=min((table[peer].evaluations if peer in table else 0 for peer in peers), default=0),
+            fewest_evaluations=min(made.values(), default=0),
+            fewest_at_work=min((made[peer] for peer in peers - done), default=math.inf),
             outcomes=dict(Counter(row.outcome for row in rows)),
             lost_state_at=max((row.started for row in rows if row.outcome == LOST), default=0),
             per_hour=per_hour(ctx, rows),
@@ -116,6 +120,7 @@ class Signs(Message, frozen=True):
         return cls(
             flags={flag: peers for flag, peers in flags.items() if peers},
             fewest_evaluations=min((each.fewest_evaluations for each in groups), default=0),
+            fewest_at_work=min((each.fewest_at_work for each in groups), default=0),
             outcomes=dict(sum((Counter(each.outcomes) for each in groups), Counter[int]())),
             lost_state_at=max((each.lost_state_at for each in groups), default=0),
             per_hour=sum(each.per_hour for each in groups),
