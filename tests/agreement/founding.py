@@ -17,6 +17,7 @@ from typing import NamedTuple
 from unittest import mock
 
 from evoring.model.errors import Unsure
+from evoring.model.search import Search
 from evoring.peer.change import founding
 from evoring.peer.change.founding import Applicant, AskFounder, Election, Founding, KeepTicket, TicketOffer
 from evoring.peer.change.joining import id_of
@@ -131,7 +132,7 @@ class Model:
         config = SimpleNamespace(is_started=process.is_started)
         rpc, health = mock.Mock(["serve"]), SimpleNamespace(slack_s=0.0)
         run = SimpleNamespace(peers=self.scene.roster, fork=SimpleNamespace(restores=None))
-        ctx = SimpleNamespace(config=config, rpc=rpc, run=run, health=health, rng=Random(0))
+        ctx = SimpleNamespace(config=config, rpc=rpc, run=run, run_file=Search(), health=health, rng=Random(0))
         seeds = [str(place) for place in range(self.scene.processes)]
         real = Founding(ctx, process.me, seeds, asyncio.Event(), lambda *both: founded.extend(both))
         real.view, real._kept = Election(process.me, process.founder), process.kept

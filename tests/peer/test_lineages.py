@@ -140,14 +140,15 @@ def test_small_islands_keep_the_bests_of_sixteen_lineages():
 
 
 def test_a_lineage_that_has_just_improved_stays_listed():
+    """Every child is the best so far, so its lineage's best is often above the one that has its copies."""
+
     async def script(stage, machines):
         await sleep(stage, 6)
-        lists = []
         for _ in range(40):
-            lists.append({each.lineage for each in (await machines[0].request("lineages", 16)).candidates})
+            bests = (each for node in evolving(machines).values() for each in node.state.islands.bests.values())
+            leading = {each.lineage for each in sorted(bests, key=lambda each: -each.fitness)[:6]}
+            assert leading <= {each.lineage for each in (await machines[0].request("lineages", 16)).candidates}
             await sleep(stage, 0.13)
-        return lists
 
     islands = IslandSettings(count=3, population=1, founders=1, draw_every=0)
-    lists = follow(calm(4, islands, workload=QUICK, duration_s=60), script, Rising(10**6))[1]
-    assert len(lists[0]) > 3 and all(lists[0] <= each for each in lists)
+    follow(calm(4, islands, workload=QUICK, duration_s=60), script, Rising(10**6))

@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
+from evoring.peer.change.founding import as_received
 from evoring.peer.change.next_config import Application, Seen, next_config
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
@@ -260,7 +261,7 @@ class Coordinator:
         )
         config = next_config(committed.config, committed.run_state, seen)
         is_left_to_newcomers = config.stop is None and config.everyone - committed.config.everyone
-        return replace(config, stop=self._ctx.run_file.stop) if is_left_to_newcomers else config
+        return replace(config, stop=as_received(self._ctx.run_file.stop)) if is_left_to_newcomers else config
 
     def _removable(self) -> PeerSet:
         going = peerset.of(peer for peer, wish in self._wishes().items() if wish == Wish.GO)

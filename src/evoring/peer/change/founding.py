@@ -88,8 +88,13 @@ class KeepTicket(Request[str], frozen=True):
     ticket: str
 
 
+def as_received(rules: StopRules) -> StopRules:
+    """A duration of 60 arrives as 60.0, and a config must have the same digest at both ends."""
+    return msgspec.convert(msgspec.to_builtins(rules), StopRules)
+
+
 def digest_of(rules: StopRules) -> int:
-    return zlib.crc32(msgspec.json.encode(rules))
+    return zlib.crc32(msgspec.json.encode(as_received(rules)))
 
 
 def distinct(applicants: Iterable[Applicant]) -> list[Applicant]:
@@ -244,7 +249,7 @@ class Founding:
             )
         if request.ticket:
             config = first_config(ctx.run.peers, founders, ctx.rng.randrange(1, 1 << 32), ctx.run.fork.restores)
-            self._announce(replace(config, stop=ctx.run_file.stop), founders)
+            self._announce(replace(config, stop=as_received(ctx.run_file.stop)), founders)
         elif not (is_whole_roster or self._reports or self._seeds == [me.address]):
             return TicketOffer(
                 refusal="no peer at this one's join addresses has answered, and the run may have been started there; "

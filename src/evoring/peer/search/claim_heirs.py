@@ -9,9 +9,9 @@ from collections.abc import Collection
 from evoring.peer.context import Context
 from evoring.peer.copies.keeper import Keeper
 from evoring.peer.copies.offers import Answer, Offers, Stored
-from evoring.peer.membership.config import KEYS, Config, Span
+from evoring.peer.membership.config import KEYS, Span
 from evoring.peer.membership.holders import Rule
-from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.rpc.calls import Request
 from evoring.peer.search.claims import REPLICAS, Claims
 
@@ -22,12 +22,10 @@ class TakeClaims(Request[Answer], frozen=True):
 
 
 class ClaimHeirs(Keeper[Span, None]):
-    look_every_s = 3600.0  # any change of members hurries it
-
     def __init__(self, ctx: Context, offers: Offers, claims: Claims) -> None:
         super().__init__(ctx, offers)
         self._claims = claims
-        self._config = Config.unstarted(0)
+        self._version, self._staying = (0, 0), NOBODY  # of a config
         self._held: list[Span] = []  # under that config
         self._owed: set[Span] = set()
         ctx.rpc.serve(TakeClaims, lambda offer, sender: offers.take(lambda: self._take(sender, offer.span)))
@@ -37,11 +35,11 @@ class ClaimHeirs(Keeper[Span, None]):
         return until < math.inf or all(map(self._is_settled, self._sets()))
 
     def _sets(self) -> Collection[Span]:
-        if (config := self._ctx.config) is not self._config:
-            has_shrunk = bool(self._config.staying - config.staying)
+        if (config := self._ctx.config).version != self._version:
+            has_shrunk = bool(self._staying - config.staying)
             before, self._held = [*self._owed, *self._held * has_shrunk], self._ctx.members.spans_held(REPLICAS)
             moved = {span for span in config.spans if any(_overlap(span, each) for each in before)}
-            self._owed, self._config = moved.difference(self._held), config
+            self._owed, self._version, self._staying = moved.difference(self._held), config.version, config.staying
         return sorted(self._owed)
 
     def _rule(self, key: Span) -> Rule | None:
