@@ -171,3 +171,12 @@ async def test_a_full_disk_is_an_error_and_a_deleted_folder_a_loss(tmp_path, mon
         shutil.rmtree(one.folder)
         assert await one.names() == {}
         await until(lambda: one.lost == [bundle.name])
+
+
+@on_uvloop
+async def test_a_bundle_arrives_though_a_firewall_rejects_every_connection(tmp_path):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        other.network.dial_stream = lambda address, within_s, take: take(ConnectionRefusedError())
+        bundle = await kept(one, WEIGHTS[:500_000])
+        assert await other.fetch(bundle, one.address, ignore) or await other.fetch(bundle, one.address, ignore)
+        assert (content(other, bundle) == WEIGHTS[:500_000]) is True

@@ -35,7 +35,7 @@ def test_the_search_does_not_wait_for_an_import_that_hangs(monkeypatch, step, by
         await work(*arguments)
 
     monkeypatch.setattr(_Importer, step, late)
-    assert min(each.begin for each in evaluations_of_a_fork(400, duration_s=by_s + 5)) < by_s - 2
+    assert min(each.begin for each in evaluations_of_a_fork(600, duration_s=by_s + 5)) < by_s - 2
 
 
 def test_a_fork_keeps_its_budget_though_its_folders_are_late(monkeypatch):

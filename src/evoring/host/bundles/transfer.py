@@ -80,6 +80,8 @@ class Carrier:
         self.loop = asyncio.get_running_loop()
         self.awaited: dict[int, queue.SimpleQueue[Part]] = {}  # by ticket
         self.round_trips: dict[str, tuple[int, float]] = {}  # by address: the least, and until when it is believed
+        self.retries_tcp_at: dict[str, float] = {}  # by address, so that not every download waits for the stall
+        self.undialed: set[str] = set()  # addresses to which the last connection failed
         self.tickets = itertools.count(random.getrandbits(62))
         self._folder, self._has, self._doubt = folder, has, doubt
         self._senders = threading.Semaphore(SENDERS)
@@ -203,14 +205,15 @@ class Download:
             self._parts.put(None)
 
     def _by_either_carrier(self) -> Generator[bytes, None, None]:
+        retries_at = self._carrier.retries_tcp_at
         while True:
+            while time.monotonic() < retries_at.get(self._address, 0.0):
+                yield self._by_message()
             began_at = self._offset
             try:
                 yield from self._by_tcp()
             except (TimeoutError, BlockingIOError):
-                retries_at = time.monotonic() + RETRIES_TCP_S
-                while time.monotonic() < retries_at:
-                    yield self._by_message()
+                retries_at[self._address] = time.monotonic() + RETRIES_TCP_S
             except OSError:
                 if self._offset == began_at:
                     raise Interrupted from None
@@ -219,7 +222,11 @@ class Download:
         dialed = queue.SimpleQueue[Dialed]()
         self._carrier.call(self._carrier.network.dial_stream, self._address, STALLED_S, dialed.put)
         if isinstance(outcome := dialed.get(), OSError):
-            raise outcome
+            # A first failure mostly means that the source has gone. If it is still asked, a firewall may be the cause.
+            is_repeated = self._address in self._carrier.undialed
+            self._carrier.undialed.add(self._address)
+            raise TimeoutError if is_repeated else outcome
+        self._carrier.undialed.discard(self._address)
         connection, key = outcome
         with connection:
             _make_blocking(connection, STALLED_S)

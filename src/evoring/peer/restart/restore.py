@@ -223,10 +223,12 @@ class Restart:
         covered, copies = True, self.evidence.copies
         for copy in sorted(copies, key=lambda copy: sum(other.stamp.is_ahead_of(copy.stamp) for other in copies)):
             version = copy.stamp.vector.current
-            is_there = self._ctx.members.is_alive(copy.holder) or self.evidence.has_just_answered(copy.holder)
-            if is_there and not self._state.vector.includes(version):
+            if self._is_there(copy.holder) and not self._state.vector.includes(version):
                 covered &= await self._merge_copy(copy.holder, version)
         return covered
+
+    def _is_there(self, holder: int) -> bool:
+        return self._ctx.members.is_alive(holder) or self.evidence.has_just_answered(holder)
 
     async def _merge_copy(self, holder: int, version: Session) -> bool:
         me, records = self._ctx.me, self._fetched
@@ -264,7 +266,11 @@ class Restart:
         refs, answered = snapshot.manifest.refs(), []
         for holder in holders:
             lacking = sorted(refs - snapshot.records.keys())
-            if await self._transfer.pull(holder, (ISLANDS, self._ctx.me), lacking, keep):
+            pulling = self._ctx.spawn(self._transfer.pull(holder, (ISLANDS, self._ctx.me), lacking, keep))
+            while not (await asyncio.wait([pulling], timeout=ASK_AGAIN_S))[0]:
+                if not self._is_there(holder) and self._ctx.health.is_mute(holder):
+                    pulling.cancel()
+            if not pulling.cancelled() and pulling.result():
                 answered.append(holder)
         return answered if refs - snapshot.records.keys() else holders
 

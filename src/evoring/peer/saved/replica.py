@@ -208,10 +208,17 @@ class SavedStateReplica(PassedOn):
             default=None,
         )
 
+    def _takes(self, owner: int, sender: int) -> bool:
+        """A leaver keeps a copy with weights current until it has passed that on, which may take minutes."""
+        if self._ctx.members.stays(self._ctx.me):
+            return True
+        heavy = (each for each in self._snapshots.of(owner) if each.head.bundles)
+        return sender == owner and any(not self._current_copies((owner, each.version)) for each in heavy)
+
     def _on_delta(self, delta: Delta, owner: int) -> Answer | Awaitable[Answer]:
         version = delta.head.stamp.vector.current
         base = self._snapshots.manifests.get(owner, {}).get(version.session)
-        if base is not None and base.version.step >= version.step and self._ctx.members.stays(self._ctx.me):
+        if base is not None and base.version.step >= version.step and self._takes(owner, owner):
             return self._confirm(base, owner, owner)
         if base is None or base.version.step != delta.base:
             return Answer(Stored.LACKS_THE_BASE)
@@ -220,7 +227,7 @@ class SavedStateReplica(PassedOn):
     def _on_offer(
         self, owner: int, manifest: Manifest, records: list[Record], sender: int
     ) -> Answer | Awaitable[Answer]:
-        if owner == self._ctx.me or not self._ctx.members.stays(self._ctx.me):
+        if owner == self._ctx.me or not self._takes(owner, sender):
             return Answer(Stored.NOT_YET)
         is_changing = owner in self._changing
         for held in () if is_changing else self._snapshots.of(owner):
@@ -246,7 +253,7 @@ class SavedStateReplica(PassedOn):
         if got != Got.HERE and sender != owner:
             held = await ctx.rpc.call(sender, GetManifest(owner, manifest.version.session), 1.0, tries=2)
             got = Got.HERE if manifest in (held or ()) else got
-        return Stored.YES if got == Got.HERE and ctx.members.stays(ctx.me) else Stored.NOT_YET
+        return Stored.YES if got == Got.HERE and self._takes(owner, sender) else Stored.NOT_YET
 
     async def _store(self, owner: int, manifest: Manifest, records: list[Record], sender: int) -> Stored:
         plan, unwritten = self._snapshots.plan(owner, manifest), [record for record in records if record.is_intact()]
@@ -284,7 +291,7 @@ class SavedStateReplica(PassedOn):
         self._changing.discard(owner)
         if saved:
             self._updated[owner] = now()
-            return Stored.YES if self._ctx.members.stays(self._ctx.me) else Stored.NOT_YET
+            return Stored.YES if self._takes(owner, sender) else Stored.NOT_YET
         has_failed = self._ctx.store.trouble or bundled == Stored.CANNOT or not (is_served or batches)
         return Stored.CANNOT if has_failed else Stored.NOT_YET
 

@@ -12,7 +12,7 @@ A holder that goes down is usually back, with its copy, within a minute or two, 
 a peer sends. So while two holders remain, the third is replaced only after a wait that grows with the state's size.
 There is no wait if both are the very next peers, as three neighbours that die together would then take every copy.
 A holder that a newcomer displaces is kept for a random part of that wait, so a wave of joins is paid for slowly.
-It is then kept current until the new one has its copy.
+It is then kept current until the new one has its copy, and so are holders that all leave at once.
 
 A version is *saved* once any one disk has synced it. Work that nothing saves would be lost by a crash, and nobody could
 say so afterwards, so the peer evaluates only while saving keeps up.
@@ -125,6 +125,7 @@ class Replicator:
         self._beat_at = math.inf  # the next, while this peer waits for it
         self._committing: asyncio.Future[bool] | None = None
         self._changed_at = now()
+        self._uncopied_since = math.inf  # no holder has the results from then on
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
@@ -178,6 +179,7 @@ class Replicator:
         awaited = healthy if self._ctx.members.margin >= 0 else healthy[-1:]
         room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited})
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
+        is_behind = is_behind or self._has_long_had_no_copy()
         if self._ctx.members.margin >= 0 and self._is_outrunning_the_other_zones():
             room = min(room, -self._admission.coming(admitted))  # so what has not begun is withdrawn
         if (is_behind or self._is_outrunning_every_copy()) and self._ctx.members.margin >= 0:
@@ -207,6 +209,14 @@ class Replicator:
             since -= self._uncopied_commits() * COMMIT_EVERY_S
         return now() - since > FALLING_BEHIND_S and self._is_healthy(holder) and not self._ctx.health.is_mute(holder)
 
+    def _has_long_had_no_copy(self) -> bool:
+        """Whatever keeps the results from a holder that answers and has a sound disk."""
+        if now() - self._uncopied_since < FALLING_BEHIND_S or self._tried is None:
+            return False
+        members, holders = self._ctx.members, self._tried.snapshot.manifest.head.stamp.holders
+        sound = (p for p in holders if p not in members.failing_disks and self._ailing.get(p) != Stored.SLOW)
+        return any(members.is_alive(peer) and not self._ctx.health.is_mute(peer) for peer in sound)
+
     def _is_outrunning_every_copy(self) -> bool:
         """On a full link offers time out, and then no holder counts as healthy, though nothing is wrong with them."""
         health, copies = self._ctx.health, self._confirmed.values()
@@ -234,6 +244,7 @@ class Replicator:
     def changed(self) -> None:
         """Call when there are new results."""
         self._batches, self._changed_at = self._batches + 1, now()
+        self._uncopied_since = min(self._uncopied_since, now())
         if self._ctx.round_s != BEAT_S:
             self._dirty.set()
         elif now() > self._beat_at - RESULTS_S:
@@ -382,7 +393,16 @@ class Replicator:
             holders += itertools.islice((peer for peer in further if peer not in holders), 1)
         empty = sum(peer not in self._confirmed and peer not in self._refusing for peer in holders)
         displaced = (p for p in self._confirmed if p not in holders and members.is_alive(p) and members.stays(p))
-        return holders + list(itertools.islice(displaced, empty))
+        return holders + list(itertools.islice(displaced, empty)) + self._needed_leavers()
+
+    def _needed_leavers(self) -> list[int]:
+        """A new holder saves nothing until it has all the weights. Until one has caught up, the old ones serve."""
+        members = self._ctx.members
+        copies = {peer: each for peer, each in self._confirmed.items() if members.is_alive(peer)}
+        staying = (each for peer, each in copies.items() if members.stays(peer))
+        if any(each.batches == self._batches or now() - each.taken_at < LAGGING_S for each in staying):
+            return []
+        return [peer for peer, each in copies.items() if not members.stays(peer) and each.manifest.head.bundles]
 
     def _unresponsive(self) -> set[int]:
         """The holders in other zones that are no longer waited for, so that another there must stand in (P9)."""
@@ -510,6 +530,7 @@ class Replicator:
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
+            self._uncopied_since = max(self._uncopied_since, math.inf if taken.batches == self._batches else taken.time)
             if self._last_room[1] <= 0 and now() - began > DELTA_S:
                 self.hurry.set()  # it has missed its turn
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)

@@ -25,7 +25,7 @@ class ClaimHeirs(Keeper[Span, None]):
     def __init__(self, ctx: Context, offers: Offers, claims: Claims) -> None:
         super().__init__(ctx, offers)
         self._claims = claims
-        self._version, self._staying = (0, 0), NOBODY  # of a config
+        self._seen, self._staying = (0, 0), NOBODY  # of a config
         self._held: list[Span] = []  # under that config
         self._owed: set[Span] = set()
         ctx.rpc.serve(TakeClaims, lambda offer, sender: offers.take(lambda: self._take(sender, offer.span)))
@@ -35,11 +35,11 @@ class ClaimHeirs(Keeper[Span, None]):
         return until < math.inf or all(map(self._is_settled, self._sets()))
 
     def _sets(self) -> Collection[Span]:
-        if (config := self._ctx.config).version != self._version:
+        if (config := self._ctx.config).version != self._seen:
             has_shrunk = bool(self._staying - config.staying)
             before, self._held = [*self._owed, *self._held * has_shrunk], self._ctx.members.spans_held(REPLICAS)
             moved = {span for span in config.spans if any(_overlap(span, each) for each in before)}
-            self._owed, self._version, self._staying = moved.difference(self._held), config.version, config.staying
+            self._owed, self._seen, self._staying = moved.difference(self._held), config.version, config.staying
         return sorted(self._owed)
 
     def _rule(self, key: Span) -> Rule | None:

@@ -7,7 +7,6 @@ from evoring.model.search import IslandSettings
 from evoring.proving.faults import Fault
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.known_issues.verdict import demand, known
 from tests.peer.watched import calm, events, watch
 
 
@@ -26,7 +25,6 @@ def idle_s(cut_after_boot_s):
     return first - boot.time - cut_after_boot_s
 
 
-@known("the peer asks each holder in turn, and waits for each pull to time out")
 def test_a_peer_that_is_cut_off_while_it_fetches_its_islands_evaluates_within_10_s():
     waited_s = [idle_s(cut_after_boot_s) for cut_after_boot_s in (0.5, 1.0, 2.0)]
-    demand(max(waited_s) <= 10, waited_s)
+    assert max(waited_s) <= 10
