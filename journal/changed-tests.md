@@ -186,3 +186,11 @@ Another model, which had made none of these changes, read five corrections of th
 | `0f6fcb0e`, `6750fc3b`: the audit's wait | Yes: the bytes of weights count against a link. A fetch that is slow but ends within the bound now passes | Yes: `test_newcomers_with_bundles.py` |
 | `40698563`: a grace of 20 s, for 6 s | **Looser, and for a real overrun of the product.** No guarantee covers it, 20 s is the default, and the manual's shortest grace is 14 s. The assertions are unchanged | Partly. A peer that cannot leave now has 6 s to exit, where it had 1.8 s. No test shows the overrun of a short grace, at which the launcher kills the peer |
 | `54b449c2`: a deleted test | Yes. It takes back exactly one line of `5423daad`, and the test demanded only that line. No guarantee limits how far ahead an heir claims | The test of that commit's other fix remains. It passes, as does the unchanged test of a small `falcon`. The 24 seeds were not run again |
+
+## After 0.4.0
+
+| Test | Change | Why |
+|---|---|---|
+| `tests/launch/test_hosting.py` | It demands that an absent member is never given up, and that the remedy is named | It demanded [the bug](bugs/first-machine-gives-up-unasked.md) |
+| `tests/peer/test_fork_budget.py`, the import that hangs | The budget is 600, where it was 400 | Its old peers now [keep 16 lineages](bugs/lineages-are-left-out.md), so the import rightly reserves 528 evaluations. The deadline is unchanged |
+| `tests/proving/check/test_planted_zones.py` | The same bug is planted through `LostZone` | The function that it replaced has another signature |

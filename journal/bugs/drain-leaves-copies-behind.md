@@ -1,6 +1,6 @@
 # While most of a ring with large weights is drained, new results have no copy
 
-**Found by** a campaign of random scenarios (seed 441000656, `--elastic`, on `54b449c2`). It is open.
+**Found by** a campaign of random scenarios (seed 441000656, `--elastic`, on `54b449c2`). The loss is fixed; that such a drain takes over a minute is open.
 
 **How it showed** In simulation, 19 of 22 peers with weights of 20 MB were drained at once. 15.7 s later, 11 peers lost their disks. Five of them resumed without results that were
 15.1 to 16.5 s old, where P2 allows 15 s. One lacked nine results, and the others one each. All reported `recovered` with the time of their state, and two later found their missing result. No acknowledged result was lost.
@@ -18,6 +18,8 @@ that a leaver passed on. A peer that kept its disk made 16 evaluations between 2
 - A peer stops as soon as it has no confirmed copy. That loses less, but the evaluations under way still end and have no copy, so the promise is still broken.
   A stop after 10 s without one was tried. It took those 16 evaluations to none, but the test still lost the same 10 results.
 
-**Test** `tests/known_issues/test_large_drain.py`, which is expected to fail.
+**Fix** Both are in now. An owner keeps sending its changes to holders that are leaving while no holder that stays has a current copy, and a leaver takes them until it has passed that state on.
+The drain of the test ends at about the same time as before.
 
-[The code of that attempt](drain-leaves-copies-behind.patch) is kept.
+**Test** `tests/peer/test_copies_during_a_drain.py`. The slow drain is `tests/known_issues/test_large_drain.py`.
+

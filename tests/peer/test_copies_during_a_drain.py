@@ -19,5 +19,5 @@ def drained():
 
 
 def test_copies_of_large_weights_stay_fresh_while_most_of_a_ring_is_drained():
-    breaches = [each for verdict in drained().report.verdicts for each in verdict.breaches]
-    assert [each for each in breaches if "is still leaving" not in str(each)] == []
+    report = drained().report  # that the drain takes too long is a known issue, with a test of its own
+    assert [each for number in range(1, 9) for each in report[f"P{number}"].breaches] == []

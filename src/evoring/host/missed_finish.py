@@ -4,8 +4,8 @@ Such a peer hears the same silence as one whose ring is down for a while, and th
 it more. Machines with their data on local disks often still share the problem's folder, so if some peer may have missed
 the finish, the others leave an empty file there, beside the ticket of the start.
 
-Each finish has its own file, and a `continue` adds a second. None is ever deleted, so a peer that starts from an old
-disk cannot make an old finish current again.
+Each finish has its own file, and a ring that runs after it adds a second, as after `continue`, `recover` or
+`start --anew`. None is ever deleted, so a peer that starts from an old disk cannot make an old finish current again.
 """
 
 import asyncio
@@ -13,12 +13,28 @@ import glob
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote
 
 from evoring.model.search import Run
+from evoring.peer.membership.config import Config
 from evoring.peer.peer import Peer
 
 LOOK_S = 1.0
+
+
+class _Finish(NamedTuple):
+    ring: int
+    generation: int
+    continuation: int
+
+    @classmethod
+    def of(cls, config: Config) -> "_Finish":
+        return cls(config.ring, config.generation, config.continuation)
+
+    def may_end(self, config: Config) -> bool:
+        """Another generation may have given this peer up, and finished without it."""
+        return config.ring in (0, self.ring) and self.continuation >= config.continuation
 
 
 class FinishNotes:
@@ -27,42 +43,48 @@ class FinishNotes:
 
     async def leave(self) -> None:
         """Never returns."""
+        noted = None
         while True:
-            await asyncio.to_thread(self._note_continuation, self._peer.node.ctx.config.continuation)
-            await self._peer.finished.wait()
-            noted = None
-            while self._peer.finished.is_set():
-                register, ctx = self._peer.node.register, self._peer.node.ctx
-                is_missed = ctx.config.retired or ctx.config.everyone - ctx.members.up
-                if is_missed and register.finished and register.caught_up and noted != ctx.config.continuation:
-                    await asyncio.to_thread(self._touch, "finished", noted := ctx.config.continuation)
-                await asyncio.sleep(LOOK_S)
+            register, ctx = self._peer.node.register, self._peer.node.ctx
+            state = finish, is_over = _Finish.of(ctx.config), register.finished
+            is_missed = ctx.config.retired or ctx.config.everyone - ctx.members.up
+            if register.caught_up and state != noted and (is_missed if is_over else ctx.members.margin >= 0):
+                noted = state
+                await asyncio.to_thread(self._note_finished if is_over else self._note_running, finish)
+            await asyncio.sleep(LOOK_S)
 
     async def until_found(self, for_s: float) -> None:
         """Returns once this peer has been without a majority for so long, and a note tells of a finish."""
         since = time.monotonic()
-        while time.monotonic() < since + for_s:
+        while True:
             await asyncio.sleep(LOOK_S)
             ctx = self._peer.node.ctx
             is_alone = not self._peer.finished.is_set() and (ctx.is_applicant or ctx.members.margin < 0)
-            if not is_alone or await asyncio.to_thread(self._standing) < ctx.config.continuation:
+            notes = await asyncio.to_thread(self._standing) if is_alone else []
+            if not any(each.may_end(ctx.config) for each in notes):
                 since = time.monotonic()
+            elif time.monotonic() >= since + for_s:
+                return
 
-    def _standing(self) -> int:
-        """How often the run had been continued before its last noted finish. -1 if it has gone on since."""
+    def _standing(self) -> list[_Finish]:
         with suppress(OSError, ValueError):
-            notes = self._folder.glob(f"finished-{glob.escape(self._run)}.*.ticket")
-            last = max(int(path.suffixes[-2][1:]) for path in notes)
-            return -1 if self._path("continued", last).exists() else last
-        return -1
+            paths = self._folder.glob(f"finished-{glob.escape(self._run)}.*.*.*.ticket")
+            notes = [_Finish(*map(int, path.name.split(".")[-4:-1])) for path in paths]
+            return [each for each in notes if not self._path("continued", each).exists()]
+        return []
 
-    def _note_continuation(self, continuation: int) -> None:
-        if 0 <= (last := self._standing() if continuation else -1) < continuation:
-            self._touch("continued", last)
+    def _note_finished(self, finish: _Finish) -> None:
+        self._touch("finished", finish)
 
-    def _touch(self, event: str, continuation: int) -> None:
+    def _note_running(self, coming: _Finish) -> None:
+        """This peer may just not have heard yet of the coming finish, or of a later one."""
+        for each in self._standing():
+            if each[:2] != coming[:2] or each.continuation < coming.continuation:
+                self._touch("continued", each)
+
+    def _touch(self, event: str, finish: _Finish) -> None:
         with suppress(OSError):  # the folder may be read-only
-            self._path(event, continuation).touch()
+            self._path(event, finish).touch()
 
-    def _path(self, event: str, continuation: int) -> Path:
-        return self._folder / f"{event}-{self._run}.{continuation}.ticket"
+    def _path(self, event: str, finish: _Finish) -> Path:
+        return self._folder / f"{event}-{self._run}.{'.'.join(map(str, finish))}.ticket"

@@ -8,6 +8,7 @@ from evoring.model.errors import Unsure
 from evoring.model.search import Run
 from evoring.peer.copies.courier import Courier
 from evoring.peer.lifecycle import Lifecycle
+from evoring.peer.membership.config import Phase
 from evoring.peer.node import Node
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports, Replaced
 from evoring.peer.rpc.calls import ANYONE
@@ -103,6 +104,8 @@ class Peer:
                 memory = self.node.register.memory() if admitted is None else None
                 self.node = Node(ctx.run_file, id, self._ports, [*self._join, *addresses[:16]])
                 self.node.register.remembered = memory
+                if admitted and admitted.config.phase != Phase.FINISHED:
+                    self.finished.clear()
                 self.node.restart.evidence.lacks_results = has_lost_results
                 self._ports.evaluator.withdraw()
                 if ctx.store.damaged.is_set():

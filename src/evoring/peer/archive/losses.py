@@ -157,7 +157,16 @@ class LossCounter:
         if present & (silent | known.silent) or config is not self._ctx.config:
             raise Unsure(CHANGED)
         uncounted = self._unwitnessed(known.answer.current, config) - present
+        uncounted |= await self._uncatalogued(config.everyone - present, config)
         return views.Lost(len(leaders), min(leaders, default=None), len(unheld), list(uncounted))
+
+    async def _uncatalogued(self, absent: PeerSet, config: Config) -> PeerSet:
+        """Members that have not run since an upgrade from before the catalogue, if they alone held some segment."""
+        placement, old = self._ctx.members.placement, set()
+        with contextlib.suppress(Unsure):
+            old = {peer for peer, cells in (await self._cells_held_by(absent)).items() if not cells}
+        holders = (placement.entries[at][: placement.copies] for at in config.spans.values())
+        return peerset.of(peer for each in holders if old.issuperset(each) for peer in each)
 
     def _unwitnessed(self, current: set[int], config: Config) -> PeerSet:
         """The holders of the segments whose last acknowledgements went to none of these peers.

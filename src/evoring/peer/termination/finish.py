@@ -153,6 +153,7 @@ class Termination:
         clock.start()
         while True:
             while not register.finished:
+                finished.clear()  # an earlier node of this process may have set it
                 await self._finished.wait(self._ctx.tick_in(TICK_S))
                 clock.tick()
             continuation = self._ctx.config.continuation

@@ -1,0 +1,13 @@
+# `lineages` left out leading lineages
+
+**Found by** a model that checked records of clients' requests.
+
+**How it showed.** With islands of 4, six of the ten leading lineages were missing. With default settings, up to 19 of 200 answers lacked a lineage that was improving.
+
+**Cause.** A peer kept no more bests than its islands have members. And a best that was above the confirmed best of the ring was left out to keep P4, though it was the peer's only result of that lineage.
+
+**Fix.** A peer always keeps 16. A read first gathers the bests, then waits up to 5 s for the highest to be confirmed, and otherwise refuses.
+
+**Test.** `tests/peer/test_lineages.py`.
+
+**Cost.** A peer with under 16 members stores up to 16 sets of weights for lineages, and a fork has as many more to import.
