@@ -13,7 +13,7 @@ entry, it is ranked all the same, so the best moves and the run can finish (P5).
 made the rest.
 
 A bundle may take any time. So the peer that has the entry coordinates, and asks each holder again for as long as that
-answers that the bytes are coming.
+answers that the bytes are coming. A stand-in is put off only while they do come, and briefly for their sync.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.store import ArchiveStore, Rank, label_of
+from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.credit import Priority
@@ -55,6 +55,7 @@ class KeepReply(Message, frozen=True):
     is_kept: bool
     disk_s: float = 0.0  # how long it waited for the disk, beyond the commit delay
     is_coming: bool = False  # its bundle is, for as long as the sender keeps asking
+    is_late: bool = False  # but it has made no progress lately
 
 
 class Keep(Request[KeepReply], frozen=True):
@@ -90,7 +91,7 @@ class Promote(Request[list[bytes]], frozen=True):
     """Answered with the ids that the receiver has synced with this retention. A worse evaluation does not count."""
 
     traffic = "archive"
-    ranks: list[Rank]
+    labels: list[Label]
     retention: Retention
 
 
@@ -165,12 +166,12 @@ class Writer:
             self._register.merge(RunState(best=Best(score, record.id, record.open().structure)))
 
     async def raise_retention(
-        self, ranks: list[Rank], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
+        self, labels: list[Label], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
         """The holders that have synced each entry with it."""
         if retention == Retention.ARCHIVED:
-            self.on_archived([id for _, id in ranks], peers)
-        calls = {peer: self._ctx.rpc.call(peer, Promote(ranks, retention), timeout_s / 2, tries=2) for peer in peers}
+            self.on_archived([label.id for label in labels], peers)
+        calls = {peer: self._ctx.rpc.call(peer, Promote(labels, retention), timeout_s / 2, tries=2) for peer in peers}
         if calls:
             await asyncio.wait(calls.values())
         holders: dict[bytes, list[int]] = {}
@@ -180,7 +181,7 @@ class Writer:
         return holders
 
     async def _on_promote(self, request: Promote, sender: int) -> list[bytes]:
-        held = [id for score, id in request.ranks if not self._archive.lacks(score, id)]
+        held = [label.id for label in request.labels if not self._archive.lacks(label)]
         return await self._archive.promote(held, request.retention)
 
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
@@ -237,7 +238,7 @@ class Writer:
                 call, timeout_s = self._call(peer, keep), self._timeout_s(record)
                 # A call to itself has no limit, and this peer's disk may have stalled.
                 answer = await (within(timeout_s, asyncio.shield(call)) if peer == self._ctx.me else call)
-                coming_s = now() - began if answer and answer.is_coming else coming_s
+                coming_s = now() - began if answer and answer.is_coming and not answer.is_late else coming_s
             answers[peer] = answer
             return peer if answer and answer.is_kept else None
 
@@ -260,9 +261,7 @@ class Writer:
             return Kept([])
         self.offer(record)
         if request.submitted:
-            await self.raise_retention(
-                [(record.fitness * self._ctx.sign, record.id)], holders, Retention.ARCHIVED, HEDGE_S
-            )
+            await self.raise_retention([label_of(record, self._ctx.sign)], holders, Retention.ARCHIVED, HEDGE_S)
         return Kept(sorted(holders), disk_s=disk_s, refusing=refusing)
 
     async def _widen(
@@ -296,8 +295,10 @@ class Writer:
             return None
         if record.bundle:
             got = await within(BUNDLE_ANSWER_S, self._archive.obtain(record, request.retention, sender))
+            if got is None:
+                return KeepReply(False, is_coming=True, is_late=self._ctx.bundles.is_late(record.bundle))
             if got != Got.HERE:
-                return KeepReply(False, is_coming=got is None) if got in (None, Got.NO_ROOM) else None
+                return KeepReply(False) if got == Got.NO_ROOM else None
         if not all(map(Record.is_intact, request.others)):
             return None
         records, due = [record, *request.others], now() + request.commit_delay_s
