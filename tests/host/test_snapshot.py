@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from evoring.cli.init import new_run, write_new_run
 from evoring.evaluate import snapshot, updates, workspace
 from evoring.model.errors import InvalidInput
-from evoring.model.files import load_run, load_search
+from evoring.model.files import load_run, load_search, write_run
 from tests.host.support import a_run, on_uvloop
 from tests.host.test_other_data import PROBLEM, a_machine, put
 from tests.host.test_outputs_beside_data import CASES
@@ -44,10 +44,11 @@ async def a_noisy_run(home, value, loading="pass", problem="", outputs=()):
 def test_a_snapshot_holds_no_secret_and_nothing_of_a_run(home, monkeypatch):
     monkeypatch.setenv("KEY", "hunter2")
     before = taken(home, 'environment = ["KEY"]')
-    others = {".env": "A=1", "runs/a/launcher.lock": "", "disk/peer.db": "", "old.toml.bak": 'api_token = "t"'}
+    others = {".env": "A=1", "runs/a/launcher.lock": "", "disk/peer.db": ""}
     others |= {"cases/id": "-----BEGIN OPENSSH PRIVATE KEY-----", "env/pyvenv.cfg": ""}
     for name, text in others.items():
         put(home / name, text)
+    write_run(before, home / "old.toml.bak")
     (home / "cases" / "loop").symlink_to(home.parent)
     after = taken(home.rename(home.with_name("moved")), 'timeout_s = 5\nenvironment = ["KEY"]')
     assert after.snapshot == before.snapshot and "hunter2" not in repr(after)

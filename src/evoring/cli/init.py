@@ -54,7 +54,7 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
     from evoring.results.reference import with_reference
 
     search = replace(search, problem=with_record_of_split(search.problem, old))
-    run = snapshot.with_snapshot(create_run(search, peers, {}))
+    run = snapshot.with_snapshot(create_run(search, peers, {}), old=old)
     if run.problem.has_project:
         try:
             run = replace(run, operator=operator_key().public_key().public_bytes_raw().hex())
@@ -65,13 +65,14 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
 
 
 def write_new_run(run: Run, path: Path) -> None:
-    """The snapshot's files go beside it."""
-    write_run(run, path)
+    """The snapshot's files go beside it, and first, so that no crash leaves a run without them."""
+    refuse_existing(path)
     try:
-        snapshot.store(run, path.parent)
+        if path.parent.is_dir():
+            snapshot.store(run, path.parent)
     except (OSError, InvalidInput) as error:
-        path.unlink()
         raise InvalidInput(f"cannot store the run's snapshot beside {path}: {error}") from None
+    write_run(run, path)
     snapshot.remove_draft(run)
 
 

@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
+from evoring.evaluate.credentials import key_file
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import write_private
 from evoring.model.search import Run, Snapshot
@@ -31,10 +32,6 @@ class Update(msgspec.Struct, frozen=True):
     @property
     def signed_part(self) -> bytes:
         return b"evoring update\0" + msgspec.json.encode(replace(self, signature=b""), order="sorted")
-
-
-def key_file() -> Path:
-    return Path(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "evoring", "operator.key")
 
 
 def operator_key() -> Ed25519PrivateKey:

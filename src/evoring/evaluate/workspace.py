@@ -21,7 +21,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.evaluate import private, snapshot
+from evoring.evaluate import private, selection, snapshot
 from evoring.evaluate.contents import Digests, differing, some_of, variable_digest
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings, Run
@@ -111,7 +111,7 @@ def _lay_out(run: Run, root: Path) -> tuple[str, Digests]:
 
 
 def _link_the_rest(settings: ProblemSettings, left_out: tuple[str, ...], template: Path) -> None:
-    names = [*settings.inputs, *settings.outputs, *left_out]
+    names = [*settings.inputs, *settings.outputs, *selection.spelt_out(settings, left_out)]
     for up in ("../" * level for level in range(1, LEVELS + 1)):
         with suppress(OSError), os.scandir(settings.path_of(up)) as neighbours:
             names += (up + each.name for each in itertools.islice(neighbours, NEIGHBOURS))

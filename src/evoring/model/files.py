@@ -55,6 +55,15 @@ def is_invitation(path: Path) -> bool:
     return False
 
 
+def is_search(document: dict[str, Any]) -> bool:
+    """Whether it is that of a search file which names its problem."""
+    with suppress(InvalidInput):
+        if isinstance(problem := document.get("problem"), dict) and ":" in str(problem.get("factory")):
+            upgrade_search(document)
+            return bool(convert(document, Search, ""))
+    return False
+
+
 def settings_in(path: Path | None) -> set[str]:
     """The dotted names of those that the file gives."""
     sections = _read(path).items() if path else ()
@@ -137,6 +146,11 @@ def write_run(run: Run, path: Path, *, update: bool = False) -> None:
         del document["contacts"]
     text = f"# Written by evoring. Keep it private, as it holds {holds}.\n"
     text += tomli_w.dumps(document, multiline_strings=True)
+    if len(text.encode()) > FILE_BYTES:
+        raise InvalidInput(
+            f"{path} would exceed the limit of {FILE_BYTES} bytes. It holds the problem's options and the names of "
+            "its files, so move large options to a file, and declare or ignore whole folders"
+        )
     try:
         write_private(path, text.encode(), overwrite=update)
     except OSError as error:

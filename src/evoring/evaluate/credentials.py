@@ -1,0 +1,108 @@
+"""Finds keys in the files that would enter a snapshot.
+
+A file that proves to be a key, a run file or a log of evoring's is left out. A file that has a key among other things
+may be code or data, which the snapshot can neither lack nor send, so the user must decide.
+"""
+
+import codecs
+import os
+import re
+import tomllib
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from evoring.model.errors import InvalidInput
+from evoring.model.files import FILE_BYTES, is_search
+from evoring.model.search import Run
+from evoring.web.access import viewing_key
+
+SHORTEST_KEY = 16  # any file may hold a shorter one by chance
+_PRIVATE_KEY = re.compile(rb"-----BEGIN [A-Z0-9 ]*PRIVATE KEY(?: BLOCK)?-----")
+_WITH_ITS_BODY = re.compile(_PRIVATE_KEY.pattern + rb"(?:\W|\\[nr]|[\w-]+: [^\n\\]*+){0,200}?[A-Za-z0-9+/]{40}")
+_PEM_FILE = re.compile(rb"\s*(-----BEGIN |Bag Attributes)")
+_PRINTED_LINK = re.compile(rb"(?:ashboard(?::| at)?|Ctrl-C:) +https?://[^\s/]+/\?key=[0-9a-f]{32}\b")
+_HEADER_FILE = re.compile(rb"\s*Authorization: Bearer [0-9a-f]{32,}\s*")
+_LINE_OF_A_RUN_FILE = re.compile(rb'(?m)^run_id = "[0-9a-f]{32}"\r?\n(?:.*\n)?api_token = "[0-9a-f]{64}"')
+
+
+def key_file() -> Path:
+    return Path(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "evoring", "operator.key")
+
+
+class Credentials:
+    def __init__(self, runs: Iterable[Run], files: Iterable[Path]) -> None:
+        """Knows the operator's key, the keys of these runs, and those of any run files among these files."""
+        self._keys: dict[bytes, str] = {}  # what each is, in words
+        if os.access(key_file(), os.R_OK):
+            self._add(key_file().read_text(errors="replace").strip(), "the operator's key")
+        small = (each for each in files if each.is_file() and each.stat().st_size <= FILE_BYTES)
+        others = [_as_run_file(_content(each)) for each in small if os.access(each, os.R_OK)]
+        for run in (*others, *({"secret": each.secret, "api_token": each.api_token} for each in runs)):
+            if len(token := run.get("api_token", "")) >= SHORTEST_KEY:
+                self._add(token, "a run's api_token")
+                self._add(viewing_key(token), "a run's viewing key")
+            self._add(str(run.get("secret", "")), "a run's secret")
+
+    def _add(self, key: str, what: str) -> None:
+        if len(key) >= SHORTEST_KEY:
+            self._keys[key.encode()] = what
+
+    def keep_out(self, name: str, path: Path) -> bool:
+        """Whether the snapshot leaves this file out. Raises InvalidInput if it has a key among other things."""
+        content = _content(path)
+        keys = [key for key in self._keys if key in content]
+        if _as_run_file(content) or (name.endswith(".toml") and is_search(_as_toml(content))):
+            return True
+        if (keys and content.strip() in keys) or _HEADER_FILE.fullmatch(content) or _is_a_private_key(name, content):
+            return True
+        is_code = name.endswith(".py") or content.startswith(b"#!") or b"\0" in content
+        if b"/?key=" in content and _PRINTED_LINK.search(content) and not is_code:
+            return True
+        found = [self._keys[key] for key in keys]
+        found += ["a run's keys"] * bool(b"api_token" in content and _LINE_OF_A_RUN_FILE.search(content))
+        found += ["a private key"] * bool(_WITH_ITS_BODY.search(content))
+        if found:
+            raise InvalidInput(
+                f"{name} holds {found[0]}, and a snapshot goes to other machines and into backups. Take the key out, "
+                f"move the file out of the project, or add `ignore = {msgspec.json.encode([name]).decode()}` under "
+                "[problem]"
+            )
+        return False
+
+
+def _content(path: Path) -> bytes:
+    """An editor may have saved it as UTF-16."""
+    content = path.read_bytes().removeprefix(codecs.BOM_UTF8)
+    is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    return content.decode("utf-16", errors="replace").encode() if is_wide else content
+
+
+def _as_toml(content: bytes) -> dict[str, Any]:
+    with suppress(ValueError, RecursionError):
+        return tomllib.loads(content.decode())
+    return {}
+
+
+def _as_run_file(content: bytes) -> dict[str, Any]:
+    """Empty unless it is a run file, a client's file or an invitation, which can have any name."""
+    document = _as_toml(content) if b"api_token" in content and b"run_id" in content else {}
+    kinds = {"run_id": str, "api_token": str, "problem": dict, "islands": dict}
+    return document if all(isinstance(document.get(name), kind) for name, kind in kinds.items()) else {}
+
+
+class _ServiceAccount(msgspec.Struct):
+    type: str
+    private_key: str
+
+
+def _is_a_private_key(name: str, content: bytes) -> bool:
+    """In a PEM file, or in the JSON in which a cloud gives out a service account's."""
+    if not _PRIVATE_KEY.search(content):
+        return False
+    with suppress(ValueError, msgspec.DecodeError, RecursionError):
+        return msgspec.json.decode(content, type=_ServiceAccount).type == "service_account"
+    return name.endswith((".pem", ".key")) or bool(_PEM_FILE.match(content))
