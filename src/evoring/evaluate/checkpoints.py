@@ -36,13 +36,20 @@ class Checkpoints:
         assert lock is not None
         self._lock, self.files = lock, self._folder / "files"
         self.step, _ = _state(lock)
-        self.is_open, self._is_durable = True, False
+        self.is_open, self._is_durable, self._is_recorded = True, False, True
         if number and not os.listdir(self.files):
-            with suppress(OSError):  # the other may replace a file meanwhile
-                shutil.copytree(folder / "files", self.files, dirs_exist_ok=True)
-            with suppress(OSError):
-                shutil.copy(folder / "inputs", self._folder)
+            self._copy_from(folder)
         self.note(self.step)
+
+    def _copy_from(self, folder: Path) -> None:
+        """The other may replace a file or begin anew meanwhile. A copy that fails has no record, so none resumes it."""
+        (self._folder / "inputs").unlink(missing_ok=True)
+        with suppress(OSError):
+            before = _record_in(folder)
+            shutil.copytree(folder / "files", self.files, dirs_exist_ok=True)
+            if before and (after := _record_in(folder)):
+                (self._folder / "draft").write_bytes(before + after)
+                (self._folder / "draft").replace(self._folder / "inputs")
 
     def note(self, step: float, has_ended: bool = False) -> None:
         self.step = step
@@ -50,16 +57,23 @@ class Checkpoints:
             os.pwrite(self._lock, _STATE.pack(step, has_ended), 0)
 
     def inputs(self) -> bytes:
-        with suppress(FileNotFoundError):
-            return (self._folder / "inputs").read_bytes()
-        return b""
+        return _record_in(self._folder)
 
     def add_input(self, entry: bytes) -> None:
-        with suppress(OSError), open(self._folder / "inputs", "ab") as file:
-            file.write(entry)
-            if self._is_durable:
-                file.flush()
-                os.fsync(file.fileno())
+        """If that fails the whole record goes, so this evaluation goes on, and no later one resumes its files."""
+        if not self._is_recorded:
+            return
+        try:
+            with open(self._folder / "inputs", "ab") as file:
+                file.write(entry)
+                if self._is_durable:
+                    file.flush()
+                    os.fsync(file.fileno())
+        except OSError:
+            (self._folder / "inputs").unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                sync(self._folder)
+            self._is_recorded = False
 
     def make_durable(self) -> None:
         """For an evaluation that is about to save. What it syncs must not outlast the record of its inputs."""
@@ -70,11 +84,11 @@ class Checkpoints:
             self._is_durable = True
 
     def clear(self) -> None:
-        """The record of the inputs goes last, so that a kill leaves no files without it."""
+        """The record goes first, so that what a kill leaves of the files is never resumed."""
+        (self._folder / "inputs").unlink(missing_ok=True)
         shutil.rmtree(self.files)
         self.files.mkdir()
         self.note(-math.inf)
-        (self._folder / "inputs").unlink()
 
     def size_bytes(self) -> int:
         size = 0
@@ -112,6 +126,12 @@ def sweep(root: Path, is_finished: bool) -> int:
     for folder in folders:
         remove(folder, 0.0 if is_finished else ENDED_KEPT_S, UNUSED_KEPT_S)
     return len(folders)
+
+
+def _record_in(folder: Path) -> bytes:
+    with suppress(FileNotFoundError):
+        return (folder / "inputs").read_bytes()
+    return b""
 
 
 def _lock(folder: Path) -> int | None:

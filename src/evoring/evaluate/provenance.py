@@ -41,20 +41,22 @@ class Provenance:
         self.look: Callable[[], None] = inputs.look  # a report calls it, after the step has been saved
 
     def follow(self, checkpoints: Checkpoints) -> None:
-        """Empties a folder that other inputs have made, and enters those of this evaluation from now on."""
+        """Empties a folder of other or unknown inputs, and enters those of this evaluation from now on."""
         inputs, entries = self._inputs, set(_entries(checkpoints.inputs()))
         marks = {each for each in entries if each.digest in ("", UNSURE)}
         outputs = inputs.outputs | {each.name for each in marks if not each.is_unsure}
         suspects = {each for each in marks if each.is_unsure}
         changed = {each for each in entries - marks if each.name not in outputs and not self._holds(each)}
-        if any(not each.is_unsure or _mark(each) not in suspects for each in changed):
+        is_recorded = any(each.name == (_SNAPSHOT if inputs.snapshot else _CODE) for each in entries)
+        is_unknown = not is_recorded and any(checkpoints.files.iterdir())
+        if is_unknown or any(not each.is_unsure or _mark(each) not in suspects for each in changed):
             checkpoints.clear()
             entries.clear()
 
         def enter(entry: Entry) -> None:
             if entry not in entries:
-                entries.add(entry)
                 checkpoints.add_input(b"\n" + msgspec.json.encode(entry))
+                entries.add(entry)
 
         def note(name: str) -> None:
             if checkpoints.is_open:

@@ -107,8 +107,13 @@ class Trial:
         if self._checkpoints is None:
             self._shared.has_folders = True
             root.mkdir(0o700, parents=True, exist_ok=True)
-            self._checkpoints = Checkpoints(root / self._subject.name)
-            self._subject.vet(self._checkpoints)
+            checkpoints = Checkpoints(root / self._subject.name)
+            try:
+                self._subject.vet(checkpoints)
+            except BaseException:
+                checkpoints.close(keep=True)
+                raise
+            self._checkpoints = checkpoints
             self._is_resumed = self._checkpoints.step > self._step
             self._step = max(self._step, self._checkpoints.step)
         return self._checkpoints
