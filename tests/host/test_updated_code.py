@@ -8,8 +8,9 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from evoring.evaluate import snapshot, updates
+from evoring.evaluate import checkpoints, snapshot, updates
 from evoring.evaluate.protocol import TRIALS, TrialFields
 from evoring.evaluate.trial import Subject, Trial
 from evoring.evaluate.workspace import Workspace
@@ -54,7 +55,8 @@ async def test_a_peer_keeps_its_code_while_the_update_is_away(tmp_path, monkeypa
         setup = SimpleNamespace(workspace=workspace, later_workspaces=later, folder=SimpleNamespace(path=tmp_path))
         pool = SimpleNamespace(reload=lambda environment: None)
         away = signed.rename(tmp_path / "away")
-        task = asyncio.create_task(project.follow_project(run, setup, pool, lambda event, **_: events.append(event)))
+        following = project.follow_project(run, setup, pool, lambda event, **_: events.append(event), project.InUse())
+        task = asyncio.create_task(following)
         await until(lambda: len(looks) > 3)
         await asyncio.sleep(0)
         assert "updated" not in events
@@ -90,9 +92,9 @@ class Hill:
 """
 
 
-@pytest.mark.parametrize("is_updated", [False, True])
+@pytest.mark.parametrize(("is_updated", "is_recorded"), [(False, True), (True, True), (True, False)])
 @on_uvloop
-async def test_only_the_code_that_saved_a_checkpoint_resumes_it(tmp_path, monkeypatch, is_updated):
+async def test_only_the_code_that_saved_a_checkpoint_resumes_it(tmp_path, monkeypatch, is_updated, is_recorded):
     run = await a_noisy_run(home := tmp_path / "project", "1")
     update(run, home, (home / "hill.py").read_text(), SAVES)
     monkeypatch.setenv(TRIALS, str(tmp_path / "trials"))
@@ -103,6 +105,8 @@ async def test_only_the_code_that_saved_a_checkpoint_resumes_it(tmp_path, monkey
             await until(lambda: any(each.read_text() for each in tmp_path.glob("trials/*/files/saved")))
     os.utime(next(tmp_path.glob("trials/*/files/saved")), ns=(5, 5))
     monkeypatch.delenv("HANGS")
+    if not is_recorded:
+        next(tmp_path.glob("trials/*/inputs")).write_bytes(b"")
     if is_updated:
         update(run, home, "111", "222")
     with closing(Workspace(updates.latest(run))) as workspace:
@@ -123,3 +127,43 @@ def test_the_record_of_inputs_is_synced_before_a_checkpoint_can_be(tmp_path, mon
     assert synced.get((folder / "inputs").stat().st_ino) == 4 and folder.stat().st_ino in synced
     opened[0].add_input(b"data")
     assert synced[(folder / "inputs").stat().st_ino] == 8
+
+
+def fail(*_, **__):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+def test_a_record_that_lacks_an_input_is_no_record(tmp_path, monkeypatch):
+    (folder := checkpoints.Checkpoints(tmp_path / "ab")).add_input(b"code")
+    with monkeypatch.context() as patch:
+        patch.setattr(checkpoints, "open", fail, raising=False)
+        folder.add_input(b"data")
+    folder.add_input(b"more")
+    assert folder.inputs() == b""
+    folder.close(keep=False)
+
+
+def test_a_part_of_another_evaluations_checkpoints_has_no_record(tmp_path, monkeypatch):
+    (first := checkpoints.Checkpoints(tmp_path / "ab")).add_input(b"code")
+    monkeypatch.setattr(checkpoints.shutil, "copytree", fail)
+    second = checkpoints.Checkpoints(tmp_path / "ab")
+    assert second.inputs() == b""
+    first.close(keep=False), second.close(keep=False)
+
+
+def test_checkpoints_that_could_not_be_compared_are_not_handed_out(tmp_path, monkeypatch):
+    monkeypatch.setenv(TRIALS, str(tmp_path))
+    trial = Trial(ProblemSettings(), TrialFields(), Subject("ab", vet=fail))
+    trial.report(1, 0.0)
+    with pytest.raises(OSError, match="No space"):
+        _ = trial.dir
+
+
+@on_uvloop
+async def test_the_later_of_two_updates_wins_though_neither_saw_the_other(tmp_path):
+    run = await a_noisy_run(home := tmp_path / "project", "111")
+    update(launchers := replace(run, folder=str(tmp_path / "a")), home, "111", "222")
+    update(run, home, "222", "333")
+    latest = updates.latest(replace(launchers, copied_from=(run.folder,)))
+    assert latest.snapshot == updates.latest(run).snapshot
+    assert "333" in Path(launchers.folder, snapshot.STORE, latest.snapshot, "files/hill.py").read_text()

@@ -2,22 +2,28 @@
 
 from collections.abc import Sequence
 from contextlib import nullcontext, suppress
+from pathlib import Path
 
 from evoring.cli.export import collect
-from evoring.cli.target import ANY, RunFile, Target
+from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import differing, some_of
+from evoring.evaluate.edits import may_change_scores
 from evoring.evaluate.snapshot import STORE, with_snapshot
+from evoring.launch.uptake import Uptake
 from evoring.model.candidate import Candidate
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model.errors import EvoringError, InvalidInput, Unsure
+from evoring.model.search import Run
 from evoring.results.reevaluate import LEADERS_WITH_PARENTS, refuse_broken_breeding, refuse_other_scores
 from evoring.system.terminal import say
+
+PATIENCE_S = 90.0  # a joined machine asks one member for news every 15 s
 
 
 def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: Target = ANY) -> None:
     """Take a new snapshot of the project, check that it gives the run's best results their scores, and sign it.
 
-    Peers take it up within seconds once it lies beside their run file.
+    It succeeds once every peer has taken the snapshot up, and may be repeated until then.
 
     Parameters
     ----------
@@ -27,24 +33,73 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     run = target.load_run(run_file)
     if not run.operator:
         raise InvalidInput("this run has no operator's key, so its snapshot cannot change; `evoring fork` the run")
+    ring = _ring(run_file, target)
+    uses = list(ring.uses.values()) if ring else []
+    run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))
     present, edited = updates.latest(run), with_snapshot(run)
+    if names := _edited_files(present, edited):
+        repeated = _check(present, edited, names, same_fitness, _leaders(run, run_file, target))
+        news = f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results."
+    else:
+        news = f"The project is as in the run's snapshot, {present.snapshot}."
+    if names or present is not run or any(each.snapshot != edited.snapshot for each in uses):
+        updates.publish(run, edited, max((each.serial for each in uses), default=0))
+    say(news)
+    if ring:
+        ring.wait_for(edited.snapshot, PATIENCE_S if target.wait is None else target.wait)
+    _confirm(ring, target, edited.snapshot, Path(run.folder, STORE))
+
+
+def _ring(run_file: str | None, target: Target) -> Uptake | None:
+    """None if the peers of the given folder are stopped, and no others answer."""
+    try:
+        with target.connect(run_file, 0.0 if target.stopped_folder() else USUAL_WAIT_S) as client:
+            return Uptake(client)
+    except EvoringError:
+        if target.stopped_folder():
+            return None
+        raise
+
+
+def _edited_files(present: Run, edited: Run) -> list[str]:
     old, new = present.project, edited.project
-    if names := differing(old.inputs, new.inputs) + differing(old.environment, new.environment):
-        raise InvalidInput(f"the run's declared inputs have changed: {some_of(names)}. `evoring fork` the run")
     names = [name for name in differing(old.files, new.files) if old.files.get(name) or new.files.get(name)]
-    if not names:
-        say(f"The project is as in the run's snapshot, {present.snapshot}.")
-        return
-    leaders: Sequence[Candidate] = ()
+    if names and not any(new.files.get(name) for name in old.files):  # the folder only stands in for the project
+        raise InvalidInput(f"{edited.problem.directory} has none of the project's files; update it where they are")
+    if inputs := differing(old.inputs, new.inputs) + differing(old.environment, new.environment):
+        raise InvalidInput(f"the run's declared inputs have changed: {some_of(inputs)}. `evoring fork` the run")
+    return names
+
+
+def _leaders(run: Run, run_file: str | None, target: Target) -> Sequence[Candidate]:
     with suppress(EvoringError) if run.problem.noisy else nullcontext():  # a noisy run needs them only as parents
-        leaders = collect(run_file, target, (), LEADERS_WITH_PARENTS).candidates
-    repeated = 0 if run.problem.noisy else refuse_other_scores(edited, leaders)
-    if not same_fitness and (doubted := updates.may_change_scores(present, edited, names) if repeated else names):
+        return collect(run_file, target, (), LEADERS_WITH_PARENTS).candidates
+    return ()
+
+
+def _check(present: Run, edited: Run, names: list[str], same_fitness: bool, leaders: Sequence[Candidate]) -> int:
+    """Gives how many results it has repeated. Raises InvalidInput."""
+    repeated = 0 if edited.problem.noisy else refuse_other_scores(edited, leaders)
+    if not same_fitness and (doubted := may_change_scores(present, edited, names) if repeated else names):
         raise InvalidInput(
             f"no result of this run can show whether the edit of {some_of(doubted)} changes other scores. "
             "If it does not, give --same-fitness. Otherwise `evoring fork` the run"
         )
     refuse_broken_breeding(edited, leaders)
-    updates.publish(run, edited)
-    say(f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results.")
-    say(f"Machines that joined by invitation fetch it. Others need to see, or get a copy of, {run.folder}/{STORE}.")
+    return repeated
+
+
+def _confirm(ring: Uptake | None, target: Target, snapshot: str, store: Path) -> None:
+    """Raises Unsure unless every peer runs the snapshot, or will from its next start."""
+    behind, silent = (ring.behind(snapshot), ring.silent()) if ring else ([], ["any peer"])
+    if not (behind or silent):
+        say("Every peer has taken it up.")
+    elif (folder := target.stopped_folder()) and not folder.launched.exists():
+        say("The peers take it up when they start again.")
+    else:
+        facts = {"other code still runs at": behind, "there is no answer from": silent}
+        doubts = ", and ".join(f"{fact} {some_of(who)}" for fact, who in facts.items() if who)
+        raise Unsure(
+            f"the snapshot is stored, but {doubts}. Copy {store} beside the run file of each machine that neither "
+            "shares that folder nor joined by invitation. Then repeat this command while the peers are up"
+        )

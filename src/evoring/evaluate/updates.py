@@ -5,9 +5,9 @@ operator's key stays with whoever made the run: it is in no run file, client fil
 ring's secret nor its token gives the power to run code.
 """
 
-import ast
 import os
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from evoring.evaluate.credentials import key_file
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import write_private
 from evoring.model.search import Run, Snapshot
+from evoring.model.syncing import sync_written
 
 
 class Update(msgspec.Struct, frozen=True):
@@ -46,37 +47,31 @@ def operator_key() -> Ed25519PrivateKey:
         raise InvalidInput(f"cannot use the operator's key in {key_file()}: {error}") from None
 
 
-def publish(run: Run, updated: Run) -> None:
-    """Stores the new snapshot beside the run file, and signs it."""
+def sharing(run: Run, folders: Iterable[str]) -> Run:
+    """Adds to the places for updates those of the peers' folders in which this machine sees the run's snapshots."""
+    return replace(run, copied_from=(*run.copied_from, *(each for each in folders if _holds_snapshots(run, each))))
+
+
+def publish(run: Run, updated: Run, above: int = 0) -> None:
+    """Signs the new snapshot, and stores it beside the run file and the other copies of that.
+
+    The serial follows the clock, so that it also exceeds those of updates which lie only in folders out of sight.
+    """
     if (key := operator_key()).public_key().public_bytes_raw().hex() != run.operator:
         raise InvalidInput(f"{key_file()} is not the key with which the run was made; copy that file from there")
-    update = Update(run.run_id, _latest(run).serial + 1, updated.project)
-    try:
-        snapshot.store(updated, Path(run.folder))
-        _write(run, replace(update, signature=key.sign(update.signed_part)))
-    except OSError as error:
-        raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
+    update = Update(run.run_id, max(_latest(run).serial, above, time.time_ns() // 1_000_000) + 1, updated.project)
+    update = replace(update, signature=key.sign(update.signed_part))
+    for folder in dict.fromkeys((run.folder, *(each for each in run.copied_from if _holds_snapshots(run, each)))):
+        try:
+            snapshot.store(updated, Path(folder))
+            _write(run, update, folder)
+        except OSError as error:
+            if folder == run.folder:  # the peers of any other will be found to lack it
+                raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
 
 
-def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
-    """The edited files that differ in more than comments and the bodies of the methods `random` and `breed`."""
-    folders = [snapshot.store(run, Path(run.folder)) for run in (present, edited)]
-
-    def is_alike(name: str) -> bool:
-        with suppress(OSError, SyntaxError, ValueError):
-            return name.endswith(".py") and len({_without_breeding(folder / name) for folder in folders}) == 1
-        return False
-
-    return [name for name in names if not is_alike(name)]
-
-
-def _without_breeding(source: Path) -> str:
-    tree = ast.parse(source.read_bytes())
-    for node in ast.walk(tree):
-        for method in node.body if isinstance(node, ast.ClassDef) else ():
-            if isinstance(method, ast.FunctionDef) and method.name in ("random", "breed"):
-                method.body = []
-    return ast.dump(tree)
+def _holds_snapshots(run: Run, folder: str) -> bool:
+    return os.path.isdir(Path(folder, snapshot.STORE, run.snapshot)) or os.path.exists(_path(run, folder))
 
 
 def latest(run: Run) -> Run:
@@ -94,7 +89,7 @@ def accept(run: Run, offered: bytes, store: Callable[[Run], object]) -> None:
     """Takes up what another machine offers, if it is signed and later. `store` must bring its files here first."""
     if (update := _verified(run, offered)) and update.serial > _latest(run).serial:
         store(_with(run, update))
-        _write(run, update)
+        _write(run, update, run.folder)
 
 
 def _verified(run: Run, encoded: bytes) -> Update | None:
@@ -118,15 +113,19 @@ def _latest(run: Run) -> Update:
             if (update := _verified(run, _path(run, folder).read_bytes())) and update.serial > found.serial:
                 found = update
                 if has_copy:
-                    _write(run, update)
+                    with suppress(InvalidInput):  # its files are still being copied there
+                        snapshot.store(_with(run, update), Path(run.folder))
+                        _write(run, update, run.folder)
         except OSError as error:
             if not (has_copy or isinstance(error, FileNotFoundError | NotADirectoryError)):
                 raise Unsure(f"cannot tell which code to run, from {_path(run, folder)}: {error.strerror}") from None
     return found
 
 
-def _write(run: Run, update: Update) -> None:
-    write_private(_path(run, run.folder), msgspec.json.encode(update), overwrite=True)
+def _write(run: Run, update: Update, folder: str) -> None:
+    """Whoever stored its files may have been killed before they were synced."""
+    sync_written(Path(folder, snapshot.STORE, snapshot.name_of(update.project)))
+    write_private(_path(run, folder), msgspec.json.encode(update), overwrite=True)
 
 
 def _path(run: Run, folder: str) -> Path:

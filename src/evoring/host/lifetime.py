@@ -51,6 +51,7 @@ from evoring.peer.ports import Ports
 from evoring.system.background import watch_threads
 from evoring.system.bundles.format import BUNDLES
 from evoring.web import late
+from evoring.web.project import InUse
 from evoring.web.scrapes import Scrapes
 
 HTTP_DELAY_S = 0.25
@@ -71,6 +72,7 @@ class Lifetime:
         self._options = options
         self._setup = setup
         self._adapt = adapt
+        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from))
         self._scrapes = Scrapes()
         self._told_to_exit = asyncio.Event()
         self._is_hurried = False  # by Ctrl-C
@@ -214,7 +216,7 @@ class Lifetime:
                 self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
-                follow_project(self._run, self._setup, pool, self._log),
+                follow_project(self._run, self._setup, pool, self._log, self._in_use),
                 sweeper.run(),
                 oom.guard(cgroups, pool.pids, self._log) if (cgroups := cgroups_that_die_whole()) else _forever(),
             )
@@ -252,7 +254,8 @@ class Lifetime:
         await late.load("evoring.web.server")
         from evoring.web.server import serve
 
-        async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, len(self._setup.workers)):
+        workers = len(self._setup.workers)
+        async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, workers, self._in_use):
             await _forever()
 
     async def _heed_late_refusals(self, handshake: Handshake) -> None:

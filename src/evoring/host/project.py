@@ -16,12 +16,13 @@ from evoring.host.setup import Setup
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
 from evoring.peer.ports import EventLog, until_tick
+from evoring.web.project import InUse
 
 LOOK_S = 3.0
 LOOKS_PER_WARNING = 20
 
 
-async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog) -> None:
+async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog, in_use: InUse) -> None:
     """Never returns. It looks on a thread that nobody waits for, as the run file may lie on a disk that hangs."""
     loop, ended = asyncio.get_running_loop(), threading.Event()
 
@@ -32,7 +33,6 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
         return until_tick(time.time(), LOOK_S, 1.0)
 
     def follow() -> None:
-        serial = 0  # it only rises, as a volume that is away shows no update
         workspace, has_told = setup.workspace, False
         for look in itertools.takewhile(lambda _: not ended.wait(wait_s()), itertools.count(1)):
             is_rare_look = look.bit_count() == 1  # a walk through every worker's folder is costly
@@ -40,13 +40,13 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
                 if is_rare_look and not has_told and (has_told := bool(written := workspace.written())):
                     tell("private_writes", files=ascii(some_of(written)))
                 try:
-                    if not (update := updates.later(run, serial)):
+                    if not (update := updates.later(run, in_use.serial)):  # a volume that is away shows none
                         continue
                     if (latest := update[0]).snapshot != workspace.snapshot:
                         setup.later_workspaces.callback((workspace := Workspace(latest, setup.folder.path)).close)
                         loop.call_soon_threadsafe(pool.reload, workspace.environment)
                         tell("updated", snapshot=latest.snapshot)
-                    serial = update[1]
+                    in_use.snapshot, in_use.serial = latest.snapshot, update[1]
                 except EvoringError as error:
                     if look % LOOKS_PER_WARNING == 1:
                         tell("not_updated", message=str(error))

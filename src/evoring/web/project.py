@@ -26,6 +26,14 @@ class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 0
 
 
+class InUse(msgspec.Struct):
+    """The snapshot with which a peer begins its evaluations now."""
+
+    snapshot: str = ""
+    folders: tuple[str, ...] = ()  # where it looks for updates
+    serial: int = 0  # of the last update that it has found
+
+
 def key_of(run: Run) -> str:
     return proof(run.secret.encode(), "project")
 

@@ -59,8 +59,9 @@ class _Peers(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Routes:
-    def __init__(self, api: "PeerApi", run: Run, budget: Budget) -> None:
+    def __init__(self, api: "PeerApi", run: Run, budget: Budget, in_use: project.InUse) -> None:
         self._api = api
+        self._in_use = in_use
         self._budget = budget
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
@@ -91,6 +92,7 @@ class Routes:
             "/v1/peers/*/records": {"POST": self._holdings},
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
+            "/v1/peer/snapshot": {"GET": self._snapshot},
             "/v1/project": {"POST": self._project},
             "/v1/ticket": {"POST": self._ticket},
             "/v1/start": {"POST": self._start},
@@ -162,6 +164,9 @@ class Routes:
         self._budget.charge(limits.FULL_PAGE_PRICE_S)  # now, or hundreds would queue for a slot unpaid
         async with self._downloads.of(lambda: self._api.full_page(after, partial)) as page:
             return await send(request, as_json(page))
+
+    async def _snapshot(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(self._in_use)
 
     async def _project(self, request: web.BaseRequest) -> web.StreamResponse:
         wanted = await _read_json(request, project.Wanted)

@@ -20,6 +20,7 @@ from evoring.web.access import proof, proof_at, signature, viewing_key
 from evoring.web.answers import Refused, as_json, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
+from evoring.web.project import InUse
 from evoring.web.routes import Routes, send
 
 if TYPE_CHECKING:
@@ -35,7 +36,12 @@ _SIGNATURE_HOLDS_S = 60
 
 @contextlib.asynccontextmanager
 async def serve(
-    api: "PeerApi", run: Run, sock: socket.socket, scraped: scrapes.Scrapes | None = None, cores: int = 1
+    api: "PeerApi",
+    run: Run,
+    sock: socket.socket,
+    scraped: scrapes.Scrapes | None = None,
+    cores: int = 1,
+    in_use: InUse | None = None,
 ) -> AsyncIterator[None]:
     """Serve `api` on a bound TCP socket for the length of the block, and then close the socket."""
 
@@ -51,7 +57,7 @@ async def serve(
     door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S))
     budget = Budget(min(cores * limits.CLIENTS_SHARE, limits.MOST_CLIENTS_SHARE), limits.BURST_S)
     place = "{}:{}".format(*sock.getsockname())
-    gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes(), place)
+    gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes(), place, in_use or InUse())
     server = web.Server(gate.handle, handler_cancellation=True)
     with sock:
         sock.setblocking(False)
@@ -91,7 +97,7 @@ class _Parser(web.RequestHandler):
 
 class _Gate:
     def __init__(
-        self, api: "PeerApi", run: Run, door: Door, budget: Budget, scraped: scrapes.Scrapes, place: str
+        self, api: "PeerApi", run: Run, door: Door, budget: Budget, scraped: scrapes.Scrapes, place: str, in_use: InUse
     ) -> None:
         self._listens_at = place
         self._door = door
@@ -100,7 +106,7 @@ class _Gate:
         self._viewing_key = viewing_key(run.api_token).encode()
         self._api = api
         self._budget, self._share_while_searching = budget, budget.share
-        self._routes = Routes(api, run, self._budget)
+        self._routes = Routes(api, run, self._budget, in_use)
         self._in_flight: set[asyncio.Timeout] = set()
         self._closes_at: float | None = None
 

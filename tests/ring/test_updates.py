@@ -1,0 +1,40 @@
+"""An update succeeds only if every peer runs its snapshot, however the ring was named."""
+
+import shutil
+from contextlib import closing
+
+from evoring.evaluate.snapshot import STORE
+from tests.ring.harness import Launchers, evoring, refusal, until
+from tests.ring.test_fitness import PROBLEM, edit, search_of
+from tests.ring.test_joining import HERE
+
+
+def test_updates_by_folder_run_file_and_invitation_each_reach_the_peer(tmp_path):
+    search, run_file = search_of(project := tmp_path / "project"), tmp_path / "run.toml"
+    evoring("init", search, "--out", run_file)
+    with closing(Launchers(tmp_path)) as launchers:
+        launcher, ring = launchers("launch", run_file, *HERE, dir=tmp_path / "ring"), ("--dir", tmp_path / "ring")
+        evoring("invite", *ring, "--wait", 60, "--out", invitation := project / "invitation.toml")
+        evoring("start", *ring, "--min-peers", 1)
+        launcher.await_evaluations("m0", 5)
+        for count, named in enumerate([ring, (run_file, "--at", launcher.folder.whereabouts("m0").http), [invitation]]):
+            edit(project, "hill.py", PROBLEM.replace("(1, 9)", f"(1, {count + 2})"))
+            said = evoring("update", *named).stdout
+            (updated,) = until(lambda count=count: launcher.events("m0", "updated")[count:], "its event", 20)
+            assert f"Snapshot {updated['snapshot']} changes hill.py" in said
+        (elsewhere := tmp_path / "elsewhere").mkdir()
+        (elsewhere / "diary").write_text("private")
+        assert "none of the project's files" in refusal("update", shutil.copy(invitation, elsewhere), "--same-fitness")
+
+
+def test_an_update_fails_until_a_peer_that_cannot_see_it_has_a_copy(tmp_path, new_ring):
+    ring = new_ring(search_of(project := tmp_path / "project"), 1)
+    ring.start()
+    ring.await_evaluations(0, 5)
+    evoring("client-file", ring.run_file, "--out", project / "client.toml")
+    (ring.folder / STORE).rename(project / STORE)  # as if the peer's folder were on another machine
+    edit(project, "notes.py", "")
+    command = "update", project / "client.toml", *ring.at[1:], "--same-fitness"
+    assert "other code still runs at peer 0" in evoring(*command, "--wait", 1, code=1).stderr
+    shutil.copytree(project / STORE, ring.folder / STORE)
+    assert "Every peer has taken it up" in evoring(*command).stdout
