@@ -49,6 +49,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | | [One fitness](one-fitness.md) | Test the evaluator against a reference; a vote on results failed |
 | | [The run owns its inputs](snapshot.md) | Copy the project and declare the rest, in place of guessing |
+| | [Confirmed updates](confirmed-updates.md) | Every member is asked; a flag for whatever edit is in doubt |
 | | [A clean folder for each evaluation](clean-folders.md) | Learn of changes from inotify, and undo only those |
 | | [The budget](budget.md) | Shares from a hub that first freezes the peers; credits for former members |
 | | [The census](census.md) | Rows stay in groups of 32, and their sums go through a tree |

@@ -167,3 +167,11 @@ async def test_the_later_of_two_updates_wins_though_neither_saw_the_other(tmp_pa
     latest = updates.latest(replace(launchers, copied_from=(run.folder,)))
     assert latest.snapshot == updates.latest(run).snapshot
     assert "333" in Path(launchers.folder, snapshot.STORE, latest.snapshot, "files/hill.py").read_text()
+
+
+@on_uvloop
+async def test_a_damaged_update_is_not_taken_for_none(tmp_path):
+    run = await a_noisy_run(home := tmp_path / "project", "111")
+    os.truncate(update(run, home, "111", "222"), 50)
+    with pytest.raises(Unsure, match="is damaged"):
+        updates.latest(run)

@@ -4,6 +4,7 @@ import shutil
 from contextlib import closing
 
 from evoring.evaluate.snapshot import STORE
+from evoring.model.files import load_run
 from tests.ring.harness import Launchers, evoring, refusal, until
 from tests.ring.test_fitness import PROBLEM, edit, search_of
 from tests.ring.test_joining import HERE
@@ -38,3 +39,13 @@ def test_an_update_fails_until_a_peer_that_cannot_see_it_has_a_copy(tmp_path, ne
     assert "other code still runs at peer 0" in evoring(*command, "--wait", 1, code=1).stderr
     shutil.copytree(project / STORE, ring.folder / STORE)
     assert "Every peer has taken it up" in evoring(*command).stdout
+
+
+def test_a_file_with_the_token_is_refused_until_the_search_file_ignores_it(tmp_path):
+    search, ring = search_of(tmp_path, noisy=True), ("--dir", tmp_path / "ring")
+    search.write_text(search.read_text() + "evaluations = 2\n")
+    evoring("run", search, "--peers", 1, *ring)
+    edit(tmp_path, "scrape.yml", f"credentials: {load_run(tmp_path / 'ring/run.toml').api_token}")
+    assert 'ignore = ["scrape.yml"]' in refusal("update", *ring, "--same-fitness")
+    search.write_text(search.read_text().replace("[problem]", '[problem]\nignore = ["scrape.yml"]'))
+    assert "is as in the run's snapshot" in evoring("update", *ring, "--same-fitness").stdout

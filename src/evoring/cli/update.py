@@ -9,6 +9,7 @@ from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.edits import may_change_scores
+from evoring.evaluate.selection import with_later_ignores
 from evoring.evaluate.snapshot import STORE, with_snapshot
 from evoring.launch.uptake import Uptake
 from evoring.model.candidate import Candidate
@@ -36,7 +37,7 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     ring = _ring(run_file, target)
     uses = list(ring.uses.values()) if ring else []
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))
-    present, edited = updates.latest(run), with_snapshot(run)
+    present, edited = updates.latest(run), with_snapshot(with_later_ignores(run))
     if names := _edited_files(present, edited):
         repeated = _check(present, edited, names, same_fitness, _leaders(run, run_file, target))
         news = f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results."

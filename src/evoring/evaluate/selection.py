@@ -12,11 +12,12 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.evaluate.contents import some_of, walk
 from evoring.model.errors import InvalidInput
-from evoring.model.files import STORE
-from evoring.model.search import ProblemSettings, stays_inside
+from evoring.model.files import STORE, load_search
+from evoring.model.search import ProblemSettings, Run, stays_inside
 
 MOST_FILES, MOST_BYTES = 5000, 256_000_000
 NAMES_FOR_A_PATTERN = 100  # one that leaves out more is recorded in place of their names
@@ -40,14 +41,45 @@ _OF_A_RING = re.compile(
 _OF_A_PEER = re.compile(r"evoring-v\d+\.peer-.*|check\.passes")
 
 
+class Withheld:
+    """What no snapshot may hold, by whatever link it is reached: all that is ignored or declared, and logins."""
+
+    def __init__(self, settings: ProblemSettings) -> None:
+        self._home = home = settings.path_of(".")
+        patterns = dict.fromkeys(each for pattern in settings.ignore for each in _spellings(settings, pattern))
+        self._paths = [each for each in patterns if each.startswith("/")]
+        self._names = [each for each in (*patterns, *_LOGINS) if "/" not in each]
+        declared = map(settings.path_of, filter(None, (*settings.inputs, *settings.outputs, settings.trials_dir)))
+        self.declared = {each for path in declared for each in (path, _in_its_real_folder(path))}
+        self._above = {*_with_parents(home), *_with_parents(os.path.realpath(home))}
+
+    def pattern_for(self, path: str) -> str:
+        """The first that withholds this path of the project, if any."""
+        return self._first_for(_places(path))
+
+    def pattern_for_added(self, name: str, path: str) -> str:
+        """A module from elsewhere is judged where it lies, and also as if its package lay in the project."""
+        if not (inner := name.partition("/")[2]):
+            return ""
+        above = set(map(str, Path(path).parents[inner.count("/") :]))
+        places = (*(each for each in _places(path) if each not in above), *_with_parents(f"{self._home}/{inner}"))
+        return self._first_for(places) or self._first_for(above, by_name=False)
+
+    def _first_for(self, places: Iterable[str], by_name: bool = True) -> str:
+        for place in (each for each in places if each not in self._above):
+            names = self._names if by_name else ()
+            if pattern := _first_match(os.path.basename(place), names) or _first_match(place, self._paths):
+                return pattern
+            if place in self.declared:
+                return place
+        return ""
+
+
 class Selection:
     def __init__(self, settings: ProblemSettings, added: Mapping[str, Path]) -> None:
         """The `added` files join the project's under those names. Raises InvalidInput if they are too many."""
         self._home = home = settings.path_of(".")
-        self._ignored = dict.fromkeys(each for pattern in settings.ignore for each in _spellings(settings, pattern))
-        declared = map(settings.path_of, filter(None, (*settings.inputs, *settings.outputs, settings.trials_dir)))
-        self._declared = {each for path in declared for each in (path, _in_its_real_folder(path))}
-        self._above = {str(each) for path in (Path(home), Path(home).resolve()) for each in (path, *path.parents)}
+        self._withheld = Withheld(settings)
         self._is_a_ring = _is_a_ring(home, os.listdir(home))
         self._own_logs = set(map(os.path.realpath, ("/dev/stdout", "/dev/stderr")))
         self._walked = Counter[str]()  # a part that is too large by itself is refused, so its walk is cut short
@@ -69,9 +101,9 @@ class Selection:
     def _skips(self, path: str) -> bool:
         name = os.path.relpath(path, self._home)
         top, printable = name.partition("/")[0], name.encode(errors="replace").decode()
-        if path in self._declared or path.endswith("/__pycache__") or self._walked[top] > MOST_FILES:
+        if path in self._withheld.declared or path.endswith("/__pycache__") or self._walked[top] > MOST_FILES:
             return True
-        pattern = self._pattern_for(_places(path)) or _first_match(os.path.basename(name), _CLUTTER)
+        pattern = self._withheld.pattern_for(path) or _first_match(os.path.basename(name), _CLUTTER)
         if pattern or not self._belongs(name, path):
             self._by_pattern[pattern].append(printable)
             return True
@@ -81,26 +113,9 @@ class Selection:
         return False
 
     def _skips_added(self, name: str, path: str) -> bool:
-        """A module from elsewhere is judged where it lies, and also as if its package lay in the project."""
-        if not (inner := name.partition("/")[2]):
-            return False
-        above = set(map(str, Path(path).parents[inner.count("/") :]))
-        places = (*(each for each in _places(path) if each not in above), *_with_parents(f"{self._home}/{inner}"))
-        if pattern := self._pattern_for(places) or self._pattern_for(above, by_name=False):
+        if pattern := self._withheld.pattern_for_added(name, path):
             self._by_pattern[pattern].append(name)
         return bool(pattern)
-
-    def _pattern_for(self, places: Iterable[str], by_name: bool = True) -> str:
-        """The first that keeps one of these paths at home, if any."""
-        for place in places:
-            if place not in self._above:
-                if pattern := _first_match(place, (each for each in self._ignored if each.startswith("/"))):
-                    return pattern
-                if by_name and (pattern := _first_match(os.path.basename(place), (*self._ignored, *_LOGINS))):
-                    return pattern
-                if place in self._declared:
-                    return place
-        return ""
 
     def _belongs(self, name: str, path: str) -> bool:
         if _BESIDE_A_PEER.fullmatch(os.path.basename(name)) or (self._is_a_ring and _OF_A_RING.fullmatch(name)):
@@ -113,6 +128,17 @@ class Selection:
                 return False
             raise
         return stat.S_ISREG(mode) and os.access(path, os.R_OK) and os.path.realpath(path) not in self._own_logs
+
+
+def with_later_ignores(run: Run) -> Run:
+    """Adds what the project's search file has gained under `ignore` since the run was made from it."""
+    problem, patterns = run.problem, dict.fromkeys(run.problem.ignore)
+    for name in (each for each in run.project.left_out if each.endswith(".toml")):
+        with suppress(InvalidInput):  # it is gone, or is no search file
+            now = load_search(Path(problem.path_of(name))).problem
+            if (now.factory, now.options) == (problem.factory, problem.options) and {*now.ignore} >= {*problem.ignore}:
+                patterns |= dict.fromkeys(now.ignore)
+    return replace(run, problem=replace(problem, ignore=tuple(patterns)))
 
 
 def spelt_out(settings: ProblemSettings, left_out: tuple[str, ...]) -> list[str]:

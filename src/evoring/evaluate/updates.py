@@ -87,14 +87,19 @@ def later(run: Run, serial: int) -> tuple[Run, int] | None:
 
 def accept(run: Run, offered: bytes, store: Callable[[Run], object]) -> None:
     """Takes up what another machine offers, if it is signed and later. `store` must bring its files here first."""
-    if (update := _verified(run, offered)) and update.serial > _latest(run).serial:
+    try:
+        update = _verified(run, offered)
+    except (ValueError, msgspec.DecodeError):
+        return
+    if update and update.serial > _latest(run).serial:
         store(_with(run, update))
         _write(run, update, run.folder)
 
 
 def _verified(run: Run, encoded: bytes) -> Update | None:
-    with suppress(ValueError, msgspec.DecodeError, InvalidSignature):
-        update = msgspec.json.decode(encoded, type=Update)
+    """None if it is not the operator's, or not for this run. Raises DecodeError or ValueError if it is damaged."""
+    update = msgspec.json.decode(encoded, type=Update)
+    with suppress(ValueError, InvalidSignature):
         Ed25519PublicKey.from_public_bytes(bytes.fromhex(run.operator)).verify(update.signature, update.signed_part)
         return update if update.run_id == run.run_id else None
     return None
@@ -105,20 +110,28 @@ def _with(run: Run, update: Update) -> Run:
 
 
 def _latest(run: Run) -> Update:
-    """Raises Unsure if the file cannot be read. A launcher's copy stands in for an original that is away."""
-    found = Update(run.run_id, 0, run.project)
+    """Raises Unsure if the file is damaged or unreadable. A launcher's copy stands in for an original that is away."""
+    found, damaged = Update(run.run_id, 0, run.project), None
     for folder in filter(None, (run.folder, *run.copied_from)) if run.operator else ():
         has_copy = run.folder not in ("", folder)
         try:
-            if (update := _verified(run, _path(run, folder).read_bytes())) and update.serial > found.serial:
+            update = _verified(run, _path(run, folder).read_bytes())
+            if update and update.serial > found.serial:
                 found = update
                 if has_copy:
                     with suppress(InvalidInput):  # its files are still being copied there
                         snapshot.store(_with(run, update), Path(run.folder))
                         _write(run, update, run.folder)
+        except (ValueError, msgspec.DecodeError):
+            damaged = _path(run, folder)
         except OSError as error:
             if not (has_copy or isinstance(error, FileNotFoundError | NotADirectoryError)):
                 raise Unsure(f"cannot tell which code to run, from {_path(run, folder)}: {error.strerror}") from None
+    if damaged and not found.serial:
+        raise Unsure(
+            f"cannot tell which code to run, as {damaged} is damaged. Copy it from another machine, or delete it "
+            "and repeat `evoring update`"
+        )
     return found
 
 
