@@ -5,6 +5,7 @@ import json
 import os
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -13,9 +14,11 @@ from evoring.cli.init import write_new_run
 from evoring.evaluate import snapshot, updates
 from evoring.evaluate.workspace import Workspace
 from evoring.launch.creation import create_run
+from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import load_run, write_run
 from evoring.model.search import ProblemSettings, Search
+from evoring.optimize import opening
 from evoring.web.access import viewing_key
 from tests.host.support import on_uvloop
 from tests.host.test_other_data import a_machine, put
@@ -164,3 +167,14 @@ def test_a_read_error_leaves_no_file_out(home, monkeypatch):
     monkeypatch.setattr(os, "stat", failing)
     with pytest.raises(InvalidInput, match="Input/output error"):
         held(run_of(home))
+
+
+def test_a_later_call_of_minimize_sends_nothing_that_it_ignores(home, monkeypatch):
+    put(home / "private.csv", "1")
+    (folder := RingFolder(home.parent / "ring")).create()
+    write_new_run(run := snapshot.with_snapshot(run_of(home)), folder.shipped)
+    monkeypatch.setattr(opening, "has_joiners", lambda folder: True)
+    request = SimpleNamespace(shipment=SimpleNamespace(files={}, variables=set()))
+    assert opening.with_shipment(folder, run, request, print).snapshot == run.snapshot
+    with pytest.raises(InvalidInput, match=r"were sent private\.csv"):
+        opening.with_shipment(folder, replace(run, problem=replace(run.problem, ignore=("*.csv",))), request, print)

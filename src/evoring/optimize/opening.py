@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.contents import some_of, variable_digest
+from evoring.evaluate.selection import Withheld
 from evoring.evaluate.spawn import FORK_SERVER
 from evoring.host.network.terms import differences, terms_of
 from evoring.launch.folder import RingFolder
@@ -53,6 +54,13 @@ def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
     ours = replace(run, snapshot=(shipped := load_run(folder.shipped)).snapshot)
     unpinned = sorted(shipment.variables - shipped.project.environment.keys())
     is_alike = terms_of(ours) == terms_of(shipped) and not unpinned
+    if ignored := _ignored_now(run, shipped, shipment):
+        if has_joiners(folder):
+            raise InvalidInput(
+                f"the machines that have joined this search were sent {some_of(ignored)}, as the next would be. "
+                "Give a new dir, and this one as start_from"
+            )
+        is_alike = False
     if has_joiners(folder):
         if is_alike:
             return shipped
@@ -64,6 +72,17 @@ def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
             return shipped
     folder.shipped.unlink()
     return None
+
+
+def _ignored_now(run: Run, shipped: Run, shipment: Shipment) -> list[str]:
+    withheld = Withheld(problem := replace(shipped.problem, ignore=run.problem.ignore))
+
+    def is_ignored(name: str) -> bool:
+        if name in shipment.files:
+            return bool(withheld.pattern_for_added(name, shipment.files[name]))
+        return bool(withheld.pattern_for(problem.path_of(name)))
+
+    return [name for name, entry in shipped.project.files.items() if entry and is_ignored(name)]
 
 
 def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:
