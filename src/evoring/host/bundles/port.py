@@ -19,6 +19,7 @@ from evoring.evaluate.drafts import CheckedBundles
 from evoring.host.bundles.shelf import Shelf
 from evoring.host.bundles.transfer import Carrier, Doubt, Download, Interrupted
 from evoring.host.network.transport import SocketNetwork
+from evoring.model.errors import Unsure
 from evoring.model.record import Bundle
 from evoring.peer.ports import DiskError
 from evoring.system.background import spawn
@@ -113,7 +114,10 @@ class FileBundles(CheckedBundles):
             with contextlib.suppress(BundleDamaged):
                 if not self.has(bundle.name):
                     copies = on_disks(bundle, [Path(folder, BUNDLES) for folder in folders])
-                    self._shelf.receive(bundle, copies.from_offset, lambda: None)
+                    try:
+                        self._shelf.receive(bundle, copies.from_offset, lambda: None)
+                    except Unsure as error:
+                        raise OSError(str(error)) from None
                     self._shelf.settle(bundle)
                 return True
             return None
