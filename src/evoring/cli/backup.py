@@ -10,7 +10,8 @@ from evoring.evaluate import updates
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
 from evoring.results.backup import restoring, taking
-from evoring.results.backup.mark import WHOLE, warn_of_a_later_one
+from evoring.results.backup.folder import warn_of_a_later_one
+from evoring.results.backup.mark import WHOLE
 from evoring.results.backup.writer import writing
 from evoring.system.terminal import print_json, say, warn
 

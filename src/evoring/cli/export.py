@@ -16,8 +16,7 @@ from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.model.search import Run, configured
 from evoring.results import gathered
-from evoring.results.backup.folder import Backup
-from evoring.results.backup.mark import warn_of_a_later_one
+from evoring.results.backup.folder import Backup, warn_of_a_later_one
 from evoring.results.collect import Collected, from_disks, from_ring, from_seal, one_of_ring, one_of_seal
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export

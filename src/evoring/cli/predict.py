@@ -2,7 +2,6 @@
 
 import os
 import sys
-from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, TextIO
 
@@ -12,7 +11,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, MANIFEST, Manifest, read_candidate, read_manifest, read_weights
 from evoring.model.extras import require_pitch_extra
-from evoring.model.syncing import sync_written
+from evoring.model.syncing import whole_file
 from evoring.results import figures
 from evoring.system.terminal import plain, warn
 
@@ -71,10 +70,11 @@ def predict(
     if plot:
         figures.save([forecast.draw_flight, forecast.draw_changes], plot)
     try:
-        with out.open("w", newline="", encoding="utf-8") if out else nullcontext(sys.stdout) as file:
-            _write(file, forecast, flight)
         if out:
-            sync_written(out)
+            with whole_file(out) as draft, draft.open("w", newline="", encoding="utf-8") as file:
+                _write(file, forecast, flight)
+        else:
+            _write(sys.stdout, forecast, flight)
     except BrokenPipeError:
         raise
     except OSError as error:

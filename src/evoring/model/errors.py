@@ -51,3 +51,8 @@ class Unsure(EvoringError):
 
 class Deadly(Unsure):
     """Several peers went down while they served this request. It may be the cause, so it is not repeated unasked."""
+
+
+def cannot_read(path: object, error: OSError) -> str:
+    """The message for an error that may pass, and so does not show that the file is missing or damaged."""
+    return f"cannot read {path}: {error.strerror}. Try again, or move it away to go on without it"

@@ -8,7 +8,6 @@ import os
 import shutil
 import subprocess
 import sys
-import tempfile
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
@@ -24,6 +23,7 @@ from evoring.model.candidate import Candidate, require_weights
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.export import (
     FILES,
+    MANIFEST,
     REEVALUATED,
     WEIGHTS,
     Exported,
@@ -36,7 +36,7 @@ from evoring.model.export import (
     write_manifest,
 )
 from evoring.model.search import ProblemSettings, Run
-from evoring.model.syncing import put_in_place
+from evoring.model.syncing import is_vacant, whole_folder
 from evoring.results.collect import Collected
 from evoring.results.history import inert, trait_cells
 from evoring.system.bundles.format import BundleDamaged
@@ -52,7 +52,7 @@ def destination(asked: Path | None) -> Path:
     if asked is None:
         names = (Path("export" if number == 1 else f"export-{number}") for number in itertools.count(1))
         return next(path for path in names if not os.path.lexists(path))
-    if os.path.lexists(asked) and not (os.path.isdir(asked) and not os.listdir(asked)):
+    if not is_vacant(asked):
         raise InvalidInput(f"{asked} exists, and an export never replaces anything; give another --out")
     return asked
 
@@ -74,14 +74,11 @@ def write_export(
         raise NotFound("; ".join(["the archive is empty, so there is nothing to export", *collected.notes]))
     out = out.resolve()
     try:
-        out.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=out.parent, prefix=".evoring-") as scratch:
-            draft = Path(scratch, "export")
-            draft.mkdir()
+        with whole_folder(out, last=MANIFEST) as draft:
             _write_table(draft / "archive.csv", collected.candidates, run.problem)
             weighted = collected.candidates[: collected.with_weights]
             best, left_out = _write_ranks(draft, weighted[:top])
-            to_average = Path(scratch, "candidates")
+            to_average = draft.with_name("candidates")
             is_averaged = _has_average(run) and not collected.is_chosen
             leaders = list(_readable(weighted[:_AVERAGE_AMONG])) if is_averaged else []
             last = leaders[-1].fitness * run.problem.sign if leaders else -math.inf
@@ -105,7 +102,6 @@ def write_export(
             write_manifest(draft, manifest)
             if verify:
                 manifest = _inspect(run, draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
-            put_in_place(draft, out)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
     return manifest

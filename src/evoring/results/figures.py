@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, TypeAlias
 
 from evoring.model.errors import InvalidInput
 from evoring.model.extras import require_pitch_extra
-from evoring.model.syncing import sync_written
+from evoring.model.syncing import whole_file
 from evoring.model.views import Sample
 
 if TYPE_CHECKING:
@@ -25,8 +25,8 @@ def save(panels: Sequence[Panel], path: Path) -> None:
         for row, panel in enumerate(panels, 1):
             panel(figure.add_subplot(len(panels), 1, row))
         try:
-            figure.savefig(path, dpi=120, format=path.suffix[1:] or "png")
-            sync_written(path)
+            with whole_file(path) as draft:
+                figure.savefig(draft, dpi=120, format=path.suffix[1:] or "png")
         except (OSError, ValueError) as error:
             raise InvalidInput(f"cannot write {path}: {getattr(error, 'strerror', error)}") from None
 

@@ -1,7 +1,6 @@
 """The history and the failures of a stopped ring, and the history as a table."""
 
 import os
-import tempfile
 from collections.abc import Callable, Iterable
 from operator import attrgetter
 from pathlib import Path
@@ -16,7 +15,7 @@ from evoring.model.extras import require_pitch_extra
 from evoring.model.history import FAILURES, History, catalogue, order_of
 from evoring.model.rows import Evaluation
 from evoring.model.search import Run
-from evoring.model.syncing import put_in_place
+from evoring.model.syncing import whole_file
 from evoring.model.views import Failures
 from evoring.results.seal.seal import Sealed
 
@@ -75,9 +74,8 @@ def write_whole(out: Path, write: Callable[[Path], object]) -> None:
     """The file appears whole or not at all."""
     try:
         out.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=out.parent, prefix=".evoring-") as scratch:
-            write(Path(scratch, out.name))
-            put_in_place(Path(scratch, out.name), out)
+        with whole_file(out) as draft:
+            write(draft)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror or error}") from None
 
@@ -117,11 +115,14 @@ def _write_parquet(history: History, path: Path) -> None:
     import polars
 
     parts = [path.with_name("part-0")]
-    polars.DataFrame(schema=COLUMNS).write_parquet(parts[0])
-    for batch in history.batches():
-        parts.append(path.with_name(f"part-{len(parts)}"))
-        polars.DataFrame(_columns(batch, str), schema=COLUMNS).write_parquet(parts[-1])
-    polars.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
+    try:
+        polars.DataFrame(schema=COLUMNS).write_parquet(parts[0])
+        for batch in history.batches():
+            parts.append(path.with_name(f"part-{len(parts)}"))
+            polars.DataFrame(_columns(batch, str), schema=COLUMNS).write_parquet(parts[-1])
+        polars.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
+    except polars.exceptions.PolarsError as error:  # that is how it reports a full disk
+        raise OSError(str(error)) from None
 
 
 def _columns(batch: list[Evaluation], spell_json: Callable[[str], str]) -> dict[str, list[Any]]:

@@ -26,14 +26,15 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from evoring.model.errors import Conflict, InvalidInput, NotFound
+from evoring.model.errors import Conflict, InvalidInput, NotFound, cannot_read
 from evoring.model.files import load_run_as_written
-from evoring.model.history import Store
+from evoring.model.history import SEGMENT, Store
 from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE
 from evoring.results.seal.seal import Seal
 from evoring.system.bundles.format import BUNDLES, BundleDamaged, checked
+from evoring.system.terminal import warn
 
 T = TypeVar("T")
 
@@ -71,10 +72,16 @@ class Contents(_Files, frozen=True):
     places: dict[bytes, Place]  # by ref
     lacks: list[str]  # in words; empty if it is whole
     snapshot: dict[str, str] = {}  # the SHA-256 of each of its files, by the path in this folder
+    serial: int = 0  # above that of every seal that the folder had before
 
 
 class _Format(msgspec.Struct):
     format: int
+
+
+class _Age(msgspec.Struct, order=True):
+    serial: int = 0
+    began: float = 0.0  # orders the seals that have no serial
 
 
 class Backup:
@@ -88,7 +95,8 @@ class Backup:
     @classmethod
     def open(cls, path: Path, latest: bool = False) -> "Backup":
         """The last whole one if there is any, or with `latest` the last of all. Raises InvalidInput."""
-        names = [name + suffix for name in (WHOLE, INCOMPLETE)[:: -1 if latest else 1] for suffix in ("", COPY)]
+        order = (INCOMPLETE, WHOLE) if latest and has_a_later_one(path) else (WHOLE, INCOMPLETE)
+        names = [name + suffix for name in order for suffix in ("", COPY)]
         damaged: list[str] = []
         for name in names:
             if contents := read_contents(path / name):
@@ -118,7 +126,7 @@ class Backup:
         places = self.contents.places
         for (pack, offset, length), ref in sorted((places[ref], ref) for ref in refs if ref in places):
             path, record = self.path / PACKS / self.contents.packs[pack], None
-            with suppress(OSError, msgspec.DecodeError, UnicodeError), path.open("rb", buffering=0) as file:
+            with _unless_missing(path), suppress(msgspec.DecodeError, UnicodeError), path.open("rb", 0) as file:
                 record = _decode_record(os.pread(file.fileno(), length, offset))
             if record and record.is_intact() and record.ref == ref:
                 yield record
@@ -126,14 +134,18 @@ class Backup:
                 self.notes.append(note)
 
     def history(self) -> list[Store]:
-        return [Store(str(self.path), lambda: self.seal.history, lambda name: self.file(self.contents.history[name]))]
+        return [Store(str(self.path), lambda: self.seal.history, self._history_file)]
 
-    def file(self, digest: str) -> bytes:
-        """Raises NotFound."""
-        with suppress(OSError):
-            if hashlib.sha256(content := (self.path / FILES / digest).read_bytes()).hexdigest() == digest:
+    def file(self, digest: str, may_be_damaged: bool = False) -> bytes:
+        """Raises NotFound if it is missing or damaged, and InvalidInput if it cannot be read."""
+        with _unless_missing(path := self.path / FILES / digest):
+            if hashlib.sha256(content := path.read_bytes()).hexdigest() == digest or may_be_damaged:
                 return content
-        raise NotFound(_damage(self.path / FILES / digest))
+        raise NotFound(_damage(path))
+
+    def _history_file(self, name: str) -> bytes:
+        """Each block of a segment has a checksum of its own, so damage costs only that block."""
+        return self.file(self.contents.history[name], may_be_damaged=name.endswith(SEGMENT))
 
     def damaged(self) -> dict[str, str]:
         """Reads every pack and file. Gives those that do not have their hash, each with a sentence that says so."""
@@ -152,6 +164,20 @@ class Backup:
         with ThreadPoolExecutor(THREADS) as threads:
             verdicts = zip(names, threads.map(is_intact, names), strict=True)
             return {name: _damage(self.path / name) for name, verdict in verdicts if not verdict}
+
+
+def has_a_later_one(path: Path) -> bool:
+    """Whether an incomplete backup has followed the whole one. A kill may have left one that came before it."""
+    if not ((path / INCOMPLETE).exists() and (path / WHOLE).exists()):
+        return False
+    whole, other = (_read(path / name, _Age) or _read(path / (name + COPY), _Age) for name in (WHOLE, INCOMPLETE))
+    return not (whole and other) or other > whole
+
+
+def warn_of_a_later_one(path: Path) -> None:
+    """For whoever reads the last whole backup, which may be weeks older."""
+    if has_a_later_one(path):
+        warn(f"{path} also holds a later backup, which is incomplete; `export` and `restore` take that with --partial")
 
 
 def place_of(bundle: Bundle) -> str:
@@ -205,9 +231,7 @@ def _unless_missing(path: Path) -> Iterator[None]:
     except FileNotFoundError:
         pass
     except OSError as error:
-        raise InvalidInput(
-            f"cannot read {path}: {error.strerror}. Try again, or move the file away to go on without it"
-        ) from None
+        raise InvalidInput(cannot_read(path, error)) from None
 
 
 def _damage(path: Path) -> str:

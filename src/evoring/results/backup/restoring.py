@@ -42,21 +42,33 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
             old = backup.load_run()
             run = _going_on(old, backup.seal, peers)
             folder.create()
-            with writing(folder.path / RESTORED, old) as writer:
-                writer.add_from(backup, backup.seal.results)
-                writer.add_history(catalogue(backup.history()))
-                seal = _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer])
-                backup.seal = writer.commit(seal, []).seal
+            backup.seal = _copy(backup, old, folder.path / RESTORED, partial)
             if (path / FUNCTION).exists():
                 write_private(folder.path / FUNCTION, (path / FUNCTION).read_bytes(), overwrite=True)
             with suppress(*(InvalidInput,) * partial):  # the peers then name the files that they lack
                 store(run, folder.path)
-        sync_content(folder.path)
+        if (folder.path / STORE).exists():
+            sync_content(folder.path / STORE)
         write_private(folder.path / REMEMBERED, RESTORED.encode(), overwrite=True)
     except OSError as error:
         raise InvalidInput(f"cannot restore {path} to {folder.path}: {error}") from None
     write_run(run, folder.run_file)
     return backup, faults
+
+
+def _copy(backup: Backup, run: Run, path: Path, partial: bool) -> Seal:
+    """The copy is judged by what has reached it, since a file that was intact a moment ago may fail now."""
+    with writing(path, run) as writer:
+        writer.history.clear()  # a restore that was killed may have been of another backup
+        writer.add_from(backup, backup.seal.results)
+        unread_files = writer.add_history(catalogue(backup.history()))
+        if writer.unread:
+            raise InvalidInput(writer.unread[0])
+        if not partial and (unread_files or not all(ref in writer for ref in backup.seal.results)):
+            raise InvalidInput(f"files of {backup.path} went missing or changed while they were copied; try again")
+        return writer.commit(
+            _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer]), []
+        ).seal
 
 
 def faults_of(backup: Backup) -> list[str]:

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import shutil
 import tempfile
 import threading
@@ -16,9 +17,10 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
-from evoring.model.errors import EvoringError, InvalidInput
+from evoring.model import segments
+from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private, write_run
-from evoring.model.history import Catalogue, size_of
+from evoring.model.history import SEGMENT, Catalogue, catalogue, size_of
 from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.model.syncing import sync, sync_content
@@ -30,6 +32,7 @@ from evoring.results.backup.folder import (
     Contents,
     Place,
     encode_contents,
+    has_a_later_one,
     locked,
     paths_in,
     place_of,
@@ -45,6 +48,7 @@ PACKS_AT_ONCE = 4  # that are hashed, written and synced while the next records 
 WRITE_BYTES = 500_000
 LEAST_USED_SHARE = 0.5  # a pack of which less is still listed is written again
 NO_KEY = "none"  # a run file must have a token
+_OWN_NAME = re.compile(r"[0-9a-f]{64}|draft-[0-9]+")
 
 
 @contextmanager
@@ -83,6 +87,8 @@ class Writer:
         self.history: dict[str, tuple[int, str]] = {}  # the size and the hash of each file
         self.earlier: list[Seal] = []  # of this run
         self.damaged: dict[str, str] = {}  # of the files that were here
+        self.unread: list[str] = []  # why weights were left out that may be intact
+        self._serial = 0
         self._path, self._run, self._began = path, run, time.time()
         self._places: dict[bytes, tuple[str, int, int]] = {}
         self._snapshots: dict[bytes, str | None] = {}  # of every record that is in a pack or about to be
@@ -92,9 +98,8 @@ class Writer:
         self._unwritten_bytes = 0
         self._threads, self._writes = threads, deque[Future[None]]()
         self._lock = threading.Lock()
-        for name in (WHOLE, INCOMPLETE):
-            if contents := read_contents(path / name) or read_contents(path / (name + COPY)):
-                self._reuse(Backup(path, contents))
+        for backup in _backups_of(run, path):
+            self._reuse(backup)
 
     def __contains__(self, ref: object) -> bool:
         return ref in self._snapshots
@@ -105,7 +110,8 @@ class Writer:
             if bundle := record.bundle:
                 try:
                     self._put(BUNDLES, find(record, bundle), bundle.name.hex())
-                except EvoringError:
+                except EvoringError as error:
+                    self.unread += [str(error)] * isinstance(error, Unsure)
                     continue
                 self._bundles[record.ref] = bundle
             self._add(record.ref, msgspec.msgpack.encode(record), record.snapshot)
@@ -119,7 +125,11 @@ class Writer:
         """Copies the files that are new or have grown. Gives those of which it could not get the largest copy."""
 
         def copy(name: str) -> None:
-            if (content := found.read(name)) is not None and (size := size_of(name, content)) > self._size_of(name):
+            if (content := found.read(name)) is None:
+                return
+            if name in self.history and name.endswith(SEGMENT):
+                content = _mended(content, self._path / FILES / self.history[name][1])
+            if (size := size_of(name, content)) > self._size_of(name):
                 self.history[name] = size, self._put(FILES, [content])
 
         due = [name for name, size in found.sizes.items() if size > self._size_of(name)]
@@ -159,6 +169,7 @@ class Writer:
         about = FORMAT, self._run.run_id, _without_keys(self._run), self._began
         bundles = {ref: self._bundles[ref] for ref in held if ref in self._bundles}
         contents = Contents(list(packs), history, *about, seal, places, lacks, self._project, bundles=bundles)
+        contents = replace(contents, serial=self._serial + 1)
         for folder in (PACKS, FILES, BUNDLES):
             sync(self._path / folder)
         _write_seal(self._path, contents)
@@ -167,10 +178,8 @@ class Writer:
         return contents
 
     def _reuse(self, backup: Backup) -> None:
-        """A restored run may go on in the folder that it came from."""
-        contents, fork = backup.contents, self._run.fork
-        if contents.run_id not in (self._run.run_id, fork.restores and fork.run_id):
-            raise InvalidInput(f"{self._path} holds a backup of another run, {contents.run_id}; give another --out")
+        contents = backup.contents
+        self._serial = max(self._serial, contents.serial)
         self.damaged |= (damaged := backup.damaged())
         for ref, (pack, offset, length) in contents.places.items():
             bundle = contents.bundles.get(ref)
@@ -181,8 +190,9 @@ class Writer:
         self.add_from(backup, contents.places)
         self.earlier.append(contents.seal)
         for name, digest in contents.history.items():
-            if f"{FILES}/{digest}" not in damaged:
+            if f"{FILES}/{digest}" not in damaged and contents.seal.history[name] > self._size_of(name):
                 self.history[name] = contents.seal.history[name], digest
+        self.add_history(catalogue(backup.history()))  # what is left of damaged files
 
     def _size_of(self, name: str) -> int:
         return self.history[name][0] if name in self.history else -1
@@ -241,6 +251,26 @@ class Writer:
         return digest
 
 
+def _backups_of(run: Run, path: Path) -> list[Backup]:
+    """Those that a new one builds on, the latest last. Raises InvalidInput if the folder is another run's.
+
+    A restored run may go on in the folder that it came from, even if an earlier attempt has added to that.
+    """
+    whole, other = (read_contents(path / name) or read_contents(path / (name + COPY)) for name in (WHOLE, INCOMPLETE))
+    found = [each for each in (whole, other if not whole or has_a_later_one(path) else None) if each]
+    if found and not any(each.run_id in (run.run_id, run.fork.restores and run.fork.run_id) for each in found):
+        raise InvalidInput(f"{path} holds a backup of another run, {found[0].run_id}; give another --out")
+    return [Backup(path, each) for each in found]
+
+
+def _mended(segment: bytes, earlier: Path) -> bytes:
+    """A copy that has grown may also have lost a block that the earlier one has."""
+    frames = segments.frames_in(segment)
+    if frames and segments.count_rows(frames) < frames[-1].end:
+        return segments.joined(segments.in_order([*frames, *segments.frames_in(earlier.read_bytes())]))
+    return segment
+
+
 def _sweep(path: Path) -> None:
     """Deletes the files that no seal names. If a seal is damaged, nobody can tell which those are."""
     named: set[str] = set()
@@ -251,7 +281,7 @@ def _sweep(path: Path) -> None:
     sync(path)
     for folder in (PACKS, FILES, BUNDLES):
         for name in os.listdir(path / folder):
-            if f"{folder}/{name}" not in named:
+            if f"{folder}/{name}" not in named and _OWN_NAME.fullmatch(name):
                 (path / folder / name).unlink()
     for drafts in path.glob(".evoring-*"):
         shutil.rmtree(drafts)

@@ -13,7 +13,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.model.search import Fork, Run
-from evoring.results.backup.mark import is_backup, warn_of_a_later_one
+from evoring.results.backup.mark import is_backup
 
 REMEMBERED = "from"
 
@@ -30,7 +30,7 @@ def check(run: Run, old: Path, new: Path) -> None:
     if new.resolve().is_relative_to(old.resolve()):
         raise InvalidInput(f"{old} is to be left as it is; give the new run a folder outside it")
     if is_backup(old):
-        from evoring.results.backup.folder import Backup  # slow to import, and a launcher should stay small
+        from evoring.results.backup.folder import Backup, warn_of_a_later_one  # slow, and a launcher should stay small
 
         Backup.of_run(old, run.fork.run_id)
         warn_of_a_later_one(old)

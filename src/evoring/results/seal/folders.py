@@ -76,7 +76,7 @@ class Folders:
                 yield from self._reading(database, read)
 
     def history(self) -> list[Store]:
-        return list(map(history_in, self.folders))
+        return [history_in(folder, self._is_strict) for folder in self.folders]
 
     def __enter__(self) -> Self:
         return self
@@ -139,11 +139,15 @@ def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:
     raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
 
 
-def history_in(folder: Path) -> Store:
+def history_in(folder: Path, is_strict: bool = False) -> Store:
+    """Readers note a store that is Unsure, and go on without it. One that `is_strict` raises OSError instead."""
+
     def call(reader: Callable[..., T], *arguments: str) -> T:
         try:
             return reader(folder / HISTORY, *arguments)
         except OSError as error:
+            if is_strict:
+                raise
             raise Unsure(f"cannot read {folder / HISTORY}: {error.strerror}") from None
 
     def read(name: str) -> bytes:

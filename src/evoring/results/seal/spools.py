@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
 from pathlib import Path
 
 from evoring.evaluate.check import Passes, Standing
@@ -11,6 +10,7 @@ from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.replies import spooled
 from evoring.evaluate.spool import Spool
 from evoring.host.folder import SPOOL, id_in
+from evoring.model.errors import Unsure, cannot_read
 from evoring.model.record import Record
 from evoring.peer.orders import Spooled
 from evoring.peer.saved.manifest import Head, Manifest
@@ -43,6 +43,9 @@ def held_records(folders: Sequence[Path]) -> Iterator[Record]:
 
 def _entries(folder: Path, standing: Standing) -> list[Scored | Raised]:
     if recall(folder, Passes).standing == standing:
-        with suppress(OSError):
+        try:
             return Spool(folder / SPOOL).salvage()
+        except OSError as error:  # one without a file says that the spool has gaps, and a resume leaves it out too
+            if error.filename and not isinstance(error, FileNotFoundError):
+                raise Unsure(cannot_read(error.filename, error)) from None
     return []

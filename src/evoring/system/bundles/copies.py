@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from evoring.model.errors import Unsure, cannot_read
 from evoring.model.record import Bundle
 from evoring.system.bundles.format import CHUNK_BYTES, BundleDamaged, Stream, most_head_bytes, open_any, read_head
 
@@ -16,7 +17,10 @@ Copy = Callable[[int, int], bytes]  # gives its file from an offset, up to a cou
 
 
 class Copies:
-    """A stream of the bundle's file, which reads nothing before it is asked to. Raises BundleDamaged."""
+    """A stream of the bundle's file, which reads nothing before it is asked to.
+
+    It raises BundleDamaged if every copy is missing or wrong, and Unsure if one that may be right cannot be read.
+    """
 
     def __init__(self, bundle: Bundle, copies: Sequence[Copy]) -> None:
         self.bundle, self._copies = bundle, list(copies)
@@ -47,17 +51,23 @@ class Copies:
         return False
 
     def _from_any(self, offset: int, size: int, check: Callable[[Stream], T]) -> T:
+        unsure: Unsure | None = None
         for _ in range(len(self._copies)):
-            with contextlib.suppress(BundleDamaged):
-                return check(io.BytesIO(self._copies[0](offset, size)))
+            try:
+                with contextlib.suppress(BundleDamaged):
+                    return check(io.BytesIO(self._copies[0](offset, size)))
+            except Unsure as error:
+                unsure = error
             self._copies.append(self._copies.pop(0))
-        raise BundleDamaged(self.bundle, "no copy in reach is whole")
+        raise unsure or BundleDamaged(self.bundle, "no copy in reach is whole")
 
 
 def on_disks(bundle: Bundle, folders: Iterable[Path]) -> Copies:
     def read(folder: Path, offset: int, size: int) -> bytes:
-        with contextlib.suppress(OSError), open_any(folder, bundle.name) or contextlib.nullcontext() as file:
-            return os.pread(file.fileno(), size, offset) if file else b""
-        return b""
+        try:
+            with open_any(folder, bundle.name) or contextlib.nullcontext() as file:
+                return os.pread(file.fileno(), size, offset) if file else b""
+        except OSError as error:
+            raise Unsure(cannot_read(error.filename or folder / bundle.name.hex(), error)) from None
 
     return Copies(bundle, [partial(read, folder) for folder in folders])

@@ -2,7 +2,6 @@
 
 import atexit
 import hashlib
-import os
 import shutil
 import tempfile
 from collections.abc import Callable, Sequence
@@ -14,7 +13,7 @@ from msgspec.structs import astuple, force_setattr
 from evoring.model.candidate import Candidate, require_weights
 from evoring.model.errors import InvalidInput, NotFound
 from evoring.model.record import Bundle, Record
-from evoring.model.syncing import put_in_place, sync_written
+from evoring.model.syncing import is_vacant, whole_file, whole_folder
 from evoring.system.bundles.copies import Copies, on_disks
 from evoring.system.bundles.format import BUNDLES
 from evoring.system.bundles.packing import Reader, read_weights, unpack
@@ -96,22 +95,17 @@ def save_current(save: Callable[[Candidate, Path], object], find: Callable[[], C
 
 
 def save_weights(candidate: Candidate, path: Path) -> str:
-    """Gives their SHA-256. The path may be a pipe; a file is left empty by a failure."""
+    """Gives their SHA-256. The path may be a pipe; a failure leaves a file as it was."""
     require_weights(candidate.metrics)
     copies, hashed = copies_of(candidate), hashlib.sha256()
     if copies and copies.bundle.is_folder:
         raise InvalidInput(f"{candidate.id} {HAS_FILES}")
     parts = Reader(copies.from_offset(), copies.bundle).take(copies.bundle.size) if copies else [candidate.weights]
     try:
-        with path.open("wb") as file:
-            try:
-                for part in parts:
-                    hashed.update(part)
-                    file.write(part)
-            except BaseException:
-                file.truncate(0) if path.is_file() else None
-                raise
-        sync_written(path)
+        with whole_file(path) as draft, draft.open("wb") as file:
+            for part in parts:
+                hashed.update(part)
+                file.write(part)
     except OSError as error:
         raise InvalidInput(f"cannot write {path}: {error.strerror}") from None
     return hashed.hexdigest()
@@ -123,12 +117,9 @@ def save_files(candidate: Candidate, path: Path) -> None:
     if not ((copies := copies_of(candidate)) and copies.bundle.is_folder):
         raise InvalidInput(f"{candidate.id} has no files; `evoring get ID --weights FILE` saves its weights")
     try:
-        if os.path.lexists(path) and not (path.is_dir() and not os.listdir(path)):
+        if not is_vacant(path):
             raise InvalidInput(f"{path} exists, and files never replace anything; give a new or empty folder")
-        (path := path.resolve()).parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=path.parent, prefix=".evoring-") as scratch:
-            (draft := Path(scratch, "files")).mkdir()
+        with whole_folder(path) as draft:
             unpack(copies.from_offset(), copies.bundle, draft)
-            put_in_place(draft, path)
     except OSError as error:
         raise InvalidInput(f"cannot write {path}: {error.strerror}") from None

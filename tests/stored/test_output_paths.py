@@ -6,12 +6,10 @@ import subprocess
 
 import pytest
 
-from tests.known_issues.verdict import demand, known
 from tests.ring.harness import argv, ask, evoring
 from tests.stored.write import data_folders
 
 
-@known("the export's draft is renamed over the user's folder")
 def test_an_export_into_a_private_folder_stays_private(sample):
     folder = sample(4)
     (out := folder / "private").mkdir(0o700)
@@ -20,10 +18,9 @@ def test_an_export_into_a_private_folder_stays_private(sample):
     assert not out.stat().st_mode & 0o077
     shutil.rmtree(out / "below")
     evoring(*export, out, cwd=folder, umask=0o022)
-    demand(not out.stat().st_mode & 0o077, oct(out.stat().st_mode))
+    assert not out.stat().st_mode & 0o077, oct(out.stat().st_mode)
 
 
-@known("the export's draft is renamed over the current folder")
 def test_an_export_into_the_empty_current_folder_is_there(sample):
     folder = sample(4)
     (here := folder / "here").mkdir()
@@ -31,10 +28,9 @@ def test_an_export_into_the_empty_current_folder_is_there(sample):
     evoring(*export, "../beside", cwd=here)
     done = subprocess.run(argv(*export, "."), cwd=here, capture_output=True, text=True, timeout=60)
     assert done.returncode == 0 or "No such file or directory: 'export.json'" in done.stderr, done.stderr
-    demand(done.returncode == 0, done.stderr)
+    assert done.returncode == 0, done.stderr
 
 
-@known("the picture is written under its final name")
 def test_a_plot_that_finds_no_room_leaves_the_earlier_one(sample):
     pytest.importorskip("matplotlib")
     folder = sample(4)
@@ -46,11 +42,10 @@ def test_a_plot_that_finds_no_room_leaves_the_earlier_one(sample):
 
     done = evoring("plot", "--dir", "backup", cwd=folder, code=2, preexec_fn=leave_no_room)
     assert "cannot write plot.png" in done.stderr
-    demand(picture.read_bytes() == before, (len(before), picture.stat().st_size))
+    assert picture.read_bytes() == before, (len(before), picture.stat().st_size)
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-@known("an incomplete backup counts as the later one whenever its file is there")
 def test_partial_reads_the_latest_backup_after_a_kill(sample):
     folder = sample(4)
     backup, disks = ("backup", "run.toml", "--out"), ("--data", *data_folders())
@@ -66,4 +61,4 @@ def test_partial_reads_the_latest_backup_after_a_kill(sample):
 
     whole = rows("spared", "--partial")
     assert rows("killed") == whole
-    demand((found := rows("killed", "--partial")) == whole, (found, whole))
+    assert (found := rows("killed", "--partial")) == whole, (found, whole)
