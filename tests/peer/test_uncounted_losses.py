@@ -8,6 +8,7 @@ import pytest
 from evoring.cli.members import _account
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive import witnesses
+from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.membership.place import Place
 from evoring.peer.membership.placement import Placement, ring_order
@@ -55,6 +56,12 @@ def test_peers_that_were_down_while_the_majority_went_on_name_the_absent():
     recovery, lost = plan(Kill(at_s=12, for_s=25, victims=tuple(ORDER[5:])), Leave(at_s=35, victims=tuple(ORDER[:5])))
     assert recovery.lost.acknowledged < lost and recovery.lost.uncounted == sorted(ORDER[:5])
     assert "an unknown number of acknowledged entries" in _account(recovery)
+
+
+def test_holders_that_have_not_run_since_an_upgrade_from_before_the_catalogue_are_named(monkeypatch):
+    monkeypatch.setattr(LossCounter, "cells_held", lambda _: ())  # as in their rows
+    recovery, _ = plan(Leave(at_s=35, victims=tuple(ORDER[:5])))
+    assert recovery.lost.uncounted == sorted(ORDER[:5])
 
 
 def test_holders_that_went_with_their_witnesses_are_named():

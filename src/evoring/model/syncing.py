@@ -36,6 +36,13 @@ def sync_content(path: Path) -> None:
         sync(each)
 
 
+def sync_written(path: Path) -> None:
+    """For what already has its final name."""
+    if path.exists():
+        sync_content(path)
+        sync_name(path)
+
+
 def put_in_place(draft: Path, path: Path) -> None:
     """Renames a file or a folder so that a power cut leaves all of it or none, and after the return, all."""
     sync_content(draft)
