@@ -91,7 +91,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     continuation: int = 0  # grows when a finished run is continued
     rules_version: int = 0  # grows then, and when the stop rules change
     done: bytes = b""  # when those rules began
-    stop: StopRules | None = None  # None: the run file's, in a ring of an earlier release that has not changed since
+    stop: StopRules | None = None  # None: the run file's
     settings: dict[str, Any] = {}  # those that replace the run file's, by dotted name
     retired: tuple[int, ...] = ()  # the latest that were given up on
     former_evaluations: int = 0  # of former members that `former` does not cover
