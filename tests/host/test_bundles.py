@@ -184,3 +184,12 @@ async def test_small_bundles_are_checked_and_synced_together(tmp_path, monkeypat
         assert [each for each in some if other.has(each.name)] == sound and content(other, sound[0]) == WEIGHTS[:102]
         assert set(synced[:-2]) == {path_of(other.folder, each.name, PARTIAL) for each in sound}
         assert synced[-2:] == [other.folder, other.folder.parent]
+
+
+@on_uvloop
+async def test_a_bundle_arrives_though_a_firewall_rejects_every_connection(tmp_path):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        other.network.dial_stream = lambda address, within_s, take: take(ConnectionRefusedError())
+        bundle = await kept(one, WEIGHTS[:500_000])
+        assert await other.fetch(bundle, one.address, ignore) or await other.fetch(bundle, one.address, ignore)
+        assert (content(other, bundle) == WEIGHTS[:500_000]) is True
