@@ -5,7 +5,7 @@ it calls exact, so ties may be broken in any way. And it must call as many ranks
 """
 
 from bisect import bisect
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise, takewhile
@@ -167,6 +167,10 @@ class Truth:
         self._facts = facts
         self._sure_copies = SureCopies(facts)
         self._members = lru_cache(1)(lambda time: set(facts.members(time)))
+        self._traits = defaultdict[tuple[str, float | None], set[object]](set)
+        for each in facts.history.all(Evaluation):
+            if each.traits:
+                self._traits[each.id, each.fitness].add(each.traits)
         self._first_loss = first_loss(facts)
         self._bundles_due = list(_bundles_due(facts))
         troubles = [*(each.end for each in facts.machines.processes), *(each.begin for each in facts.conditions.all)]
@@ -225,6 +229,12 @@ class Truth:
         span = (as_of if facts.finished_since(call.begin, call.end) < inf else as_of - SETTLE_S), call.end
         if not facts.is_connected(call.peer, *span):
             return False
+        if (
+            not or_a_better
+            and len(self._traits[result.id, result.fitness]) > 1
+            and not self._is_with_its_finder(result, call, span)
+        ):
+            return False  # the events do not say which of the tied results had the copies
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
         copied = [each for each in copied if or_a_better or each.fitness == result.fitness]
         if timely := [each for each in copied if each.time <= as_of]:
@@ -238,6 +248,10 @@ class Truth:
             return self._is_any_in_reach(holders, call, *span) or self._was_handed_over(timely, call, *span)
         if (lately := [each for each in copied if each.time <= call.end]) and self._is_gone(lately, call):
             return False
+        return self._is_with_its_finder(result, call, span)
+
+    def _is_with_its_finder(self, result: Evaluation, call: Call, span: tuple[float, float]) -> bool:
+        facts, as_of = self._facts, self.as_of(call)
         finder = facts.serving(result.peer, *span)
         return (
             finder is not None
