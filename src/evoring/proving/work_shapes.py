@@ -141,11 +141,11 @@ def with_repeats(scenario: Scenario, share: float = REPEATS_SHARE) -> Scenario:
     if scenario.seed < FIRST_REPEATING_SEED or rng.random() >= share or not 1 < peers <= LONG_RING:
         return scenario
     problem = replace(search.problem, noisy=True)
-    if rng.random() < 0.5:
+    if rng.random() < 0.3:
         problem = replace(problem, objectives={"a": problem.direction, "b": rng.choice(_DIRECTIONS)})
     else:
-        problem = replace(problem, niches=rng.choice(((3,), (12, 12))))
-    workload = replace(scenario.workload, has_noisy_traits=True, rediscover_share=0.6, pool_size=30, trend=0.0)
+        problem = replace(problem, niches=rng.choice(((6, 6), (30, 30))))
+    workload = replace(scenario.workload, has_noisy_traits=True, rediscover_share=0.6, pool_size=30, enter_share=1.0)
     half = faults.Choice(choose="random", share=0.5)
     return replace(
         scenario,

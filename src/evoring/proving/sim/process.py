@@ -13,6 +13,7 @@ from evoring.evaluate.samples import Samples
 from evoring.model.errors import EvoringError
 from evoring.model.record import Record
 from evoring.peer.api import PeerApi
+from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
@@ -123,10 +124,22 @@ class Process:
             if event in ("weights_lost", "migrant_dropped"):
                 holders = holders_of(stage, bytes.fromhex(str(fields["bundle"])))
                 self._place.record(history.GivenUp(stage.now(), self._place.id, str(fields["id"]), holders))
+            if event == "boot" and self.peer and stage.scenario.workload.bundle_bytes:
+                archive = self.peer.node.archive
+                archive.listeners.append(functools.partial(self._note_entry, archive))
             if event == "boot" and self.peer and self.loop.thread:
                 self._charge_for(self.peer.node.ctx.members)
             if event == "boot" and self.peer and isinstance(islands := self.peer.node.state.islands, PooledIslands):
                 islands.add = functools.partial(self._add_and_record, islands)  # type: ignore[method-assign]
+
+    def _note_entry(self, archive: ArchiveStore, id: bytes) -> None:
+        """Repair would hide this mistake within a moment, long before the audit."""
+
+        def check() -> None:
+            if (bundle := archive.bundles.get(id)) and not self.loop.dead and bundle.name not in self._stage.harmed:
+                assert self.medium.files.is_whole(bundle.name), "a row is written before its bundle is here"
+
+        self._stage.loop.call_soon(check)
 
     def _add_and_record(self, islands: PooledIslands, island: int, record: Record, lineage: str | None = None) -> bool:
         rivals, node = [record, *islands.records.values()], self.peer and self.peer.node
