@@ -138,3 +138,14 @@ def test_a_ring_remembers_what_it_has_evaluated_though_most_of_it_is_drained_at_
     scenario = calm(18, SMALL, ArchiveSettings(size=20), StopRules(evaluations=600), workload=QUICK, duration_s=70)
     known = follow(scenario, script, problem)[1]
     assert len(problem.made) == 200 and not known.intersection(problem.made)
+
+
+def test_what_a_leaver_has_evaluated_is_on_the_disks_soon_after_it_has_left():
+    async def script(stage, machines):
+        await until_finished(stage, machines[0])
+        await machines[0].request("drain", (3,))
+        await sleep(stage, 8)
+        return [node.claims.known._changed for node in evolving(machines).values()]
+
+    scenario = calm(4, SMALL, stop=StopRules(evaluations=60), workload=QUICK, duration_s=20)
+    assert follow(scenario, script, Numbers(900))[1] == [False] * 3

@@ -292,8 +292,10 @@ class Database:
         except Exception as error:
             lost = _translated(error)
             vouched_for = [] if outcomes else [Outcome(error=lost)]
-            self._trusts_log &= getattr(error, "sqlite_errorcode", 0) != sqlite3.SQLITE_IOERR_FSYNC
+            self._trusts_log &= (code := getattr(error, "sqlite_errorcode", 0)) != sqlite3.SQLITE_IOERR_FSYNC
             self._abandon_transaction()
+            if code == sqlite3.SQLITE_READONLY and not self.loss:  # such a connection never becomes writable
+                self.close()
         if outcomes:
             self._shares_transactions = False
         if not isinstance(lost, DiskDamaged):

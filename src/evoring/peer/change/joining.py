@@ -71,7 +71,7 @@ class ApplyReply(Message, frozen=True):
     welcome: Welcome | None = None
     election: Election | None = None  # from one that knows of no ring
     mine: MemberState | None = None  # from a member
-    lacks_holders: bool = False  # it reaches too few members for the copies of its entries
+    lacks_holders: bool = False  # it reaches too few members with room for the copies of its entries
     referral: str = ""  # the address of another member, from one that is too busy to send a welcome
 
 
@@ -309,10 +309,11 @@ class Joining:
         if self._welcomes_paid_at > now() + 1.0:
             return ApplyReply(referral=ctx.rng.choice(rows).address)
         self._welcomes_paid_at = max(self._welcomes_paid_at, now()) + len(rows) / WELCOME_ROWS_PER_S
+        able = ctx.members.up & ctx.config.staying - ctx.members.failing_disks
         return ApplyReply(
             Welcome(self._register.run_state, ctx.config, rows, is_latest),
             mine=None if ctx.is_applicant else ctx.members.mine,
-            lacks_holders=not ctx.is_applicant and len(ctx.members.up & ctx.config.staying) < self._register.copies,
+            lacks_holders=not ctx.is_applicant and len(able) - bool(ctx.store.trouble) < self._register.copies,
         )
 
 

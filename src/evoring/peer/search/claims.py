@@ -101,7 +101,7 @@ class Claims:
         self._synced: set[tuple[Span, int]] = set()  # with peers that have been in touch since
         self._answers_from = float("inf")
         self._wake = AutoResetEvent()
-        self._flooded = AutoResetEvent()
+        self._save_soon = AutoResetEvent()
         ctx.members.listeners.append(self._on_change)
         ctx.rpc.serve(Claim, self._on_claim)
         ctx.rpc.serve(Notice, self._on_notice)
@@ -156,7 +156,7 @@ class Claims:
             grants.pop(grant)
             self.known.has_forgotten = True
         if self.known.is_flooded:
-            self._flooded.set()
+            self._save_soon.set()
 
     def _on_known(self, news: Known, sender: int) -> bool:
         self.known.add(news.ids)
@@ -226,7 +226,7 @@ class Claims:
 
     async def _keep_saved(self) -> None:
         while True:
-            await self._flooded.wait(self._ctx.tick_in(SAVE_EVERY_S))
+            await self._save_soon.wait(self._ctx.tick_in(SAVE_EVERY_S))
             await self.known.move_to_disk(SAVE_EVERY_S)
             await self.known.save(2.0, is_last=False)
 
@@ -234,6 +234,8 @@ class Claims:
         if peer == self._ctx.me:  # it was taken for dead, so others have answered in its place
             self._synced.clear()
         self._synced = {pair for pair in self._synced if pair[1] != peer}
+        if self._ctx.config.is_former(peer):  # its disk no longer stands in for the ids that are not saved here
+            self._save_soon.set()
         self._wake.set()
 
     async def _keep_in_sync(self) -> None:
