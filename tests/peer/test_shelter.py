@@ -3,7 +3,7 @@
 import asyncio
 
 from evoring.model.errors import Unsure
-from evoring.proving.faults import DiskFull, Join, Leave
+from evoring.proving.faults import FullDisk, Join, Leave
 from tests.peer.test_founding import insist, play
 from tests.peer.test_reunion import ring
 
@@ -32,12 +32,12 @@ def test_added_machines_outlive_the_last_holder_and_bring_its_entries_into_a_new
 
 def test_machines_that_wait_to_join_a_ring_of_full_disks_copy_its_entries():
     async def script(ask, machines):
-        await asyncio.sleep(3)
+        await asyncio.sleep(8)
         acknowledged = await asyncio.gather(*(ask(0, "submit", each) for each in STRUCTURES))
         await asyncio.sleep(40 - asyncio.get_running_loop().time())
         node = machines[3].processes[0].peer.node
         assert node.ctx.is_applicant
         return [each.id for each in acknowledged if not node.archive.label(bytes.fromhex(each.id))]
 
-    faults = DiskFull(at_s=18, for_s=30, victims=(0, 1, 2)), Join(at_s=24, victims=(3,))
+    faults = FullDisk(at_s=18, for_s=30, victims=(0, 1, 2)), Join(at_s=24, victims=(3,))
     assert play(ring(3, *faults, spare=1), script, must_pass=False)[1] == []

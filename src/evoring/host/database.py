@@ -180,6 +180,9 @@ class Database:
             self._put_back_if_lost()
         except (OSError, DiskDamaged) as error:
             return [Outcome(error=_translated(error))] * len(works)
+        codes = {getattr(each.error.__cause__, "sqlite_errorcode", 0) for each in outcomes if each.error}
+        if sqlite3.SQLITE_READONLY in codes and not self.loss:  # such a connection never becomes writable
+            self.close()
         return self._diagnosed(outcomes)
 
     def _rebuild(self, salvage: Salvage) -> Outcome:
@@ -292,13 +295,11 @@ class Database:
         except Exception as error:
             lost = _translated(error)
             vouched_for = [] if outcomes else [Outcome(error=lost)]
-            self._trusts_log &= (code := getattr(error, "sqlite_errorcode", 0)) != sqlite3.SQLITE_IOERR_FSYNC
+            self._trusts_log &= getattr(error, "sqlite_errorcode", 0) != sqlite3.SQLITE_IOERR_FSYNC
             self._abandon_transaction()
-            if code == sqlite3.SQLITE_READONLY and not self.loss:  # such a connection never becomes writable
-                self.close()
         if outcomes:
             self._shares_transactions = False
-        if not isinstance(lost, DiskDamaged):
+        if not isinstance(lost, DiskDamaged | DiskError):
             lost = DiskError(str(lost))
         return [Outcome(error=outcome.error or lost) for outcome in outcomes] + vouched_for
 

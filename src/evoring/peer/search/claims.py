@@ -160,6 +160,8 @@ class Claims:
 
     def _on_known(self, news: Known, sender: int) -> bool:
         self.known.add(news.ids)
+        if self._ctx.config.is_former(sender):
+            self._save_soon.set()
         return True
 
     def _hold(self, batches: list[Batch]) -> None:
