@@ -10,6 +10,6 @@
 
 **Test.** `tests/host/test_snapshot_selection.py`.
 
-**Cost.** Each file is read twice more when a snapshot is taken. A project with a key inside a script is now refused. Snapshots that exist already are not cleaned, since their digests pin them.
+**Cost.** Each file is read twice more when a snapshot is taken. A project with a key inside a script is now refused. Snapshots that exist already are not cleaned, since their digests pin them. `backup` leaves out one that has a key of evoring's, and is incomplete until an `update` (`tests/ring/test_updates.py`).
 
 **Tried and failed.** By reasoning: refusing every file with a key would refuse each second run after `evoring run > run.log`. Leaving every such file out would drop code.

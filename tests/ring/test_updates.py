@@ -3,9 +3,11 @@
 import shutil
 from contextlib import closing
 
-from evoring.evaluate.snapshot import STORE
+from evoring.evaluate import updates
+from evoring.evaluate.credentials import Credentials
+from evoring.evaluate.snapshot import STORE, with_snapshot
 from evoring.model.files import load_run
-from tests.ring.harness import Launchers, evoring, refusal, until
+from tests.ring.harness import Launchers, contents, evoring, refusal, until
 from tests.ring.test_fitness import PROBLEM, edit, search_of
 from tests.ring.test_joining import HERE
 
@@ -49,3 +51,16 @@ def test_a_file_with_the_token_is_refused_until_the_search_file_ignores_it(tmp_p
     assert 'ignore = ["scrape.yml"]' in refusal("update", *ring, "--same-fitness")
     search.write_text(search.read_text().replace("[problem]", '[problem]\nignore = ["scrape.yml"]'))
     assert "is as in the run's snapshot" in evoring("update", *ring, "--same-fitness").stdout
+
+
+def test_a_snapshot_that_already_has_the_token_enters_no_backup(tmp_path, monkeypatch):
+    search, ring = search_of(project := tmp_path / "project", noisy=True), ("--dir", tmp_path / "ring")
+    search.write_text(search.read_text() + "evaluations = 2\n")
+    evoring("run", search, "--peers", 1, *ring)
+    edit(project, "auth.txt", token := (run := load_run(tmp_path / "ring/run.toml")).api_token)
+    monkeypatch.setattr(Credentials, "keep_out", lambda *_: False)
+    updates.publish(run, with_snapshot(run))
+    assert "holds a key in auth.txt" in evoring("backup", *ring, "--out", tmp_path / "safe", code=1).stderr
+    evoring("update", *ring, "--same-fitness")
+    evoring("backup", *ring, "--out", tmp_path / "safe")
+    assert not any(token.encode() in each for each in contents(tmp_path / "safe").values())

@@ -7,6 +7,8 @@ from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.evaluate import updates
+from evoring.evaluate.contents import some_of
+from evoring.evaluate.credentials import stored_with_keys
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
 from evoring.results.backup import restoring, taking
@@ -36,7 +38,13 @@ def backup(
         else:
             with target.connect(run_file, usual_wait_s=10.0) as client:
                 seal, lacks = taking.from_ring(client, writer, PATIENCE_S if target.wait is None else target.wait, warn)
-        lacks += writer.add_snapshot()
+        if run.operator and (exposed := stored_with_keys(run)):
+            lacks.append(
+                f"it has no snapshot, since the run's holds a key in {some_of(exposed)}. Move that out of the project, "
+                "and take a new snapshot with `evoring update --same-fitness`"
+            )
+        else:
+            lacks += writer.add_snapshot()
         if run.problem.is_a_call and target.dir:
             from evoring.optimize.outcome import back_up_function  # slow to import
 

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 
 from evoring.model.errors import InvalidInput
-from evoring.model.files import FILE_BYTES, is_search
+from evoring.model.files import FILE_BYTES, STORE, is_search
 from evoring.model.search import Run
 from evoring.web.access import viewing_key
 
@@ -51,6 +51,10 @@ class Credentials:
         if len(key) >= SHORTEST_KEY:
             self._keys[key.encode()] = what
 
+    def are_in(self, path: Path) -> bool:
+        content = _content(path)
+        return any(key in content for key in self._keys)
+
     def keep_out(self, name: str, path: Path) -> bool:
         """Whether the snapshot leaves this file out. Raises InvalidInput if it has a key among other things."""
         content = _content(path)
@@ -72,6 +76,14 @@ class Credentials:
                 "[problem]"
             )
         return False
+
+
+def stored_with_keys(run: Run) -> list[str]:
+    """The files of the run's stored snapshot that hold one of its keys, or the operator's."""
+    credentials = Credentials([run], ())
+    stores = [Path(each, STORE, run.snapshot, "files") for each in (run.folder, *run.copied_from)]
+    copies = {name: each / name for each in stores for name in run.project.files if os.path.isfile(each / name)}
+    return [name for name, copy in copies.items() if credentials.are_in(copy)]
 
 
 def _content(path: Path) -> bytes:
