@@ -31,7 +31,8 @@ def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
     used = [_in_use(trees, edited.problem) for trees in projects]
     old, new = (dict(_breeding(trees, edited.problem)) for trees in used)
     changed = [(old[key], new[key]) for key in old.keys() & new.keys() if ast.dump(old[key]) != ast.dump(new[key])]
-    harmless = [method for pair in changed if not any(map(_alters_state, pair)) for method in pair]
+    helpers = _altering([tree for trees in used for tree in trees.values()])
+    harmless = [method for pair in changed if not any(_alters_state(each, helpers) for each in pair) for method in pair]
     if not any(_may_call(tree, {*old.values(), *new.values()}) for trees in used for tree in trees.values()):
         for method in harmless:
             method.body = []
@@ -108,12 +109,23 @@ def _may_call(tree: ast.Module, methods: set[ast.FunctionDef]) -> bool:
     return reaches(tree)
 
 
-def _alters_state(method: ast.FunctionDef) -> bool:
+def _altering(trees: list[ast.Module]) -> set[str]:
+    """The names of the project's other functions that alter state, themselves or by those that they name."""
+    nodes = (node for tree in trees for node in ast.walk(tree))
+    functions = [each for each in nodes if isinstance(each, ast.FunctionDef) and each.name not in _METHODS]
+    names: set[str] = set()
+    while more := {each.name for each in functions if each.name not in names and _alters_state(each, names)}:
+        names |= more
+    return names
+
+
+def _alters_state(method: ast.FunctionDef, helpers: set[str]) -> bool:
     """Whether it assigns to, or changes, anything of the problem's or of a module's, which an evaluation could read."""
     nodes = list(ast.walk(method))
     own = {each.id for each in nodes if isinstance(each, ast.Name) and isinstance(each.ctx, ast.Store)}
     own |= {each.arg for each in nodes if isinstance(each, ast.arg)}
-    if not method.decorator_list:
+    own -= {"self", "cls"}
+    if method.name in _METHODS and not method.decorator_list:
         own.discard([*method.args.posonlyargs, *method.args.args][0].arg)
 
     def lasts(node: ast.expr) -> bool:
@@ -132,9 +144,9 @@ def _alters_state(method: ast.FunctionDef) -> bool:
             case ast.Call(func=ast.Attribute(attr="shuffle"), args=[owner, *_]):
                 return lasts(owner)
             case ast.Call(func=ast.Attribute(value=owner, attr=name)):
-                return name in _MUTATORS and lasts(owner)
+                return name in helpers or (name in _MUTATORS and lasts(owner))
             case ast.Global() | ast.Attribute(ctx=ast.Store() | ast.Del()):
                 return True
-        return isinstance(node, ast.Name) and node.id in ("setattr", "delattr", "globals", "vars", "exec")
+        return isinstance(node, ast.Name) and node.id in (*helpers, "setattr", "delattr", "globals", "vars", "exec")
 
     return any(map(alters, nodes))
