@@ -1,4 +1,4 @@
-"""Slots with a fork server each share one interpreter, and do not depend on it."""
+"""Slots share one interpreter, and do not depend on it."""
 
 import os
 import signal
@@ -8,7 +8,7 @@ import pytest
 from evoring.proving.drill.procfs import Family
 from tests.host.support import is_alive, on_uvloop, until
 from tests.host.test_fork_server import scores
-from tests.host.test_private_folders import a_pool, home
+from tests.host.test_working_folder import a_pool, home
 
 __all__ = ["home"]
 
@@ -22,10 +22,10 @@ async def nurseries_of(pool):
 
 
 @on_uvloop
-async def test_private_slots_come_from_one_interpreter_which_ends_with_them(home):
+async def test_slots_come_from_one_interpreter_which_ends_with_them(home):
     with a_pool(home, slots=3) as pool:
         (nursery,) = await nurseries_of(pool)
-        assert len({os.readlink(f"/proc/{pid}/cwd") for pid in pool.pids()}) == 3
+        assert {os.readlink(f"/proc/{pid}/cwd") for pid in pool.pids()} == {str(home)}
     await until(lambda: not is_alive(nursery))
 
 

@@ -201,6 +201,24 @@ async def test_an_edit_that_inotify_does_not_report_is_in_no_score(home, read, l
     assert "data/0" in await score_after_an_edit_among_many_files(home, read, loading, lambda: edit_from_afar(home))
 
 
+MAPS_AND_SERVES = """
+import mmap, os
+data = mmap.mmap(os.open("../data/0", os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+while os.read(0, 1):
+    os.write(1, data[:1])
+"""
+
+
+@on_uvloop
+async def test_an_edit_from_afar_of_a_file_that_a_lasting_program_has_mapped_is_in_no_score(home):
+    put(home / "maps.py", MAPS_AND_SERVES)
+    start = "self.p = __import__('subprocess').Popen([os.sys.executable, 'maps.py'], stdin=-1, stdout=-1, bufsize=0)"
+    read = "(self.p.stdin.write(b'?'), self.p.stdout.read(1))[1]"
+    loading = f"{start}; {read}"
+    score = await score_after_an_edit_among_many_files(home, read, loading, lambda: edit_from_afar(home))
+    assert "data/0" in score
+
+
 @pytest.mark.parametrize("swapped", ["data", "store", "store/one"])
 @on_uvloop
 async def test_a_swap_on_the_way_to_one_of_many_declared_files_is_in_no_score(home, swapped):

@@ -17,8 +17,8 @@ _LINES = {
     "fitness_checking": "Checking that this machine reproduces the run's results.",
     "fitness_waits": "That check waits for results from a peer at one of the --join addresses.",
     "updated": "Taking up the project's snapshot {snapshot}.",
-    "private_writes": "Evaluations write {files} in their private folders. To share such files, list them in "
-    "`problem.outputs`.",
+    "taking_turns": "Evaluations here run one at a time, since {files} changed in the project while they ran. "
+    "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`.",
     "variables_differ": "Warning: the problem reads {names}, which had another value when the run began. If the "
     "fitness depends on that, this machine's scores are wrong; `problem.environment` would have refused it.",
     "applying": "Looking for a ring to join. If none has been started, `evoring start` does that.",

@@ -14,7 +14,6 @@ from evoring.cli.init import new_run, warn_of_edits, write_new_run
 from evoring.cli.launch import Port
 from evoring.cli.reading import repeat_assumptions
 from evoring.client import Client, dashboard_link
-from evoring.evaluate import workspace
 from evoring.evaluate.check import DIFFERS, Passes, Standing
 from evoring.evaluate.hashing import lacks_hashes
 from evoring.evaluate.memory import recall
@@ -222,8 +221,6 @@ def _see_through(
         raise
     if _is_any_refused(plan.folder) and not was_refused:  # a short run can finish before such a peer exits
         raise InvalidInput(f"{DIFFERS}, so scores may be wrong. `evoring failures --dir {plan.folder.path}` says how")
-    if kept := next(filter(Path.exists, (data / workspace.WRITTEN for data in plan.folder.all_data())), None):
-        say(f"Each peer keeps the files that evaluations wrote outside `problem.outputs`, as in {kept}.")
     return status
 
 

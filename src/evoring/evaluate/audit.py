@@ -15,7 +15,6 @@ from contextlib import contextmanager, suppress
 from types import FrameType
 from typing import Any
 
-from evoring.evaluate.appends import logs_in
 from evoring.evaluate.startup import sitecustomize
 
 OURS = os.path.join(os.path.dirname(os.path.dirname(__file__)), "")
@@ -27,8 +26,8 @@ _COMMANDS = {"subprocess.Popen": 1, "os.system": 0, "os.posix_spawn": 1}  # the 
 _WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
 _SHELL = re.compile(rb"#!.*[/ ](ba|da|k|z)?sh\b")
 _REMARKS = re.compile(r"(?<!\S)#.*|\becho\s[^\n;|&`$]*")
-_GO_BETWEENS = "os", "collections.abc", "_collections_abc", "evoring.evaluate.sharing"  # they read for their caller
-_DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring(?!-work-)")
+_GO_BETWEENS = "os", "collections.abc", "_collections_abc"  # they read for their caller
+_DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
 
 
 class Use(enum.Enum):
@@ -44,7 +43,6 @@ class Use(enum.Enum):
     RUN = enum.auto()  # a program starts in this folder
     PASS = enum.auto()  # a word of its command, which may be a path
     MENTION = enum.auto()  # a file that a shell script of that command names
-    LOG = enum.auto()  # that command or script appends to a file of this name, in some folder
     VARIABLE = enum.auto()
 
 
@@ -94,7 +92,7 @@ def _hook(event: str, arguments: tuple[Any, ...]) -> None:
 
 def reported(event: str, name: str, flags: int) -> tuple[Use, str] | None:
     """The use that another process has reported, if it counts."""
-    use = _mode(flags) if event == "open" else _PLAIN.get(event, Use.REMOVE)
+    use = _mode(flags) if event == "open" else Use.PASS if event == "run" else _PLAIN.get(event, Use.REMOVE)
     return (use, path) if (path := _path_of(use, name)) else None
 
 
@@ -135,11 +133,9 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         parts = list(map(os.fsdecode, command if isinstance(command, list | tuple) else [command]))
         words = dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS])
         paths = [os.path.join(os.fsdecode(folder), word) for word in words]
-        yield from ((Use.LOG, name) for name in logs_in(" ".join(parts)))
         for index, path in enumerate(paths):  # the list grows
             yield Use.PASS if index < len(words) else Use.MENTION, path
             script = _script_at(path)
-            yield from ((Use.LOG, name) for name in logs_in(script))
             mentioned = list(dict.fromkeys(_WORDS.findall(_REMARKS.sub("", script))))[:MOST_WORDS]
             named = (os.path.join(os.fsdecode(folder), word) for word in mentioned)
             paths += [each for each in named if os.path.isfile(each) and each not in paths]

@@ -15,11 +15,11 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
-from evoring.evaluate import protocol, workspace
+from evoring.evaluate import protocol
 from evoring.evaluate.devices import VARIABLES
 from evoring.evaluate.rows import RowReader
 from evoring.evaluate.server import STATUS
-from evoring.evaluate.spawn import ForkServer, Nursery, socket_pair
+from evoring.evaluate.spawn import ForkServer, socket_pair
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import ProblemSettings
@@ -233,13 +233,15 @@ class WorkerProcess:
 
     def wait_until_loaded(self) -> dict[str, str]:
         """Block until the problem is loaded, and give its identity."""
-        deadline = time.monotonic() + self.load_timeout_s
+        deadline, reports = time.monotonic() + self.load_timeout_s, 0
         poll = select.poll()
         poll.register(self.stream)
         reason = f"it took more than {self.load_timeout_s:g} s"
         while time.monotonic() < deadline:
             poll.modify(self.stream, select.POLLIN if self.flush() else select.POLLIN | select.POLLOUT)
             poll.poll(protocol.BATCH_S * 1000)
+            if reports != (reports := self.trial.reports):  # it waits for its turn
+                deadline = time.monotonic() + self.load_timeout_s
             ended = self.has_ended()
             for reply in self.replies():
                 if isinstance(reply, protocol.Loaded):
@@ -270,18 +272,12 @@ def start_workers(
     held: contextlib.ExitStack,
     output: int = STANDARD_ERROR,
 ) -> list[WorkerProcess]:
-    """Workers share a server if they have the same GPUs, since a library may note those when it is imported.
-
-    Those with private folders share only a nursery, because a loaded problem holds paths into its own folder.
-    """
+    """Workers share a server if they have the same GPUs, since a library may note those when it is imported."""
     servers: defaultdict[tuple[str | None, ...], ForkServer] = defaultdict(ForkServer)
-    nurseries: defaultdict[tuple[str | None, ...], Nursery] = defaultdict(Nursery)
     workers: list[WorkerProcess] = []
     held.callback(close_all, workers)
     for environment in environments:
-        is_private = settings.has_project and workspace.VARIABLE in environment
-        gpus = tuple(map(environment.get, VARIABLES))
-        server = ForkServer(nurseries[gpus]) if is_private else servers[gpus]
+        server = servers[tuple(map(environment.get, VARIABLES))]
         workers.append(WorkerProcess(settings, environment, output, server))
     return workers
 

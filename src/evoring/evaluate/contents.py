@@ -140,10 +140,42 @@ def held_open() -> set[str]:
     return paths
 
 
+def family(process: int) -> Iterator[int]:
+    """The process and its descendants."""
+    yield process
+    with suppress(OSError):
+        for thread in os.listdir(f"/proc/{process}/task"):
+            with suppress(OSError), open(f"/proc/{process}/task/{thread}/children", "rb", buffering=0) as children:
+                for child in children.read().split():
+                    yield from family(int(child))
+
+
 def mapped() -> set[str]:
-    """The real paths of the files that this process has mapped."""
-    with open(Unwatched("/proc/self/maps"), "rb") as maps:
-        return {os.fsdecode(line[line.index(b"/") : -1]) for line in maps if b"/" in line}
+    """The real paths of the files that this process or one of its programs has mapped."""
+    paths = set()
+    for process in family(os.getpid()):
+        with suppress(OSError), open(f"/proc/{process}/maps", "rb") as maps:
+            paths |= {line[line.index(b"/") : -1] for line in maps if b"/" in line}
+    return set(map(os.fsdecode, paths))
+
+
+def held_by_family() -> set[str]:
+    """Likewise, with those that are open for reading."""
+    paths = mapped()
+    for process in family(os.getpid()):
+        with suppress(OSError):
+            for descriptor in os.listdir(f"/proc/{process}/fd"):
+                with suppress(OSError):
+                    if os.lstat(link := f"/proc/{process}/fd/{descriptor}").st_mode & stat.S_IRUSR:
+                        paths.add(os.readlink(link))
+    return paths
+
+
+def is_an_idle_journal(path: str) -> bool:
+    """SQLite keeps two files beside a database while any reader has it open. Only a log with entries is data."""
+    if not (path.endswith(("-shm", "-wal")) and os.path.isfile(path[:-4])):
+        return False
+    return path.endswith("-shm") or not (state_of(path) or (0,))[0]
 
 
 def is_read_only(path: str) -> bool:

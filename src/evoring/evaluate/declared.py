@@ -1,13 +1,13 @@
-"""Watches the declared inputs and the linked files, which must stay as they were when the run began."""
+"""Watches the declared inputs, which must stay as they were when the run began."""
 
 import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from evoring.evaluate import contents, snapshot, workspace
+from evoring.evaluate import contents, snapshot
 from evoring.evaluate.contents import FOLDER, State, digest, file_clock_ns, state_of
-from evoring.evaluate.links import Links
+from evoring.evaluate.plan import Plan
 from evoring.evaluate.watch import READ, Watch
 from evoring.model.search import ProblemSettings
 
@@ -15,16 +15,9 @@ LOOK_S_PER_FILE, ALWAYS_LOOKED_AT = 0.0005, 16  # more declared files are watche
 
 
 class Declared:
-    def __init__(
-        self,
-        settings: ProblemSettings,
-        plan: workspace.Plan,
-        has_workspace: bool,
-        links: Links | None,
-        on_change: Callable[[object, object], None],
-    ) -> None:
+    def __init__(self, settings: ProblemSettings, plan: Plan, on_change: Callable[[object, object], None]) -> None:
         """`on_change` gets the state of them all, before and after."""
-        self._settings, self._plan, self._links, self._on_change = settings, plan, links, on_change
+        self._settings, self._plan, self._on_change = settings, plan, on_change
         self.state: object = None
         self._broken: dict[bytes, tuple[str, ...]] = {}  # by the digest of a state
         self.used: set[str] = set()  # the paths of declared inputs that this evaluation has used
@@ -33,13 +26,13 @@ class Declared:
         self._watch: Watch | None = None  # it shows this machine's edits, and which files any process here has read
         self._ever_read: set[str] = set()
         self._mapped: list[str] = []  # declared files that this process reads with no call of the kernel
-        self._is_watching, self._next_look = bool(plan.linked or (has_workspace and settings.inputs)), 0.0
+        self._is_watching, self._next_look = bool(plan.snapshot and settings.inputs), 0.0
         self._declared_places, self._output_places = self._places(settings.inputs), self._places(settings.outputs)
 
     def _places(self, names: tuple[str, ...]) -> tuple[str, ...]:
         """The prefixes of all paths by which the problem may reach these declared files and folders."""
         paths = [*map(self._settings.path_of, names)]
-        paths += [*map(os.path.realpath, paths), *(map(self._links.place_of, paths) if self._links else ())]
+        paths += [*map(os.path.realpath, paths)]
         return tuple(f"{path}/" for path in paths)
 
     def enter_worker(self) -> None:
@@ -58,12 +51,12 @@ class Declared:
 
     def look(self) -> None:
         if self._is_watching and self._is_a_look_due():
-            paths, self._looked_ns = list(self._plan.linked), file_clock_ns()
+            paths, self._looked_ns = list[str](), file_clock_ns()
             with suppress(OSError):
                 paths += (path for name in self._settings.inputs for path in snapshot.input_paths(self._settings, name))
             if self._watch:
                 self._watch.add_all(paths)
-            paths = [path for path in paths if path in self._plan.linked or os.path.isfile(path)]
+            paths = list(filter(os.path.isfile, paths))
             self._has_many_files = len(paths) > ALWAYS_LOOKED_AT
             self._next_look = time.monotonic() + LOOK_S_PER_FILE * len(paths) * self._has_many_files
             if (state := [(path, state_of(path)) for path in paths]) != (before := self.state):
@@ -102,8 +95,8 @@ class Declared:
             return ()
         if (key := digest(self.state, 16)) not in self._broken:
             try:
-                found = snapshot.input_digests(self._settings) | {p: contents.file_digest(p) for p in self._plan.linked}
+                found = snapshot.input_digests(self._settings)
             except OSError:
                 return None
-            self._broken[key] = tuple(contents.differing(found, self._plan.inputs | self._plan.linked))
+            self._broken[key] = tuple(contents.differing(found, self._plan.inputs))
         return self._broken[key]

@@ -7,8 +7,9 @@ A change only ever leads to a check, so a needless one costs an evaluation or tw
 
 import sys
 
-from evoring.evaluate import workspace
+from evoring.evaluate import plan
 from evoring.evaluate.contents import digest
+from evoring.evaluate.startup import sitecustomize
 from evoring.model.record import SETUP
 
 VOLATILE = frozenset((  # these differ from one launch to the next
@@ -17,9 +18,9 @@ VOLATILE = frozenset((  # these differ from one launch to the next
     "CUDA_VISIBLE_DEVICES", "_", "OLDPWD", "PWD", "SHLVL", "TERM", "TMP", "TMPDIR", "TMUX", "TMUX_PANE",
     "SSH_AUTH_SOCK", "SSH_CLIENT", "SSH_CONNECTION", "SSH_TTY", "XDG_SESSION_ID", "DBUS_SESSION_BUS_ADDRESS",
     "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "PBS_JOBID", "LSB_JOBID", "SLURM_JOBID", "SLURM_JOB_ID",
-    "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID", workspace.VARIABLE,
+    "SLURM_JOB_START_TIME", "SLURM_JOB_END_TIME", "SLURM_RESTART_COUNT", "SLURM_TASK_PID", plan.VARIABLE,
     "OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS",
-    "EVORING_ZONE", "EVORING_USES", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK",
+    "EVORING_ZONE", "EVORING_USES", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK", *sitecustomize.PLACES,
 ))  # fmt: skip
 
 Fingerprints = tuple[bytes, ...]

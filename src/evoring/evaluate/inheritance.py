@@ -43,7 +43,7 @@ class OpenFiles:
         self.archives = _archives()
         buffered = instances(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
         plain = {1, 2, *self._files} - self.archives.keys()
-        self._writers = [each for each in buffered if _written_descriptor(each) in plain]
+        self._writers = [each for each in buffered if written_descriptor(each) in plain]
         self.flush()  # or every fork would write it again
 
     def note_descriptors(self) -> None:
@@ -63,7 +63,7 @@ class OpenFiles:
 
     def reopen(self) -> None:
         """Gives this process its own place in each file that it can read. One that was being extended still is."""
-        extended = {_written_descriptor(each) for each in self._writers}
+        extended = {written_descriptor(each) for each in self._writers}
         for descriptor in self._files:
             with suppress(OSError):
                 flags, place = fcntl.fcntl(descriptor, fcntl.F_GETFL), os.lseek(descriptor, 0, os.SEEK_CUR)
@@ -76,7 +76,7 @@ class OpenFiles:
                     os.close(own)
 
 
-def _written_descriptor(file: Any) -> int | None:
+def written_descriptor(file: Any) -> int | None:
     with suppress(OSError, ValueError, AttributeError):
         return file.fileno() if file.writable() else None
     return None
@@ -86,7 +86,7 @@ def _archives() -> dict[int, str]:
     """The names of those that are open for writing, by descriptor."""
     kinds = {getattr(sys.modules[module], name): inner for module, name, inner in _ARCHIVES if module in sys.modules}
     files = [getattr(each, inner, None) for each in instances(*kinds) for inner in set(kinds.values())]
-    written = filter(None, map(_written_descriptor, files))
+    written = filter(None, map(written_descriptor, files))
     return {descriptor: os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in written if descriptor > 2}
 
 

@@ -10,23 +10,22 @@ import os
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
-from pathlib import Path
+from types import FrameType
 
-from evoring.evaluate import audit, contents, workspace
+from evoring.evaluate import audit, contents
 from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import FOLDER, SUBFOLDERS, State, digest, file_clock_ns, is_listing, listing_of, state_of
 from evoring.evaluate.declared import Declared
 from evoring.evaluate.fingerprints import VOLATILE, fingerprint, last_states, versions
 from evoring.evaluate.fingerprints import Fingerprints as Fingerprints
 from evoring.evaluate.imports import redirect_imports
-from evoring.evaluate.links import Links
 from evoring.evaluate.names import HIDDEN, Names, above
-from evoring.evaluate.private import PrivateFolder
+from evoring.evaluate.plan import given_plan
+from evoring.evaluate.project import Kind, Project, Verdict
 from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, UNSURE, Hash, Hashed
 from evoring.evaluate.scripts import Scripts
-from evoring.evaluate.sharing import is_a_librarys_own
 from evoring.evaluate.unread import UnreadFiles
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
@@ -36,6 +35,7 @@ LATE_FILES, MISSING_FILES = 1000, 64
 RESTLESS_AFTER = 4  # tries of one job under which an undeclared file changes; then it is watched no longer
 UNSURE_TEARS = 2  # evaluations that are made again for an unsure file; then it is watched no longer
 DECLARED = "\0declared"  # stands for all of them, in place of a path
+FOREIGN = "\0foreign"  # likewise, for files that may have been added to the project
 BUILT_IN_HASH = digest([], 8).hex()  # of a problem that has no code or data outside its snapshot
 
 
@@ -47,8 +47,7 @@ class Inputs:
 
     def __init__(self, settings: ProblemSettings) -> None:
         self._settings, self._project = settings, settings.path_of(".")
-        self._root = os.environ.get(workspace.VARIABLE)
-        plan = workspace.plan_in(self._root)
+        plan = given_plan()
         self.snapshot = plan.snapshot
         self.code = ""  # a hash of the problem's own source, the same on every machine that has it
         self.sources: dict[str, str] = {}  # the digests of those outside the snapshot, without their comments
@@ -82,46 +81,43 @@ class Inputs:
         self._latest: Fingerprints = ()
         self._runs_programs = self._has_news = False
         self._began_ns = self._load_began_ns = file_clock_ns()
-        self._private = PrivateFolder(Path(self._root), plan.project) if self._root and plan.project else None
-        self._folder = self._private.path if self._private else self._project
-        self.links = Links(settings, self._private, self._root, plan.linked) if self._private and self._root else None
-        self._files = Names(settings, self._root, self._folder, bool(self.snapshot and self._private))
-        self._declared = Declared(settings, plan, bool(self._root), self.links, self._note_declared)
-        os.chdir(self._folder)
+        self._files = Names(settings, plan)
+        self._declared = Declared(settings, plan, self._note_declared)
+        os.chdir(folder := os.fsdecode(plan.project) or self._project)
+        self.project = Project(settings, plan) if plan.project else None
+        self._foreign: list[str] = []
         self._declared.look()
         self._declared_at_load, self._broken_at_load = self.states.get(DECLARED), self._declared.broken()
         if self._broken_at_load is None:  # the constructor might load an empty folder without an error
             raise InvalidInput(f"cannot read all of its inputs, {', '.join(settings.inputs)}")
-        if self._private and self.links:
-            redirect_imports(self._project, self._folder)
-            for name in set(settings.inputs) - plan.inputs.keys():  # the folders of few files, for programs to walk
-                self.links.unfold(self.links.place_of(settings.path_of(name)), is_deep=True)
-        self._loader, self._loaded_in = os.getpid(), self._folder
+        if self.project:
+            os.environ["PWD"] = folder
+            redirect_imports(plan)
+        self._loader = os.getpid()
         self._scripts = Scripts(self._note_reported)
         audit.listen(self._note)
 
     def enter_worker(self) -> None:
-        """A fork of the process that has loaded the problem finds the folder as the load left it."""
         self._unread.resume()
         if os.getpid() != self._loader:
             self._scripts.open()
-        if self._private and os.getpid() != self._loader:
-            with audit.paused():
-                self._private.restore()
-                os.chdir(self._loaded_in)  # an earlier worker may have removed it
         self._declared.enter_worker()
 
-    def tidy(self, has_failed: bool) -> Collection[str]:
-        """After a call of the problem. Gives the names of what it had changed in the private folder."""
-        if not (self._private and self.links):
-            return ()
-        self.links.complete_writes()
-        return self._private.tidy(has_failed)
+    def enter(self, kind: Kind) -> None:
+        """Before a call of the problem. It may wait for long."""
+        if self.project:
+            self.project.begin(kind)
 
-    @property
-    def is_spent(self) -> bool:
-        """Whether the problem's memory may no longer match its files."""
-        return bool(self._private and self._private.holds_state)
+    def leave(self, has_failed: bool) -> Verdict | None:
+        """After that call. None if it counts."""
+        if not self.project:
+            return None
+        self._read_scripts()
+        return self.project.end(has_failed)
+
+    def _read_scripts(self) -> None:
+        if self._runs_programs or "multiprocessing.spawn" in sys.modules:  # it starts Pythons with no audit event
+            self._scripts.finish()
 
     def loaded(self) -> Fingerprints:
         self._scripts.finish()
@@ -131,11 +127,6 @@ class Inputs:
         self._declared.look_now()
         if self.states.get(DECLARED) != self._declared_at_load:
             raise InvalidInput("its inputs changed while it was loaded")
-        if self._private and self.links:
-            self.links.complete_writes()
-            self._loaded_in = os.getcwd()
-            with audit.paused():
-                self._private.keep_as_loaded()
         package = sys.modules[self._settings.factory.partition(":")[0].partition(".")[0]]
         home = tuple(getattr(package, "__path__", [package.__file__ or ""]))
         own = [path for path in files if files[path] and (path.startswith(home) or not audit.is_installed(path))]
@@ -168,8 +159,9 @@ class Inputs:
 
     def fingerprints(self) -> Fingerprints:
         """Ends an evaluation."""
-        if self._runs_programs or "multiprocessing.spawn" in sys.modules:  # it starts Pythons with no audit event
-            self._scripts.finish()
+        self._read_scripts()
+        if self.project and len(self.project.foreign) != len(self._foreign):
+            self._foreign, self._has_news = sorted(self.project.foreign), True
         self.look()
         self._declared.used.clear()
         self._has_news |= self._unread.look(self._is_accounted_for)
@@ -191,6 +183,7 @@ class Inputs:
             late += [(f"${name}", self._environment.get(name)) for name in sorted(self._variables)]
             late += [(MISSING + name, None) for name in sorted(self._missing)]
             late += [(f"\0{name}", None) for name in sorted(self._unread.doubted)]
+            late += [(FOREIGN, self._foreign)] * bool(self.project)
             self._latest, self._has_news = (self._latest[0], *(fingerprint(*each) for each in late)), False
         return (self._latest[0], *torn, *self._latest[1:]) if torn else self._latest
 
@@ -308,14 +301,8 @@ class Inputs:
             if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
                 self._variables, self._has_news = self._variables | {path}, True
             return
-        if self._private and self.links:
-            self._private.note(use, path)
-            if use is Use.LIST:
-                self.links.unfold_in(path)
-            elif use is Use.RUN and not is_a_librarys_own(sys._getframe()):
-                self.links.unfold_all()
-        if use is Use.LOG:
-            return
+        if self.project and not (_serves_an_import() if use is Use.RUN else audit.is_installed(path)):
+            self.project.note(use, path)
         self._declared.note(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:
             self._loading[path] = state_of(path)
@@ -331,6 +318,8 @@ class Inputs:
 
     def _note_reported(self, use: Use, path: str, is_chosen: bool) -> None:
         """It is noted late, so a file that has changed under the evaluation may have been read in either state."""
+        if self.project:
+            self.project.note(use, path)
         if (
             (name := self._files.name_of(path)) in self.states
             and (state := state_of(path))
@@ -442,3 +431,11 @@ class Inputs:
             self.outputs.add(name)
             self._has_news |= self.states.pop(name, None) is not None
             self.on_output(name)
+
+
+def _serves_an_import() -> bool:
+    """Whether an installed package is being imported. Many ask a program about the machine then."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_code.co_name != "<module>":
+        frame = frame.f_back
+    return bool(frame and audit.is_installed(file := frame.f_code.co_filename) and not file.startswith(audit.OURS))

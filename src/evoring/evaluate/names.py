@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 
 from evoring.evaluate import audit, contents, snapshot
 from evoring.evaluate.contents import SUBFOLDERS, listing_of
+from evoring.evaluate.plan import Plan
 from evoring.evaluate.protocol import SCRATCH_PREFIX, TRIALS
 from evoring.model.search import ProblemSettings
 
@@ -31,9 +32,9 @@ def above(name: str) -> Iterator[str]:
 
 
 class Names:
-    def __init__(self, settings: ProblemSettings, root: str | None, folder: str, has_snapshot: bool) -> None:
-        """`root` is the peer's workspace, and `folder` is where the problem works."""
-        self._project, self._root, self._folder, self._has_snapshot = settings.path_of("."), root, folder, has_snapshot
+    def __init__(self, settings: ProblemSettings, plan: Plan) -> None:
+        self._project, self._plan, self._has_snapshot = settings.path_of("."), plan, bool(plan.project)
+        self._folder = os.fsdecode(plan.project) or self._project  # where the problem works
         declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
         self._exempt = tuple(f"{each}/" for path in declared for each in (path, os.path.realpath(path)))
         self._chosen: set[str] = set()  # in hidden folders outside the project, by the problem's own code
@@ -58,10 +59,12 @@ class Names:
         return self._has_snapshot or name.startswith(("/", "../")) or is_users
 
     def name_of(self, path: str) -> str | None:
-        """None for a file that the run accounts for: it is in the snapshot, private, declared or a checkpoint."""
-        if self._root and path.startswith(self._root):
-            if (real := os.path.realpath(path)).startswith(self._root) or f"/{snapshot.STORE}/" in real:
-                return None
-            path = self.path_of(os.path.relpath(path, self._folder))
+        """None for a file that the run accounts for: `project` watches it, or it is declared or a checkpoint."""
+        for folder in (self._folder, self._project) if self._has_snapshot else ():
+            if f"{path}/".startswith(f"{folder}/"):
+                if (name := os.path.relpath(path, folder)) in self._plan.files or not self._plan.leaves_out(name):
+                    return None
+                path = self.path_of(name)
+                break
         is_exempt = f"{path}/".startswith(self._exempt) or f"/{snapshot.STORE}/" in path or is_checkpoint(path)
         return None if is_exempt or not path.isprintable() else portable_name(path, self._project)

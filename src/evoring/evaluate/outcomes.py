@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from evoring.evaluate.common import Common
+from evoring.evaluate.project import HELD
 from evoring.evaluate.protocol import Children, Loaded, Raised, Scored
 from evoring.evaluate.replies import evaluated, failure_of
 from evoring.evaluate.verdicts import Verdicts
@@ -62,7 +63,8 @@ class Outcomes:
 
     def take_raised(self, raised: Raised) -> None:
         """After a long wait for the disk the evaluation's checkpoints go, since they may be what fills it."""
-        if raised.blames_machine and isinstance(job := self._queue.job(raised.job), Evaluate) and self._has_folders():
+        waits_for_disk = raised.blames_machine and not raised.error.startswith(HELD)
+        if waits_for_disk and isinstance(job := self._queue.job(raised.job), Evaluate) and self._has_folders():
             now = asyncio.get_running_loop().time()
             if now - self._pool.first_disk_faults.setdefault(job.ids[0], now) > CHECKPOINTS_PATIENCE_S:
                 self._pool.ended_trials.append(job.ids[0])

@@ -22,6 +22,7 @@ from evoring.evaluate.rungs import Stamp
 ALIVE_EVERY_S = 0.1
 _CODE = ""  # in place of a file's name
 _SNAPSHOT = "\0"  # likewise
+_EDITED = "edited"  # in place of its name, once the evaluation has read a file that differs from it
 
 
 class Entry(msgspec.Struct, array_like=True, frozen=True):
@@ -33,12 +34,15 @@ class Entry(msgspec.Struct, array_like=True, frozen=True):
 
 class Provenance:
     def __init__(self, inputs: Inputs, is_alive: Callable[[], None]) -> None:
-        """`is_alive` is called while a file is read or a folder unfolded, which is no part of the timeout."""
+        """`is_alive` is called while a file is read, which is no part of the timeout."""
         self._inputs, self._is_alive = inputs, is_alive
-        if inputs.links:
-            inputs.links.untimed = lambda: _repeating(is_alive)
         self._read: dict[str, tuple[object, Entry]] = {}  # the latest state of each input, and its entry
-        self.look: Callable[[], None] = inputs.look  # a report calls it, after the step has been saved
+
+    def look(self) -> None:
+        """A report calls it, after the step has been saved."""
+        self._inputs.look()
+        if self._inputs.project:
+            self._inputs.project.look()
 
     def follow(self, checkpoints: Checkpoints) -> None:
         """Empties a folder that other inputs have made, and enters those of this evaluation from now on."""
@@ -65,6 +69,9 @@ class Provenance:
             enter(entry)
         for name in (_CODE, _SNAPSHOT, *inputs.states):
             note(name)
+        if inputs.project:
+            inputs.project.on_edit = lambda: enter(Entry(_SNAPSHOT, None, _EDITED))
+            inputs.project.look()
 
     def stamp(self) -> Stamp:
         """Of the code, and of the data that this worker has read."""
@@ -76,7 +83,7 @@ class Provenance:
             return False
         if self._entry(entry.name).digest in (entry.digest, "", UNSURE):
             return True
-        with _repeating(self._is_alive):
+        with repeating(self._is_alive):
             size = entry.state[0] if entry.is_unsure and entry.state else None
             return self._inputs.has_only_grown(entry.name, size, entry.digest)
 
@@ -92,7 +99,7 @@ class Provenance:
             return Entry(name, None, self._inputs.snapshot)
         if name == _CODE:
             return Entry(name, None, digest(sorted(map(bytes.fromhex, self._inputs.sources.values())), 8).hex())
-        with _repeating(self._is_alive):
+        with repeating(self._is_alive):
             size, found = self._inputs.sized_digest(name)
         return Entry(name, None, found[:16]) if size is None else Entry(name, (size,), found[:16], is_unsure=True)
 
@@ -102,7 +109,7 @@ def _mark(entry: Entry) -> Entry:
 
 
 @contextmanager
-def _repeating(call: Callable[[], None]) -> Iterator[None]:
+def repeating(call: Callable[[], None]) -> Iterator[None]:
     ended = threading.Event()
 
     def repeat() -> None:

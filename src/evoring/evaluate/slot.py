@@ -94,7 +94,7 @@ class Slot:
         self._last_seen_job, self._reports = running, reports
         if running == protocol.CHECK_JOB and self._check:
             timeout_s = self._check.timeout_s(timeout_s)
-        if not self._is_loaded.is_set() and self._running_s > max(self._process.load_timeout_s, timeout_s):
+        if not self._is_loaded.is_set() and self._silent_s > max(self._process.load_timeout_s, timeout_s):
             self._load_error = str(cannot_load(self._settings, f"it took more than {self._running_s:.0f} s"))
             self._replace()
         elif running != protocol.NO_JOB and self._silent_s > timeout_s:

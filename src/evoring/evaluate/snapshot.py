@@ -21,7 +21,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.contents import Digests, digest, file_digest, some_of, variable_digest, walk
+from evoring.evaluate.contents import Digests, digest, file_digest, is_an_idle_journal, some_of, variable_digest, walk
 from evoring.model.errors import InvalidInput
 from evoring.model.files import STORE as STORE
 from evoring.model.search import ProblemSettings, Run, Snapshot
@@ -68,7 +68,7 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None) -> Run:
 
 def edited_files(run: Run) -> list[str]:
     home, files = Path(run.problem.directory), run.project.files
-    return [name for name in files if files[name] and (home / name).exists() and not _holds(home / name, files[name])]
+    return [name for name in files if files[name] and (home / name).exists() and not holds(home / name, files[name])]
 
 
 def edits_in_words(run: Run) -> str:
@@ -89,7 +89,10 @@ def name_of(snapshot: Snapshot) -> str:
 def input_paths(settings: ProblemSettings, name: str) -> Iterator[str]:
     """Of files and folders."""
     outputs = set(map(settings.path_of, settings.outputs))
-    return walk(settings.path_of(name), lambda path: path in outputs or path.endswith("/__pycache__"))
+    return walk(
+        settings.path_of(name),
+        lambda path: path in outputs or path.endswith("/__pycache__") or is_an_idle_journal(path),
+    )
 
 
 def input_files(settings: ProblemSettings, name: str) -> list[str]:
@@ -174,7 +177,7 @@ def store(run: Run, folder: Path, downloads: Downloads = lambda name: ()) -> Pat
     Nothing is synced, because every use verifies the files, and repairs them from their other sources.
     """
     target = folder.absolute() / STORE / run.snapshot / "files"
-    if not all(_holds(target / name, entry) for name, entry in run.project.files.items() if entry):
+    if not all(holds(target / name, entry) for name, entry in run.project.files.items() if entry):
         target.parent.mkdir(0o700, parents=True, exist_ok=True)
         with (target.parent / "manifest.json").open("wb") as manifest:
             fcntl.flock(manifest, fcntl.LOCK_EX)  # the peers of one launcher start together
@@ -187,9 +190,14 @@ def store(run: Run, folder: Path, downloads: Downloads = lambda name: ()) -> Pat
     return target
 
 
+def is_a_draft(run: Run) -> bool:
+    """Whether this process has just taken the snapshot."""
+    return os.path.basename(run.folder).startswith(_DRAFT)
+
+
 def remove_draft(run: Run) -> None:
     """The copies that `with_snapshot` has made. A launcher lives for weeks, and may be killed in the end."""
-    if os.path.basename(run.folder).startswith(_DRAFT):
+    if is_a_draft(run):
         shutil.rmtree(run.folder, ignore_errors=True)
 
 
@@ -198,19 +206,19 @@ def _fill(run: Run, target: Path, downloads: Downloads) -> Iterator[str]:
     stores = (Path(each, STORE, run.snapshot, "files") for each in (run.folder, *run.copied_from) if each)
     sources, draft = (*stores, Path(run.problem.directory)), target.with_name("draft")
     for name, entry in run.project.files.items():
-        if entry and not _holds(path := target / name, entry):
+        if entry and not holds(path := target / name, entry):
             copies = itertools.chain((each / name for each in sources), downloads(name))
-            if source := next((each for each in copies if _holds(each, entry)), None):
+            if source := next((each for each in copies if holds(each, entry)), None):
                 path.parent.mkdir(parents=True, exist_ok=True)
                 draft.unlink(missing_ok=True)
                 shutil.copy2(source, draft)
                 draft.chmod(0o555 if entry.endswith(EXECUTABLE) else 0o444)
                 draft.replace(path)
-            if not _holds(path, entry):
+            if not holds(path, entry):
                 yield name
 
 
-def _holds(path: Path, entry: str) -> bool:
+def holds(path: Path, entry: str) -> bool:
     with suppress(OSError):
         return file_digest(str(path)) == entry.removesuffix(EXECUTABLE)
     return False

@@ -202,6 +202,10 @@ class Trials:
         self.has_resumed = any(checkpoints.files.iterdir())
 
     @property
+    def is_in_use(self) -> bool:
+        return self.current is not None
+
+    @property
     def is_left_over(self) -> bool:
         """Whether this process is a fork from an earlier evaluation."""
         return self._begun != self._begun_by_worker[0]

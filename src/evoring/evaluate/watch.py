@@ -8,39 +8,41 @@ import errno
 import os
 import select
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
 MODIFIED = 0x2  # IN_MODIFY
-READ = 0x1 | 0x20  # IN_ACCESS and IN_OPEN, which the kernel reports even for a file on NFS
 READ = 0x1 | 0x10  # IN_ACCESS, and IN_CLOSE_NOWRITE for a file that is only mapped
+OPENED, CLOSED_AFTER_WRITING, IS_A_FOLDER = 0x20, 0x8, 0x40000000
+CREATED, REMOVED = 0x80 | 0x100, 0x40 | 0x200  # also by a rename
 _ITSELF = 0x400 | 0x800  # IN_DELETE_SELF and IN_MOVE_SELF
-_CHANGES = MODIFIED | 0x4 | 0x8 | 0x40 | 0x80 | 0x100 | 0x200  # attributes, closing, renames, creation and removal
-_DONT_FOLLOW, _MASK_ADD, _IGNORED, _IS_A_FOLDER = 0x2000000, 0x20000000, 0x8000, 0x40000000
+_CHANGES = MODIFIED | 0x4 | CLOSED_AFTER_WRITING | CREATED | REMOVED  # with those of attributes
+_DONT_FOLLOW, _MASK_ADD, _IGNORED = 0x2000000, 0x20000000, 0x8000
 _EVENT = struct.Struct("iIII")  # the watch, the kinds of change, a cookie, and the size of the name that follows
+_READ_BYTES = 65_536
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Watch:
     def __init__(self) -> None:
-        self._descriptor = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
-        self._is_blind = self._descriptor < 0
+        self.descriptor = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
+        self.is_blind = self.descriptor < 0
         self._paths: dict[int, str] = {}
         self._events = select.poll()
-        if not self._is_blind:
-            self._events.register(self._descriptor, select.POLLIN)
+        if not self.is_blind:
+            self._events.register(self.descriptor, select.POLLIN)
 
     def close(self) -> None:
         with suppress(OSError):
-            os.close(self._descriptor)
+            os.close(self.descriptor)
 
     def add(self, path: str, kinds: int = _CHANGES | _ITSELF) -> None:
         """A file, or a folder with the files directly in it."""
-        if (number := _libc.inotify_add_watch(self._descriptor, os.fsencode(path), kinds | _MASK_ADD)) >= 0:
+        if (number := _libc.inotify_add_watch(self.descriptor, os.fsencode(path), kinds | _MASK_ADD)) >= 0:
             self._paths[number] = path
         elif ctypes.get_errno() not in (errno.ENOENT, errno.ENOTDIR, errno.EACCES):
-            self._is_blind = True
+            self.is_blind = True
 
     def add_all(self, paths: Iterable[str]) -> None:
         """Files and folders, each folder before its contents. The links and folders on the way to them count too.
@@ -62,20 +64,31 @@ class Watch:
     def changes(self) -> dict[str, int] | None:
         """The kinds of change since the last call, by path. None: anything may have changed."""
         found: dict[str, int] = {}
-        is_whole = not self._is_blind
+        is_whole = not self.is_blind
+        for path, kinds in self.events():
+            if path is None:
+                is_whole = False
+            else:
+                found[path] = found.get(path, 0) | kinds & ~IS_A_FOLDER
+        return found if is_whole else None
+
+    def events(self) -> Iterator[tuple[str | None, int]]:
+        """Each path with its kind of change, in order. None stands for events that were lost."""
         while self._events.poll(0):
             try:
-                events, place = os.read(self._descriptor, 65536), 0
+                events, place = os.read(self.descriptor, _READ_BYTES), 0
             except OSError:  # user code has closed every descriptor
-                self._is_blind, self._events = True, select.poll()
-                return None
+                self.is_blind, self._events = True, select.poll()
+                yield None, 0
+                return
             while place < len(events):
                 number, kinds, _, size = _EVENT.unpack_from(events, place)
                 place += _EVENT.size + size
-                if (path := self._paths.pop(number, None) if kinds & _IGNORED else self._paths.get(number)) is None:
-                    is_whole &= bool(kinds & _IGNORED)  # the queue has overflowed, or another process added the watch
-                elif not kinds & _IGNORED:
-                    kinds &= ~_IS_A_FOLDER
-                    path = f"{path}/{os.fsdecode(events[place - size : place].rstrip(bytes(1)))}" if size else path
-                    found[path] = found.get(path, 0) | kinds
-        return found if is_whole else None
+                if kinds & _IGNORED:
+                    self._paths.pop(number, None)
+                elif (path := self._paths.get(number)) and size:
+                    yield f"{path}/{os.fsdecode(events[place - size : place].rstrip(bytes(1)))}", kinds
+                else:
+                    yield path, kinds
+            if len(events) < _READ_BYTES // 2:  # that was all, and busy processes would keep adding more
+                return

@@ -19,6 +19,7 @@ from evoring.evaluate.inputs import Fingerprints, Inputs
 from evoring.evaluate.leaks import LeakWatch
 from evoring.evaluate.parents import NAME_BYTES
 from evoring.evaluate.problem import Parent
+from evoring.evaluate.project import Kind, Verdict
 from evoring.evaluate.protocol import (
     BREEDS,
     CHECK_JOB,
@@ -36,6 +37,7 @@ from evoring.evaluate.scratch import Scratch
 from evoring.evaluate.spool import Spooler
 from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
+from evoring.evaluate.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
@@ -48,9 +50,11 @@ RETRIES = 4  # of an evaluation that raises while its inputs keep changing
 class Worker:
     """An evaluation leaves the caches cold, which makes every line between two of them ten times as dear."""
 
-    def __init__(self, channel: Channel, loaded: Problem, inputs: Inputs, settings: ProblemSettings) -> None:
+    def __init__(
+        self, channel: Channel, loaded: Problem, inputs: Inputs, writers: Writers, settings: ProblemSettings
+    ) -> None:
         inputs.enter_worker()
-        self._inputs = inputs
+        self._inputs, self._writers = inputs, writers
         self._passed_inputs = inputs.fingerprints()  # the peer sends `Start` once these have passed
         self._tolerance, self._sign = settings.tolerance, settings.sign
         self._settings = settings
@@ -137,8 +141,24 @@ class Worker:
         elif isinstance(request, protocol.Leave):
             self._is_spent = True
 
+    def _end_call(self, has_failed: bool) -> Verdict | None:
+        """None if the call counts, or if it has been ended before."""
+        if not self._channel.is_fork:
+            self._writers.flush()
+        return self._inputs.leave(has_failed)
+
+    def _void(self, job: int, verdict: Verdict, began: float) -> protocol.Raised | None:
+        """What a call that does not count comes to. None: this process makes it again."""
+        self._is_spent |= verdict.needs_a_new_process
+        if verdict.error:
+            seconds = time.monotonic() - began
+            return protocol.Raised(job, verdict.error, "", seconds, previous=self._previous, blames_machine=True)
+        if self._is_spent:
+            self._leave()
+        return None
+
     def _after_user_code(self, evaluation_began: float | None = None) -> None:
-        """Puts back what it has changed in the process and in its private folder.
+        """Puts back what it has changed in the process.
 
         That is right for a change that every evaluation makes. But user code may make one only once, and remember that
         it has. So an evaluation that did not repeat a change which was undone is made again, by a new worker.
@@ -149,9 +169,7 @@ class Worker:
         self._channel.words[RUNNING_JOB] = NO_JOB
         if weights.job.has_used_any:
             weights.job.end()
-        files = self._inputs.tidy(has_failed=self._is_spent)
-        if (changed := self._surroundings.restore()) or files or self._undone:
-            changed.update(os.fsencode(f"/{name}") for name in files)
+        if (changed := self._surroundings.restore()) or self._undone:
             changed.discard(protocol.CHECKING.encode())
             if evaluation_began and self._undone - changed:
                 self._leaves_after_changes = True
@@ -159,7 +177,7 @@ class Worker:
             is_slow = not evaluation_began or time.monotonic() - evaluation_began > SLOW_REFERENCE_S
             self._undone |= changed
             is_costly = is_slow or self._trials.shared.has_folders
-            if changed and (self._leaves_after_changes or is_costly or self._inputs.is_spent):
+            if changed and (self._leaves_after_changes or is_costly):
                 self._is_spent = True
         if getattr(self._problem, "is_spent", False):
             self._is_spent = True
@@ -210,13 +228,16 @@ class Worker:
             self._channel.add(protocol.Children(job, ids, structures, time.monotonic() - began))
 
     def _child(self, job: int, rng: Random, parents: list[Parent]) -> tuple[bytes, bytes] | protocol.Raised:
+        self._inputs.enter(Kind.BREEDING)
         self._channel.words[RUNNING_JOB], began = job, time.monotonic()
+        child: tuple[bytes, bytes] | protocol.Raised
         try:
-            return problem.breed(self._problem, rng, parents)
+            child = problem.breed(self._problem, rng, parents)
         except BaseException as error:  # sys.exit() in user code is just another failure
-            return self._raised(job, error, began)
-        finally:
-            self._after_user_code()
+            child = self._raised(job, error, began)
+        verdict = self._end_call(has_failed=not isinstance(child, tuple))
+        self._after_user_code()
+        return (verdict and self._void(job, verdict, began)) or child
 
     def _evaluate_all(self, order: protocol.EvaluateOrder, may_prune: bool) -> float:
         """Gives the time that the last took."""
@@ -243,32 +264,43 @@ class Worker:
     ) -> protocol.Scored | protocol.Raised:
         trials, tries = self._trials, 0
         while True:
+            self._inputs.enter(Kind.EVALUATION)
             began, tries = time.monotonic(), tries + 1
             self._channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
             if self._scratch:
                 self._scratch.begin()
             inputs: Fingerprints = ()
-            raised = record = None
+            raised = record = verdict = None
             try:
                 began_at = self._inputs.begin(tries > 1)
                 result = problem.score(self._problem, id, structure, parents, self._settings)
                 if (score := result.fitness * self._sign) >= bar or result.traits:
                     record = self._sealed(id, structure, parents, result, began_at)
+                if verdict := self._end_call(has_failed=False):
+                    weights.job.drop_draft()
                 inputs = self._inputs.fingerprints()
-                if trials.current or trials.was_signalled:
-                    trials.finish(keep=inputs == self._passed_inputs)
+                if trials.is_in_use or trials.was_signalled:
+                    trials.finish(keep=inputs == self._passed_inputs and not verdict)
             except BaseException as error:
+                verdict = verdict or self._end_call(has_failed=True)
                 inputs = inputs or self._inputs.fingerprints()
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or bool(weights.job.fault) or blame.is_a_disk_fault(error)
-                raised = blame.judge(error, self._raised(job, trials.fail(error, keep), began, self._previous))
+                raised = blame.judge(
+                    error, self._raised(job, trials.fail(error, keep and not verdict), began, self._previous)
+                )
                 raised = msgspec.structs.replace(raised, id=id)
             trials.subject = None
             self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()
+            if verdict and not (raised and raised.is_interrupted):
+                if raised := self._void(job, verdict, began):
+                    return msgspec.structs.replace(raised, id=id)
+                continue
             if raised:
+                self._is_spent |= bool(verdict)
                 is_outcome = not (raised.is_interrupted or raised.blames_machine)
                 if not is_outcome or inputs == self._passed_inputs or self._stands(raised, inputs) or tries > RETRIES:
                     return raised
@@ -344,7 +376,18 @@ class Worker:
         return stands
 
     def _reproduce(self, claimed: Record, *parents: Record, scale: float) -> protocol.Scored | protocol.Raised:
-        body, began = claimed.open(), time.monotonic()
+        while True:
+            self._inputs.enter(Kind.EVALUATION)
+            outcome = self._repeat(claimed, parents, scale, began := time.monotonic())
+            verdict, self._trials.subject = self._end_call(isinstance(outcome, protocol.Raised)), None
+            self._after_user_code(began)
+            if final := self._void(CHECK_JOB, verdict, began) if verdict else outcome:
+                return final
+
+    def _repeat(
+        self, claimed: Record, parents: tuple[Record, ...], scale: float, began: float
+    ) -> protocol.Scored | protocol.Raised:
+        body = claimed.open()
         os.environ[protocol.CHECKING] = "1"
         self._channel.words[RUNNING_JOB] = CHECK_JOB
         peer = os.environ.get("EVORING_PEER", "-1").replace("-1", os.uname().nodename)
@@ -366,9 +409,6 @@ class Worker:
             while isinstance(error, Interrupted):  # that is no finding, and the peer is about to exit
                 signal.pause()
             return self._raised(CHECK_JOB, error, began)
-        finally:
-            self._trials.subject = None
-            self._after_user_code(began)
 
     def _raised(self, job: int, error: BaseException, began: float, previous: int = 0) -> protocol.Raised:
         seconds = time.monotonic() - began

@@ -5,40 +5,54 @@ import os
 import signal
 import socket
 import sys
+import tempfile
 import threading
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NoReturn
 
-from evoring.evaluate import nursery, problem, protocol
+import msgspec
+
+from evoring.evaluate import nursery, problem, protocol, sharing
 from evoring.evaluate.channel import Channel, read_settings
+from evoring.evaluate.contents import family
 from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.leaks import resident_bytes
+from evoring.evaluate.project import Kind
+from evoring.evaluate.provenance import repeating
 from evoring.evaluate.server import Request, Server
-from evoring.evaluate.sharing import Sharing
 from evoring.evaluate.trial import note_signal
 from evoring.evaluate.worker import Worker
+from evoring.evaluate.writers import Writers
+from evoring.model.candidate import Problem
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
 
 NICENESS = 10
+_ANEW = "anew"  # the first argument of a worker that loads the problem once more
 
 
 def main() -> None:
-    requests = socket.socket(fileno=int(sys.argv.pop()))  # user modules may parse arguments on import
+    arguments, sys.argv[1:] = sys.argv[1:], []  # user modules may parse arguments on import
     with never_returning():
-        if server := nursery.serve(requests):
+        if arguments[0] == _ANEW:
+            _go_on_anew(*map(int, arguments[1:]))
+        elif server := nursery.serve(socket.socket(fileno=int(arguments[0]))):
             serve(server)
 
 
 def serve(server: Server, after_fork: Callable[[], None] = lambda: None) -> None:
     """Returns in the server, once it has ended."""
     _leave_signals_to_the_peer()
+    sharing.make_common_memory()
     gc.freeze()  # a collection in a fork would copy every page
     if request := server.serve():
         with never_returning():
             _enter(request, {})
             after_fork()
-            _load_and_work(server, request)
+            _load_and_work(server, request, read_settings(request.descriptors[2]))
 
 
 @contextmanager
@@ -63,20 +77,67 @@ def _enter(request: Request, inherited: dict[str, str]) -> None:
         os.dup2(request.descriptors[1], number)
 
 
-def _load_and_work(server: Server, request: Request) -> None:
-    settings = read_settings(request.descriptors[2])
-    shared_bytes = resident_bytes(Path("/proc/self/statm").read_bytes())
+def _load(settings: ProblemSettings, request: Request) -> tuple[Problem, Inputs, Writers]:
+    """It does not return from a load that does not count, unless that fails for good."""
+
+    def show_life() -> None:
+        shared.reports += 1
+
+    environment, shared = dict(os.environ), protocol.trial_fields(protocol.shared_words(request.descriptors[4]))
+    started_in = os.open("/proc/self/cwd", os.O_PATH)
+    inputs, writers = Inputs(settings), Writers()
+    if inputs.project:
+        inputs.project.waiting = lambda: repeating(show_life)
+    inputs.enter(Kind.LOAD)
+    has_failed = True
     try:
-        inputs = Inputs(settings)
-        sharing = Sharing(settings.noisy) if server.may_take_over else None
-        with sharing.watching() if sharing else nullcontext():
-            loaded = problem.load(settings, os.curdir)
+        loaded, has_failed = problem.load(settings, os.curdir), False
+    finally:
+        writers.flush()
+        if (verdict := inputs.leave(has_failed)) and verdict.error:
+            raise InvalidInput(verdict.error)
+        if verdict:
+            os.chdir(started_in)  # PYTHONPATH may lead from there
+            _begin_anew(settings, request, environment)
+    os.close(started_in)
+    return loaded, inputs, writers
+
+
+def _begin_anew(settings: ProblemSettings, request: Request, environment: dict[str, str]) -> NoReturn:
+    """A new interpreter takes the place of this process, so that nothing of its load stays."""
+    for program in list(family(os.getpid()))[1:]:
+        with suppress(OSError):
+            os.kill(program, signal.SIGKILL)
+    with tempfile.TemporaryFile(dir="/dev/shm") as file:
+        file.write(msgspec.msgpack.encode(settings))
+        file.seek(0)
+        for descriptor in (descriptors := (file.fileno(), *request.descriptors)):
+            os.set_inheritable(descriptor, True)
+        signal.pthread_sigmask(signal.SIG_BLOCK, nursery.STOPS)
+        command = [sys.executable, "-P", "-u", "-m", "evoring.evaluate.worker_main", _ANEW, *map(str, descriptors)]
+        os.execve(sys.executable, command, environment)
+
+
+def _go_on_anew(settings_file: int, *descriptors: int) -> None:
+    _leave_signals_to_the_peer()
+    with open(settings_file, "rb") as file:
+        settings = msgspec.msgpack.decode(file.read(), type=ProblemSettings)
+    _enter(request := Request({}, list(descriptors)), {})
+    _load_and_work(None, request, settings)
+
+
+def _load_and_work(server: Server | None, request: Request, settings: ProblemSettings) -> None:
+    shared_bytes = resident_bytes(Path("/proc/self/statm").read_bytes())
+    if server and server.may_take_over and not settings.is_pitch:
+        server.decline()  # at once, so that the workers load side by side
+    try:
+        loaded, inputs, writers = _load(settings, request)
         identity = problem.identity_of(loaded)
         fingerprints = inputs.loaded()
     except BaseException as error:
         Channel(*request.descriptors[2:]).tell(protocol.Raised(protocol.NO_JOB, *problem.describe(error), 0.0))
         return
-    if sharing and sharing.prepare():
+    if server and server.may_take_over and sharing.can_be_shared(settings):
         shared_bytes = resident_bytes(Path("/proc/self/statm").read_bytes())
         gc.freeze()
         if (forked := server.take_over(request)) is None:
@@ -85,8 +146,7 @@ def _load_and_work(server: Server, request: Request) -> None:
             _enter(forked, request.environment)
             read_settings(forked.descriptors[2])  # they are the same for all workers of a server
         request = forked
-        sharing.after_fork()
-    elif sharing:
+    elif server and server.may_take_over:
         server.decline()
     # Only now, so that loading is quick on a busy core. The group takes in any threads and children made so far.
     os.setpriority(os.PRIO_PGRP, 0, os.getpriority(os.PRIO_PROCESS, 0) + NICENESS)
@@ -94,7 +154,7 @@ def _load_and_work(server: Server, request: Request) -> None:
     rescores, origin = hasattr(loaded, "rescore"), (inputs.snapshot, inputs.code)
     channel.tell(protocol.Loaded(identity, fingerprints, rescores, os.getpid(), shared_bytes, *origin))
     gc.freeze()
-    Worker(channel, loaded, inputs, settings).work()
+    Worker(channel, loaded, inputs, writers, settings).work()
 
 
 def _leave_signals_to_the_peer() -> None:

@@ -1,78 +1,105 @@
-"""Gives each worker a private working folder over the run's snapshot.
+"""Chooses the folder in which a machine's evaluators work, and tells them of it and of the run's snapshot.
 
-    ROOT/plan                  what the workers need to know. ROOT is locked for as long as it is in use
-    ROOT/tree/                 the template, in which nothing runs
-    ROOT/tree/a/b/c/           stands for the folder that holds the project, and has links to the project's neighbours
-    ROOT/tree/a/b/c/PROJECT/   copies of the snapshot's small files, and links to all else
-    ROOT/links/                links to the files of declared folders, which the slots share; see `links`
-    ROOT/0/, ROOT/1/, ...      each has one slot's copy of the template; see `private`
-
-ROOT is a temporary folder. It is outside the peer's own, so that a stalled disk there stops no evaluation, and a backup
-follows no link. What evaluations leave in their folders is moved to the peer's at its exit, or else at its next start.
+That folder is the project itself, wherever a machine has it. Any other machine works in a copy of the snapshot; see
+`working_copy`. No link stands for a file, and nothing that a problem writes is ever moved or removed.
 """
 
-import itertools
 import os
-import shutil
 import tempfile
-import threading
-from contextlib import suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
 
-from evoring.evaluate import private, snapshot
-from evoring.evaluate.contents import Digests, differing, some_of, variable_digest
+from evoring.evaluate import snapshot, working_copy
+from evoring.evaluate.contents import Digests, differing, digest, own_cache, some_of, variable_digest
+from evoring.evaluate.ledger import TURNS, WHOLE, Ledger
+from evoring.evaluate.plan import ADDED, VARIABLE, Plan
+from evoring.evaluate.tree import Listing, Tree
 from evoring.model.errors import InvalidInput, Unsure
-from evoring.model.search import ProblemSettings, Run
+from evoring.model.search import Run
 
-VARIABLE = "EVORING_WORKSPACE"  # ROOT
-WRITTEN = "written"  # in a peer's folder
-COPIED_BYTES = 8_000_000  # for each worker; the larger files are linked
-LEVELS, NEIGHBOURS = 3, 1000
-_PREFIX = "evoring-work-"
-
-
-class Plan(msgspec.Struct, frozen=True):
-    snapshot: str = ""
-    project: str = ""  # its place in the template. Empty: the workers share the project's own folder
-    inputs: Digests = {}  # the declared ones
-    linked: Digests = {}  # the snapshot's large files, by path
-    keep_in: bytes = b""
+COPIES = "project"  # in a peer's folder
 
 
 class Workspace:
     def __init__(self, run: Run, data: Path | None = None) -> None:
         """`data` is the peer's folder. Raises InvalidInput if this machine's files or variables are not the run's."""
         require_variables(run)
-        self.snapshot = run.snapshot
+        self.snapshot, self._run = run.snapshot, run
         self.environment: dict[str, str] = {}  # for its workers
+        self._plan, self._held = Plan(run.snapshot, run.project.inputs), ExitStack()
         if not run.snapshot:
             return
-        threading.Thread(target=_sweep, daemon=True).start()
         try:
-            self._root = Path(tempfile.mkdtemp(prefix=_PREFIX)).resolve()
-            self._lock, self.environment = private.lock(self._root), {VARIABLE: str(self._root)}
-            project, linked = _lay_out(run, self._root) if run.problem.has_project else ("", {})
-            keep_in = bytes(data.absolute() / WRITTEN) if data else b""
-            plan = Plan(run.snapshot, project, run.project.inputs, linked, keep_in)
-            (self._root / "plan").write_bytes(msgspec.msgpack.encode(plan))
+            if run.problem.has_project:
+                self._plan = self._lay_out(data)
+            file = self._held.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+            file.write(msgspec.msgpack.encode(self._plan))
+            file.flush()
+            self.environment = {VARIABLE: f"/proc/{os.getpid()}/fd/{file.fileno()}"}
         except BaseException as error:
             self.close()
             if isinstance(error, OSError):
-                raise Unsure(f"cannot make the evaluators' folders, which go in TMPDIR: {error}") from None
+                raise Unsure(f"cannot prepare the folder in which evaluators work: {error}") from None
             raise
 
-    def written(self) -> list[str]:
-        """The names of the files that evaluations have left in their private folders."""
-        return sorted({name for _, _, name in _written(self._root)}) if self.environment else []
+    def listing(self) -> Listing:
+        """Of the undeclared files in that folder."""
+        return Tree(self._run.problem, self._plan).listing() if self._plan.project else {}
+
+    def taking_turns_for(self) -> str:
+        """The files for whose sake this machine's evaluations run one at a time, in words. Empty if they do not."""
+        return Ledger(os.fsdecode(self._plan.ledger)).read(TURNS) if self._plan.ledger else ""
 
     def close(self) -> None:
-        if self.environment:
-            self.environment = {}
-            with suppress(OSError):  # the next start tries again
-                _retire(self._root)
-            os.close(self._lock)
+        self.environment = {}
+        self._held.close()
+
+    def _lay_out(self, data: Path | None) -> Plan:
+        run = self._run
+        try:
+            store = snapshot.store(run, Path(run.folder or self._temporary()))
+        except OSError:  # the run file's folder is full or read-only
+            store = snapshot.store(run, Path(self._temporary()))
+        entries = {name: entry for name, entry in run.project.files.items() if not name.startswith(ADDED)}
+        files = {name: entry for name, entry in entries.items() if entry}
+        folder = os.path.realpath(run.problem.path_of("."))
+        if not (is_the_project := self._is_the_project(folder, files)):
+            folder = self._place_for_a_copy(folder, data)
+            working_copy.fill(Path(folder), store, entries)
+        for name in run.problem.outputs:
+            os.makedirs(run.problem.path_of(os.path.dirname(name)), exist_ok=True)
+        (ledger := Ledger(place := _ledger_of(run, folder))).write(mark := WHOLE if is_the_project else COPIES, folder)
+        if not (ledger.read(mark) and os.access(place, os.W_OK)):
+            place = self._temporary()
+        left_out = (*run.project.left_out, *map(os.path.normpath, run.problem.ignore))
+        paths = os.fsencode(folder), bytes(store.resolve()), os.fsencode(place)
+        return Plan(run.snapshot, run.project.inputs, *paths, files, left_out)
+
+    def _is_the_project(self, folder: str, files: Digests) -> bool:
+        """Once it has been, it stays so through every edit."""
+        if snapshot.is_a_draft(self._run) or Ledger(_ledger_of(self._run, folder)).read(WHOLE):
+            return True
+        return os.path.isdir(folder) and all(snapshot.holds(Path(folder, name), files[name]) for name in files)
+
+    def _place_for_a_copy(self, folder: str, data: Path | None) -> str:
+        """A relative path to anything outside the snapshot leads there only from the folder that the run file names."""
+        problem, reference = self._run.problem, self._run.reference
+        outside = (*problem.inputs, *problem.outputs, problem.seed_from, *reference.files, *reference.sources)
+        has_the_code = any(
+            name.endswith(".py") and os.path.exists(f"{folder}/{name}") for name in self._run.project.files
+        )
+        is_an_edited_project = has_the_code and working_copy.differs_only_in_code(Path(folder), self._run.project.files)
+        if is_an_edited_project or any(name and not name.startswith(("/", "~", "$")) for name in outside):
+            return folder
+        if data:
+            return os.path.realpath(data / COPIES / self.snapshot)
+        self._held.callback(working_copy.remove, place := Path(tempfile.mkdtemp(prefix="evoring-project-")).resolve())
+        return str(place)
+
+    def _temporary(self) -> str:
+        return self._held.enter_context(tempfile.TemporaryDirectory(prefix=".evoring-", ignore_cleanup_errors=True))
 
 
 def require_variables(run: Run) -> None:
@@ -84,75 +111,8 @@ def require_variables(run: Run) -> None:
         )
 
 
-def plan_in(root: str | Path | None) -> Plan:
-    return msgspec.msgpack.decode(Path(root, "plan").read_bytes(), type=Plan) if root else Plan()
-
-
-def _lay_out(run: Run, root: Path) -> tuple[str, Digests]:
-    try:
-        files = snapshot.store(run, Path(run.folder or root))
-    except OSError:  # the run file's folder is full or read-only
-        files = snapshot.store(run, root)
-    project, entries = Path(run.problem.path_of(".")), run.project.files
-    place = Path(*("up",) * (LEVELS + 2 - len(project.parts)), *project.parts[1:][-LEVELS - 1 :])
-    template = root / private.TREE / place
-    for name in {".", *(os.path.dirname(name) if entries[name] else name for name in entries)}:
-        (template / name).mkdir(parents=True, exist_ok=True)
-    room, linked = COPIED_BYTES, {}
-    for size, name in sorted(((files / name).stat().st_size, name) for name in entries if entries[name]):
-        if (room := room - size) >= 0 or name.endswith(".py"):
-            shutil.copy2(files / name, template / name)
-            (template / name).chmod(0o755 if entries[name].endswith(snapshot.EXECUTABLE) else 0o644)
-        else:
-            (template / name).symlink_to(files / name)
-            linked[str(files / name)] = entries[name].removesuffix(snapshot.EXECUTABLE)
-    _link_the_rest(run.problem, run.project.left_out, template)
-    return str(place), linked
-
-
-def _link_the_rest(settings: ProblemSettings, left_out: tuple[str, ...], template: Path) -> None:
-    names = [*settings.inputs, *settings.outputs, *left_out]
-    for up in ("../" * level for level in range(1, LEVELS + 1)):
-        with suppress(OSError), os.scandir(settings.path_of(up)) as neighbours:
-            names += (up + each.name for each in itertools.islice(neighbours, NEIGHBOURS))
-    for name in settings.outputs:
-        os.makedirs(settings.path_of(os.path.dirname(name)), exist_ok=True)
-    for target in sorted(set(map(settings.path_of, names))):
-        link = Path(os.path.normpath(template / os.path.relpath(target, settings.path_of("."))))
-        is_ours = link.parent.resolve() == link.parent and link.is_relative_to(template.parents[LEVELS - 1])
-        if is_ours and not template.is_relative_to(link):  # nothing may be made or removed through another link
-            shutil.rmtree(link, ignore_errors=True)  # an output that was declared after the snapshot was taken
-            link.unlink(missing_ok=True)
-            link.parent.mkdir(parents=True, exist_ok=True)
-            link.symlink_to(target)
-
-
-def _written(root: Path) -> list[tuple[Path, Path, str]]:
-    """For each file that the problem has written: its tree, its path, and its name as seen from the project."""
-    project = plan_in(root).project
-    files = ((tree, tree / name) for tree, name in private.written(root))
-    return [(tree, path, os.path.relpath(path, tree / project)) for tree, path in files if path.is_file()]
-
-
-def _retire(root: Path) -> None:
-    if (root / "plan").exists() and (keep_in := os.fsdecode(plan_in(root).keep_in)):
-        for tree, path, name in _written(root):
-            Path(keep_in).mkdir(exist_ok=True)  # this fails, and so keeps the files, while the peer's folder is away
-            folder = f"{root.name.removeprefix(_PREFIX)}-{tree.parent.name}-{tree.name}"
-            parts = ("parent" if part == ".." else part for part in Path(name).parts)
-            target = Path(keep_in, folder.removesuffix(f"-{private.TREE}"), *parts)
-            target.parent.mkdir(parents=True, exist_ok=True)
-            shutil.move(path, target)
-    shutil.rmtree(root)
-
-
-def _sweep() -> None:
-    """Retires the workspaces of this user's processes that were killed."""
-    for plan in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*/plan"):
-        with suppress(OSError, msgspec.DecodeError):
-            if plan.parent.lstat().st_uid == os.getuid():
-                lock = private.lock(plan.parent)
-                try:
-                    _retire(plan.parent)
-                finally:
-                    os.close(lock)
+def _ledger_of(run: Run, folder: str) -> str:
+    """Machines that share the cache may each have a folder of that path."""
+    inode = os.stat(folder).st_ino if os.path.isdir(folder) else 0
+    declared = run.problem.inputs, run.problem.outputs
+    return os.path.join(own_cache(), "projects", digest((run.snapshot, declared, folder, inode), 12).hex())

@@ -35,10 +35,9 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
         serial = 0  # it only rises, as a volume that is away shows no update
         workspace, has_told = setup.workspace, False
         for look in itertools.takewhile(lambda _: not ended.wait(wait_s()), itertools.count(1)):
-            is_rare_look = look.bit_count() == 1  # a walk through every worker's folder is costly
             with suppress(OSError, RuntimeError):  # the peer is exiting, and its folders or its loop are gone
-                if is_rare_look and not has_told and (has_told := bool(written := workspace.written())):
-                    tell("private_writes", files=ascii(some_of(written)))
+                if not has_told and (has_told := bool(files := workspace.taking_turns_for())):
+                    tell("taking_turns", files=files)
                 try:
                     if not (update := updates.later(run, serial)):
                         continue

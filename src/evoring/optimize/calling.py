@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from random import Random
 
-from evoring.evaluate import generators, sharing
+from evoring.evaluate import generators
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.optimize import randomness, shipping, task
 from evoring.optimize.doubts import Doubts
@@ -17,8 +17,6 @@ class CallersProblem(FunctionProblem):
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)
-        # The caller's server has the data already, and serves peers and trials whose settings and variables differ.
-        sharing.forbid()
         self._children = given.children or self._children
         # A function that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on it.
         self._is_drawn_from = given.drawn_from or bytearray(len(given.generators))

@@ -24,10 +24,11 @@ from typing import Any, BinaryIO
 import cloudpickle
 import msgspec
 
-from evoring.evaluate import generators, workspace
+from evoring.evaluate import generators
 from evoring.evaluate.audit import is_installed
 from evoring.evaluate.contents import some_of
 from evoring.evaluate.fingerprints import VOLATILE
+from evoring.evaluate.plan import given_plan
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.fingerprint import Fingerprint, name_in
@@ -66,7 +67,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 class _MovingPickler(_Pickler):
-    """Paths into the working folder, as those made from `__file__`, come to lead into each evaluator's own copy."""
+    """Paths into the working folder, as those made from `__file__`, come to lead into each machine's own."""
 
     def __init__(self, file: BinaryIO, task: Task) -> None:
         super().__init__(file)
@@ -160,15 +161,16 @@ def _can_pack(value: object) -> bool:
 
 
 def unpack() -> Task:
-    if is_in_a_snapshot := bool(workspace.plan_in(os.environ.get(workspace.VARIABLE)).project):
-        os.environ[VARIABLE] = FUNCTION
+    if is_in_a_snapshot := bool(store := os.fsdecode(given_plan().store)):
+        os.environ[VARIABLE] = os.path.join(store, FUNCTION)
     if VARIABLE not in os.environ:
         raise InvalidInput("this run's function is in the program that called minimize or maximize; run that again")
     with open(os.environ[VARIABLE], "rb") as file:
         header = msgspec.json.decode(file.readline(), type=_Header)
         if header.python != PYTHON:
             raise InvalidInput(f"the function needs Python {header.python}, not {PYTHON}; install evoring in that one")
-        sys.path[:] = [*map(os.path.abspath, header.path), *(sys.path if is_in_a_snapshot else ())]
+        places = (os.path.join(store, each) if each == MODULES else each for each in header.path)
+        sys.path[:] = [*map(os.path.abspath, places), *(sys.path if is_in_a_snapshot else ())]
         linecache.cache.update({name: (0, None, lines, name) for name, lines in header.cells.items()})
         loaded: tuple[Task, Settings] = _Unpickler(file).load()
     task, settings = loaded

@@ -22,8 +22,10 @@ from msgspec.structs import replace
 from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.problem import describe, identity_of, load
+from evoring.evaluate.project import HELD, Kind
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.surroundings import Surroundings
+from evoring.evaluate.writers import Writers
 from evoring.model.candidate import Candidate, canonical, fitness_of
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest
@@ -31,12 +33,25 @@ from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifes
 _SAVE_EVERY_S = 0.5
 
 
+class _Void(BaseException):
+    """A call does not count. The argument is the place from which a new process must go on."""
+
+
 def inspect(export: Path, to_average: list[Candidate], first: int = 0) -> int | None:
     """From the candidate in this place on. Gives the place from which a new process must go on, if any."""
     manifest = read_manifest(export)
+    try:
+        return _inspect(export, manifest, to_average, first)
+    except _Void as void:
+        write_manifest(export, manifest)
+        return int(void.args[0])
+
+
+def _inspect(export: Path, manifest: Manifest, to_average: list[Candidate], first: int) -> int | None:
     problem = writer = None
+    writers = Writers()
     with _noting(manifest.notes, "not scored again"):
-        problem, inputs = _the_runs_problem(manifest)
+        problem, inputs = _the_runs_problem(manifest, first)
     surroundings = Surroundings()
     surroundings.keep_what_imports_set()
     with suppress(Exception):  # a static method needs no data, so it works where the problem does not load
@@ -46,14 +61,18 @@ def inspect(export: Path, to_average: list[Candidate], first: int = 0) -> int | 
         candidate = read_candidate(export, entry)
         if problem:
             with _noting(entry.notes, "not scored again"):
-                entry.rescored = _finite(_rescore(problem, deepcopy(candidate)))
+                with _calling(inputs, Kind.EVALUATION, done - 1):
+                    rescored = _rescore(problem, deepcopy(candidate))
+                entry.rescored = _finite(rescored)
             with _noting(entry.notes, "not assessed"):
-                figures = problem.assess(deepcopy(candidate)) if hasattr(problem, "assess") else {}
+                with _calling(inputs, Kind.EVALUATION, done - 1):
+                    figures = problem.assess(deepcopy(candidate)) if hasattr(problem, "assess") else {}
                 entry.assessment = {str(name): _finite(value) for name, value in figures.items()}
         if writer:
             with _noting(entry.notes, "files are missing"):
                 writer(deepcopy(candidate), export / str(entry.rank))
-        if problem and (inputs.tidy(has_failed=False) or surroundings.restore() or getattr(problem, "is_spent", False)):
+        writers.flush()
+        if problem and (surroundings.restore() or getattr(problem, "is_spent", False)):
             write_manifest(export, manifest)
             if done < len(manifest.candidates) or len(to_average) > 1:
                 return done
@@ -68,9 +87,22 @@ def inspect(export: Path, to_average: list[Candidate], first: int = 0) -> int | 
     return None
 
 
-def _the_runs_problem(manifest: Manifest) -> tuple[Any, Inputs]:
-    inputs = Inputs(manifest.problem)  # enters a folder over the run's snapshot
-    problem = load(replace(deepcopy(manifest.problem), seed_from=""), os.curdir)
+@contextmanager
+def _calling(inputs: Inputs, kind: Kind, place: int) -> Iterator[None]:
+    inputs.enter(kind)
+    has_failed = True
+    try:
+        yield
+        has_failed = False
+    finally:
+        if verdict := inputs.leave(has_failed):
+            raise InvalidInput(verdict.error.removeprefix(HELD)) if verdict.error else _Void(place)
+
+
+def _the_runs_problem(manifest: Manifest, place: int) -> tuple[Any, Inputs]:
+    inputs = Inputs(manifest.problem)  # enters the working folder
+    with _calling(inputs, Kind.LOAD, place):
+        problem = load(replace(deepcopy(manifest.problem), seed_from=""), os.curdir)
     check_identity(identity_of(problem), without_seeds(manifest.identity))
     inputs.loaded()
     return problem, inputs
@@ -111,7 +143,7 @@ def main() -> None:
     folder, variables = os.open(os.curdir, os.O_PATH), dict(os.environ)
     threading.Thread(target=_end_with, args=[int(parent)], daemon=True).start()
     candidates = msgspec.json.decode(Path(to_average).read_bytes(), type=list[Candidate])
-    if rest := inspect(Path(export), candidates, int(first)):
+    if (rest := inspect(Path(export), candidates, int(first))) is not None:
         sys.stdout.flush()
         os.chdir(folder)
         os.execve(sys.executable, [*sys.orig_argv[:-1], str(rest)], variables)

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from evoring.evaluate.check import TRIES, VARYING_ADVICE
 from evoring.evaluate.figures import VIOLATION, unrepeated, without_violation
 from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.project import HELD
 from evoring.evaluate.protocol import Hash
+from evoring.evaluate.tree import changed_between
 from evoring.evaluate.workspace import Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
@@ -29,8 +31,9 @@ WEIGHTS_BYTES = 256_000
 def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None) -> Run:
     """Raises InvalidInput if the problem cannot be loaded, or is noisy and does not say so."""
     with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
+        before = workspace.listing()
         run = asyncio.run(_with_reference(run, workspace, data))
-        for line in inputs_in_words(run, workspace.written()):
+        for line in inputs_in_words(run, changed_between(before, workspace.listing())):
             tell(line)
     return run
 
@@ -40,6 +43,9 @@ async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
         run = replace(run, identity=process.loaded.identity)
         hashed = await pool.first_worker.hash(Hash())  # now, as the worker may be busy for hours
         outputs, is_slow = await _some_outputs(pool)
+        for each in outputs:
+            if isinstance(each, Failed) and HELD in each.error:
+                raise InvalidInput(each.error)
         if not is_slow:
             hashed = await pool.first_worker.hash(Hash())
         reference = replace(reference_from(hashed), seconds=SLOW_REFERENCE_S * is_slow)
@@ -53,7 +59,7 @@ async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
             run,
             candidate_bytes=result.record.size,
             evaluator_bytes=peak_memory(pool.first_pid),
-            shared_bytes=0 if run.snapshot and run.problem.has_project else process.loaded.shared_bytes,
+            shared_bytes=0 if run.problem.has_project else process.loaded.shared_bytes,
         )
     reference = replace(reference, seconds=result.seconds[0])
     if run.problem.noisy or not (agreeing := await _reproduced(run.problem, workspace, data, result)):

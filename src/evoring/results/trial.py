@@ -20,7 +20,8 @@ from evoring.evaluate.names import HIDDEN
 from evoring.evaluate.packages import requirements_of
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.protocol import DATA, OUTPUT, SCRATCH, UNSURE, Hash, Hashed
-from evoring.evaluate.workspace import WRITTEN, Workspace
+from evoring.evaluate.tree import changed_between
+from evoring.evaluate.workspace import Workspace
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings, Reference, Run
@@ -64,7 +65,7 @@ async def _try_problem(
     rng, numbers, began = Random(seed), itertools.count(), time.monotonic()
     attempts: list[Attempt] = []
     steps: list[_Step] = []
-    settings, memory_bytes = run.problem, 0
+    settings, memory_bytes, before = run.problem, 0, workspace.listing()
     async with one_evaluator(settings, workspace, data) as (pool, _):
         load_s = time.monotonic() - began
         for index in range(count):
@@ -82,7 +83,9 @@ async def _try_problem(
         for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
             for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
                 step.attempt.differences = await _differences(pool, step, data)
-    return Trial(load_s, memory_bytes, attempts, list(inputs_in_words(run, workspace.written())))
+    return Trial(
+        load_s, memory_bytes, attempts, list(inputs_in_words(run, changed_between(before, workspace.listing())))
+    )
 
 
 async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int) -> _Step | None:
@@ -188,8 +191,9 @@ def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
 def written_in_words(written: list[str]) -> str:
     names = list(dict.fromkeys(re.sub(r"^((?:\.\./)*+[^/]+/).*", r"\1", name) for name in written))
     return (
-        f"Each evaluator writes its own {some_of(names)}, which end up in its peer's folder, under {WRITTEN}/. "
-        + _advice("If they are no scratch files, and belong in the project", "outputs", names)
+        f"The problem writes {some_of(names)} in the project, so a machine may run its evaluations one at a time. "
+        "Write scratch files in a `tempfile.TemporaryDirectory()`. "
+        + _advice("If they are logs or results that no score depends on", "outputs", names)
     )
 
 

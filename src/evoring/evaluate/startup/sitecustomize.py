@@ -1,4 +1,4 @@
-"""Makes a Python program that the problem starts append the files that it uses to its worker's log; see `scripts`.
+"""Makes a Python that the problem starts log the files that it uses (see `scripts`), and import from the snapshot.
 
 It runs in any Python from 3.8, so it imports nothing of evoring, and little else.
 """
@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from typing import Any
 
 VARIABLE = "EVORING_USES"  # the path of the log, and its identity
+PLACES = "EVORING_PROJECT", "EVORING_SNAPSHOT", "EVORING_LEDGER"  # the arguments of `import_from_snapshot`
+_OWN = b"[3,"  # so begins the ledger's note on a file that the problem writes
 _TAKES_ARGS, _TAKES_KEYWORDS = 4, 8  # flags of a code object
 
 
@@ -75,6 +77,8 @@ def _report_to(log: str, expected: str) -> None:
         try:
             if event == "open":
                 report(event, arguments[0], arguments[2], sys._getframe(1))
+            elif event == "cpython.run_file":
+                report("run", arguments[0], 0, sys._getframe())
             elif event == "os.rename":
                 report("open", arguments[1], os.O_WRONLY, sys._getframe(1))
             elif event == "os.remove" and arguments[1] in (-1, None):
@@ -87,7 +91,92 @@ def _report_to(log: str, expected: str) -> None:
     sys.addaudithook(hook)
 
 
+def import_from_snapshot(project: str, store: str, ledger: str) -> Callable[[str], str]:
+    """Gives the function that leads from a module's file to the one that has its text.
+
+    The project's modules have no bytecode, which Python takes for current if the size and the second are the same.
+    """
+    from importlib import machinery
+
+    def name_of(path: str) -> str | None:
+        for each in (os.path.abspath(path), os.path.realpath(path)) if "-packages/" not in f"{path}/" else ():
+            if f"{each}/".startswith(os.path.join(project, "")) and not each.startswith(os.path.dirname(os.__file__)):
+                return each[len(project) :].lstrip("/")
+        return None
+
+    def source_of(path: str) -> str:
+        name = name_of(path) if isinstance(path, str) else None
+        if not name or not os.path.isfile(f"{store}/{name}"):
+            return path
+        try:
+            with open(f"{ledger}/files/{name}", "rb") as note:
+                return path if note.read(len(_OWN)) == _OWN else f"{store}/{name}"
+        except OSError:
+            return f"{store}/{name}"
+
+    def get_code(loader: Any, module: str) -> Any:
+        if name_of(path := loader.get_filename(module)) is None:
+            return plain_get_code(loader, module)
+        return loader.source_to_code(loader.get_data(source_of(path)), path)
+
+    def finder_for(entry: str) -> Any:
+        if (name := name_of(entry or ".")) is None or not os.path.isdir(os.path.join(store, name)):
+            raise ImportError("the snapshot has no such folder")
+        return _finder(os.path.abspath(entry), os.path.normpath(os.path.join(store, name)))
+
+    plain_get_code = machinery.SourceFileLoader.get_code
+    machinery.SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]
+    sys.path_hooks.insert(0, finder_for)
+    sys.path_importer_cache.clear()
+    return source_of
+
+
+def _finder(folder: str, copy: str) -> Any:
+    """It finds the snapshot's modules even if their files have been renamed since."""
+    from importlib import machinery
+
+    loaders = (
+        (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+        (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
+        (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+    )
+    in_the_copy = machinery.FileFinder(copy, *loaders)
+
+    class Finder(machinery.FileFinder):
+        def find_spec(self, name: str, target: Any = None) -> Any:
+            spec = in_the_copy.find_spec(name)
+            if spec is None or not spec.origin:
+                self.invalidate_caches()
+                added = super().find_spec(name)
+                if added and added.origin:
+                    return None if _hides_another(name, added.origin, folder) else added
+                if spec is None:
+                    return added
+            if spec.origin:
+                spec.origin = spec.loader.path = folder + spec.origin[len(copy) :]  # type: ignore[union-attr]
+            if spec.submodule_search_locations:
+                spec.submodule_search_locations = [os.path.join(folder, name.rpartition(".")[2])]
+            return spec
+
+    return Finder(folder, *loaders)
+
+
+def _hides_another(module: str, path: str, folder: str) -> bool:
+    """A module that the snapshot lacks takes no other's place. A stranger's, in a folder like /tmp, is never run."""
+    status = os.stat(folder)
+    if status.st_mode & 0o022 and os.stat(path).st_uid not in (os.getuid(), status.st_uid):
+        return True
+    from importlib.machinery import PathFinder
+
+    elsewhere = [each for each in sys.path if not f"{os.path.abspath(each)}/".startswith(f"{folder}/")]
+    elsewhere = [each for each in elsewhere if each.startswith((sys.prefix, sys.base_prefix)) or "-packages" in each]
+    other = None if "." in module else PathFinder.find_spec(module, elsewhere)
+    return bool(other and other.origin)
+
+
 if __name__ == "sitecustomize":
+    if all(each in os.environ for each in PLACES):
+        import_from_snapshot(*(os.environ[each] for each in PLACES))
     if VARIABLE in os.environ:
         _report_to(*os.environ[VARIABLE].partition(" ")[::2])
     sys.path[:] = [each for each in sys.path if each != os.path.dirname(__file__)]

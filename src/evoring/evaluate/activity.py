@@ -1,0 +1,138 @@
+"""What the processes of this machine have done to the project's files since a call of the problem began.
+
+inotify shows shell scripts and native code as well as Python, and in order. It does not say which process it was.
+"""
+
+import os
+import select
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from evoring.evaluate import watch
+from evoring.evaluate.tree import MARKS, Listing, Tree, changed_between
+from evoring.evaluate.watch import CLOSED_AFTER_WRITING, CREATED, IS_A_FOLDER, MODIFIED, OPENED, READ, REMOVED
+
+DRAIN_EVERY_S = 0.02  # the kernel keeps only some thousands of events
+NAMES_REMEMBERED = 20_000
+_KINDS = OPENED | READ | MODIFIED | CLOSED_AFTER_WRITING | CREATED | REMOVED
+
+
+class Traffic(msgspec.Struct, gc=False):
+    """That of one file."""
+
+    is_opened: bool = False
+    is_read_first: bool = False  # before any change
+    is_changed: bool = False
+    is_written: bool = False  # by a writer that came and went, unlike that of a redirected log
+    is_read_after: bool = False
+    is_guessed: bool = False  # events were lost, so it counts as read
+
+    @property
+    def is_read(self) -> bool:
+        return self.is_read_first or self.is_read_after
+
+
+class Activity:
+    def __init__(self, tree: Tree) -> None:
+        self.lock = threading.RLock()
+        self._tree, self._watch = tree, watch.Watch()
+        self._traffic: dict[str, Traffic] = {}
+        self._names: dict[str, str | None] = {}  # by path; None if it is not watched
+        self._began_ns, self._has_gaps = 0, False
+        self._before: Listing = {}  # only without inotify
+        self._watch_all()
+
+    def follow(self, on_news: Callable[[], None]) -> None:
+        """From now on a thread takes the events in as they come."""
+
+        def drain() -> None:
+            events = select.poll()
+            events.register(self._watch.descriptor, select.POLLIN)
+            while events.poll()[0][1] == select.POLLIN and not self._watch.is_blind:
+                with self.lock:
+                    self._take()
+                    on_news()
+                time.sleep(DRAIN_EVERY_S)
+
+        if not self._watch.is_blind:
+            threading.Thread(target=drain, name="project", daemon=True).start()
+
+    def begin(self) -> set[str]:
+        """Gives the names of what was written since the last call began."""
+        before = self.so_far()
+        self._traffic, self._began_ns, self._has_gaps = {}, time.time_ns(), False
+        if self._watch.is_blind:
+            self._before = self._tree.listing()
+        return {name for name, each in before.items() if each.is_written}
+
+    def so_far(self) -> dict[str, Traffic]:
+        traffic = self._take()
+        if self._has_gaps or self._watch.is_blind:
+            self._fill_gaps()
+        return traffic
+
+    def _watch_all(self) -> None:
+        tree = self._tree
+        for _ in tree.files("", self._add):
+            pass
+        for folder in {os.path.dirname(name) for name in tree.entries if name.startswith("/")}:
+            self._add(folder)
+
+    def _add(self, path: str) -> None:
+        self._watch.add(path, _KINDS)
+
+    def _take(self) -> dict[str, Traffic]:
+        for path, kinds in self._watch.events():
+            if path is None:
+                self._has_gaps = True
+            elif not (kinds & IS_A_FOLDER and kinds & (OPENED | READ)) and (name := self._name_of(path)):
+                self._note(name, kinds)
+        return self._traffic
+
+    def _name_of(self, path: str) -> str | None:
+        if path not in self._names:
+            if len(self._names) > NAMES_REMEMBERED:
+                self._names.clear()
+            self._names[path] = name if self._tree.is_watched(name := self._tree.name_of(path)) else None
+        return self._names[path]
+
+    def _note(self, name: str, kinds: int) -> None:
+        file = self._traffic.get(name) or self._traffic.setdefault(name, Traffic())
+        if kinds & OPENED:
+            file.is_opened = True
+        elif kinds & READ:
+            file.is_read_after |= file.is_opened and file.is_changed
+            file.is_read_first |= file.is_opened and not file.is_changed
+        else:
+            file.is_changed |= kinds != CLOSED_AFTER_WRITING or self._is_new(name)  # a mapping is written unseen
+            file.is_written |= file.is_changed and kinds != MODIFIED
+            if kinds & CREATED and kinds & IS_A_FOLDER:
+                for each in self._tree.files(name, self._add):  # these came before their folder was watched
+                    self._traffic[each] = Traffic(True, False, True, True, True)
+            if kinds & CREATED and os.path.basename(name) in MARKS:
+                self._tree.exempt(os.path.dirname(name))
+            if kinds & CREATED and not self._tree.is_watched(name):
+                self._names.clear()
+                self._traffic = {each: it for each, it in self._traffic.items() if self._tree.is_watched(each)}
+
+    def _is_new(self, name: str) -> bool:
+        with suppress(OSError):
+            return os.lstat(self._tree.path_of(name)).st_mtime_ns > self._began_ns
+        return False
+
+    def _fill_gaps(self) -> None:
+        """Any file may have been read, and its state tells whether it has changed."""
+        if self._watch.is_blind:
+            changed = changed_between(self._before, self._tree.listing())
+        else:
+            self._watch_all()
+            changed = list(filter(self._is_new, (*self._tree.files(), *self._tree.folders)))
+        for name in self._tree.entries.keys() - self._traffic.keys():
+            self._traffic[name] = Traffic(True, True, is_guessed=True)
+        for name in changed:
+            if name not in self._traffic or not self._traffic[name].is_changed:
+                self._traffic[name] = Traffic(True, False, True, True, True, is_guessed=True)

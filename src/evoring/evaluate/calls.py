@@ -1,0 +1,40 @@
+"""What one call of the problem is known to have done with the project's files, as `audit` and `scripts` tell it."""
+
+import os
+import re
+import time
+
+from evoring.evaluate.audit import Use
+
+_WRITES = frozenset((Use.WRITE, Use.REPLACE, Use.REMOVE))
+_NOTES = re.compile(r"(?i)(^|/)(readme|notes|todo|changelog|licen[cs]e)(\.(md|rst|txt|org))?$|\.ipynb$")
+_TEXTS = ".py", ".md", ".rst", ".tex", ".sh", ".sbatch", ".log", ".out", ".html", ".toml"  # no native library's data
+
+
+class Call:
+    def __init__(self, is_a_load: bool = False, is_alone: bool = False) -> None:
+        self.is_a_load, self.is_alone = is_a_load, is_alone
+        self.began_ns = time.time_ns()
+        self.runs_programs = False  # this call or an earlier one, whose program may still be there
+        self.uses: dict[str, list[Use]] = {}  # in the order of their first times
+        self.changed_before: set[str] = set()  # since the last call began
+        self.imported: set[str] = set()  # the modules whose text came from the snapshot
+        self.held: set[str] = set()  # open for reading, or mapped, in the worker or in one of its programs
+
+    def note(self, use: Use, name: str) -> None:
+        if use not in (uses := self.uses.setdefault(name, [])):
+            uses.append(use)
+
+    def has_used(self, name: str) -> bool:
+        return name in self.uses or name in self.held
+
+    def has_written(self, name: str) -> bool:
+        return not _WRITES.isdisjoint(self.uses.get(name, ()))
+
+    def has_listed(self, name: str) -> bool:
+        """The folder of this file."""
+        return Use.LIST in self.uses.get(os.path.dirname(name), ())
+
+    def may_have_used(self, name: str) -> bool:
+        """An editor and a program of the problem's make the same events, so only a file's kind can rule it out."""
+        return self.has_used(name) or not (_NOTES.search(name) or (name.endswith(_TEXTS) and not self.runs_programs))

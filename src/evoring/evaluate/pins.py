@@ -1,0 +1,239 @@
+"""Holds a call of the problem to the snapshot, though it works among the real files, which anyone may edit.
+
+A file of the snapshot may differ from it as long as nothing reads it. One that a call reads must be as the snapshot has
+it, or as the problem itself has written it anew. A file that was added beside such data counts as an edit too.
+
+Python's own writes are seen. Any other may be the user's, so the file becomes the problem's own only if it has never
+served as an input, and is written again when the call is repeated alone.
+"""
+
+import os
+import time
+from collections import Counter
+from contextlib import suppress
+
+import msgspec
+
+from evoring.evaluate.activity import Traffic
+from evoring.evaluate.audit import Unwatched, Use
+from evoring.evaluate.calls import Call
+from evoring.evaluate.contents import State, file_digest, prefix_digest, state_of
+from evoring.evaluate.ledger import Ledger, Note, Role
+from evoring.evaluate.plan import Plan
+from evoring.evaluate.snapshot import EXECUTABLE
+from evoring.evaluate.tree import Tree, parents
+
+STRIKES = 3  # calls during which a file is read unseen, before that is put down to the problem
+STRIKE_LASTS_NS = 60 * 10**9
+_UNTOUCHED = Traffic()
+
+
+class Findings(msgspec.Struct):
+    edited: set[str] = set()  # the problem reads these, and they are not the snapshot's
+    doubted: set[str] = set()  # a repeat may show that it does not
+    contested: set[str] = set()  # a repeat alone may show that it writes them itself
+
+
+class Pins:
+    def __init__(self, plan: Plan, tree: Tree, ledger: Ledger) -> None:
+        self._plan, self._tree, self._ledger = plan, tree, ledger
+        self._sound: dict[str, State] = {}
+        self._reads = Counter[str]()
+        self._modules: set[str] = set()
+        self._missing = {name for name in tree.entries if not os.path.exists(tree.path_of(name))}
+        self._kinds = {(folder, _kind_of(name)) for name in tree.entries for folder in ("", *parents(name))}
+
+    def note_write(self, name: str) -> None:
+        """Just before Python makes it, so that an import which follows gets the new text."""
+        if name in self._tree.entries and (note := self._ledger.note_on(name)).role != Role.OWN:
+            self._ledger.keep(name, Note(Role.OWN, note.state, note.is_sound))
+
+    def judge(self, call: Call, traffic: dict[str, Traffic]) -> Findings:
+        """At the end of a call."""
+        found, entries = Findings(), self._tree.entries
+        for name in (*call.changed_before, *(name for name, file in traffic.items() if file.is_changed)):
+            if name in self._tree.folders:
+                self._missing |= {each for each in entries if each.startswith(f"{name}/")}
+            elif name in entries:
+                self._missing.add(name)
+            if (name in entries or name in self._tree.folders) and os.path.islink(self._tree.path_of(name)):
+                self._tree.links.setdefault(name, self._tree.path_of(name))
+        for name in call.imported:
+            self._judge_module(name, call, traffic.get(name, _UNTOUCHED), found)
+        for name in {*traffic, *call.uses, *call.held}:
+            file = traffic.get(name, _UNTOUCHED)
+            if name in entries:
+                self._judge_file(name, call, file, found)
+            elif name not in self._tree.links and self._is_an_addition(name, call, traffic):
+                self._strike(name, call, found)
+        for name, target in self._tree.links.items() if self._links_may_differ(call, traffic) else ():
+            if os.path.realpath(self._tree.path_of(name)) != target:
+                self._strike(name, call, found, is_sure=False)  # a new process follows it
+        if self._missing:
+            self._missing = {name for name in self._missing if not os.path.exists(self._tree.path_of(name))}
+            found.edited.update(name for name in self._missing if self._is_missed(name, call))
+        for folder in (name for name, uses in call.uses.items() if Use.LIST in uses and name in self._tree.folders):
+            found.edited.update(self._listed_additions(folder, traffic))
+        return found
+
+    def has_read_an_edit(self, call: Call, traffic: dict[str, Traffic]) -> bool:
+        """For a call that goes on."""
+        for name in self._tree.entries.keys() & {*traffic, *call.uses, *call.held}:
+            if self._is_read(name, call, traffic.get(name, _UNTOUCHED)) and not call.has_written(name):
+                state = state_of(self._tree.path_of(name))
+                if not (state and self._is_sound(name, state)) and self._ledger.note_on(name).role != Role.OWN:
+                    return True
+        return False
+
+    def _links_may_differ(self, call: Call, traffic: dict[str, Traffic]) -> bool:
+        return any(name in self._tree.links for name in (*traffic, *call.changed_before))
+
+    def _is_read(self, name: str, call: Call, file: Traffic) -> bool:
+        uses = call.uses.get(name, ())
+        if name in self._modules or name in call.imported:  # Python reads their files for its tracebacks
+            return file.is_read and call.runs_programs and (Use.READ not in uses or Use.PASS in uses)
+        is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
+        return name in call.held or Use.READ in uses or (file.is_read and not is_a_log and call.may_have_used(name))
+
+    def _judge_module(self, name: str, call: Call, file: Traffic, found: Findings) -> None:
+        """The snapshot's text is the wrong one only for a module that the problem generates."""
+        if file.is_written and call.runs_programs and (note := self._ledger.note_on(name)).role != Role.INPUT:
+            self._is_confirmed(name, note, call)
+            found.contested.add(name)
+        elif name not in self._modules and not file.is_changed:
+            self._modules.add(name)
+            if (state := state_of(self._tree.path_of(name))) and self._is_sound(name, state):
+                self._take_for_an_input(name)
+
+    def _judge_file(self, name: str, call: Call, file: Traffic, found: Findings) -> None:
+        is_read = self._is_read(name, call, file)
+        if not (state := state_of(self._tree.path_of(name))):
+            self._missing.add(name)
+        is_changed = file.is_changed or bool(state and state != self._sound.get(name) and state[2] > call.began_ns)
+        if is_changed and is_read and (file.is_read_first or not file.is_written or self._has_only_grown(name, call)):
+            if self._ledger.note_on(name).role == Role.OWN and not call.is_alone:
+                found.contested.add(name)
+            elif name in call.held and call.uses.get(name, [None])[0] is Use.WRITE:
+                self._ledger.keep(name, Note(Role.OWN, state, True))
+            else:
+                self._strike(name, call, found, is_sure=call.has_written(name))
+        elif file.is_changed and call.has_written(name):
+            self._ledger.keep(name, Note(Role.OWN, state, True))
+        elif file.is_written and (
+            is_read or (call.is_a_load and call.may_have_used(name) and name not in self._modules)
+        ):
+            if (note := self._ledger.note_on(name)).role == Role.INPUT:
+                if is_read:
+                    self._strike(name, call, found, is_sure=False)
+            elif not self._is_confirmed(name, note, call):
+                found.contested.add(name)
+        elif is_read and state and self._is_sound(name, state):
+            self._count_read(name, call, file)
+        elif is_read and state:
+            if self._ledger.note_on(name).role >= Role.SUSPECT and not call.is_alone:
+                found.contested.add(name)
+            else:
+                self._strike(name, call, found)
+
+    def _count_read(self, name: str, call: Call, file: Traffic) -> None:
+        if self._reads[name] < STRIKES and not file.is_guessed:
+            self._reads[name] += STRIKES if call.has_used(name) or (call.is_a_load and call.runs_programs) else 1
+            if self._reads[name] >= STRIKES:
+                self._take_for_an_input(name)
+
+    def _take_for_an_input(self, name: str) -> None:
+        if (note := self._ledger.note_on(name)).role == Role.UNKNOWN:
+            self._ledger.keep(name, Note(Role.INPUT, note.state, note.is_sound))
+
+    def _is_sound(self, name: str, state: State) -> bool:
+        """A machine reads each state only once, since the other evaluators take that for a use of the file."""
+        if self._sound.get(name) != state:
+            if (note := self._ledger.note_on(name)).state != state:
+                try:
+                    is_sound = file_digest(self._tree.path_of(name)) == self._digest_of(name)
+                except OSError:
+                    return False
+                note.state, note.is_sound = state, is_sound and state == state_of(self._tree.path_of(name))
+                self._ledger.keep(name, note)
+            if not note.is_sound:
+                return False
+            self._sound[name] = state
+        return True
+
+    def _is_confirmed(self, name: str, note: Note, call: Call) -> bool:
+        """Whether a file that something has just written is the problem's own."""
+        state = state_of(self._tree.path_of(name))
+        is_again = note.role == Role.SUSPECT and call.is_alone and call.began_ns > note.struck_ns
+        is_own = note.role == Role.OWN or is_again
+        self._ledger.keep(name, Note(Role.OWN if is_own else Role.SUSPECT, state, is_own, 0, time.time_ns()))
+        return is_own
+
+    def _strike(self, name: str, call: Call, found: Findings, is_sure: bool | None = None) -> None:
+        note = self._ledger.note_on(name)
+        if call.began_ns > note.struck_ns:  # the calls that were under way together have met the same reader
+            note.strikes = 1 + note.strikes * (call.began_ns - note.struck_ns < STRIKE_LASTS_NS)
+            note.struck_ns = time.time_ns()
+            self._ledger.keep(name, note)
+        is_sure = call.has_used(name) if is_sure is None else is_sure
+        (found.edited if is_sure or note.strikes >= STRIKES else found.doubted).add(name)
+
+    def _has_only_grown(self, name: str, call: Call) -> bool:
+        """What was appended to is read as earlier calls have left it."""
+        if call.has_written(name):
+            return False
+        if Use.APPEND in call.uses.get(name, ()):
+            return True
+        with suppress(OSError), open(Unwatched(os.path.join(os.fsdecode(self._plan.store), name)), "rb") as original:
+            size, path = original.seek(-1, os.SEEK_END) + 1, self._tree.path_of(name)
+            is_longer = original.read() == b"\n" and os.stat(path).st_size > size
+            return is_longer and prefix_digest(path, size) == self._digest_of(name)
+        return False
+
+    def _is_missed(self, name: str, call: Call) -> bool:
+        """No event tells of a file that a program does not find, so a known input counts for every call."""
+        if name.endswith(".py"):
+            is_named = not {Use.PASS, Use.MENTION}.isdisjoint(call.uses.get(name, ()))
+            return is_named and self._ledger.note_on(name).role != Role.OWN
+        is_sought = name in call.uses or ("/" in name and call.has_listed(name) and call.may_have_used(name))
+        return (role := self._ledger.note_on(name).role) == Role.INPUT or (is_sought and role == Role.UNKNOWN)
+
+    def _is_an_addition(self, name: str, call: Call, traffic: dict[str, Traffic]) -> bool:
+        """A file that was read with others of its kind from the snapshot, and that the problem has not made."""
+        if name.endswith("-wal") and name.removesuffix("-wal") in self._tree.entries:  # it holds a database's edits
+            is_used = call.has_used(name.removesuffix("-wal"))
+            return is_used and bool((state := state_of(self._tree.path_of(name))) and state[0])
+        home = next((each for each in parents(name) if each in self._tree.folders), "")
+        if (home, kind := _kind_of(name)) not in self._kinds or not os.path.isfile(self._tree.path_of(name)):
+            return False
+        file, uses = traffic.get(name, _UNTOUCHED), call.uses.get(name, ())
+        if call.has_written(name) or Use.APPEND in uses or (file.is_written and (call.is_alone or call.is_a_load)):
+            if self._ledger.note_on(name).role != Role.OWN:
+                self._ledger.keep(name, Note(Role.OWN))
+            return False
+        if file.is_changed or not (Use.READ in uses or (file.is_read and call.may_have_used(name))):
+            return False
+        if not (Use.LIST in call.uses.get(home, ()) or not uses) or kind == ".py":
+            return False
+        others = (each for each in traffic if each in self._tree.entries and _kind_of(each) == kind)
+        return any(not home or each.startswith(f"{home}/") for each in others) and self.is_foreign(name)
+
+    def _listed_additions(self, folder: str, traffic: dict[str, Traffic]) -> list[str]:
+        with suppress(OSError):
+            names = (f"{folder}/{each}" for each in os.listdir(Unwatched(self._tree.path_of(folder))))
+            new = (name for name in names if name not in self._tree.entries and name not in traffic)
+            alike = (name for name in new if (folder, _kind_of(name)) in self._kinds and name not in self._tree.links)
+            return [name for name in alike if os.path.isfile(self._tree.path_of(name)) and self.is_foreign(name)]
+        return []
+
+    def is_foreign(self, name: str) -> bool:
+        """Neither the snapshot nor the problem is known to account for this file."""
+        if name in self._tree.entries or not self._tree.is_watched(name):
+            return False
+        return self._ledger.note_on(name).role != Role.OWN and not self._plan.leaves_out(name)
+
+    def _digest_of(self, name: str) -> str:
+        return self._tree.entries[name].removesuffix(EXECUTABLE)
+
+
+def _kind_of(name: str) -> str:
+    return os.path.splitext(name)[1]

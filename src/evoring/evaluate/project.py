@@ -1,0 +1,227 @@
+"""Decides whether a call of the problem counts, given what has happened in the project's folder meanwhile.
+
+Calls work in the real folder, as plain ones would, and evoring changes nothing there. A call counts only if
+
+- every file of the snapshot that it has read was the snapshot's, or the problem's own (see `pins`), and
+- nothing undeclared was written in the folder while it ran, or it had the folder to itself (see `turns`).
+
+Any other is made again. That takes a new process if it has read something wrong, which it may have kept in memory.
+"""
+
+import enum
+import os
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
+from typing import NamedTuple
+
+from evoring.evaluate import ledger
+from evoring.evaluate.activity import Activity, Traffic
+from evoring.evaluate.audit import Use
+from evoring.evaluate.calls import Call
+from evoring.evaluate.contents import held_by_family, is_an_idle_journal, some_of
+from evoring.evaluate.pins import Pins
+from evoring.evaluate.plan import Plan
+from evoring.evaluate.tree import Tree
+from evoring.evaluate.turns import Claim, Turns
+from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
+
+HELD = "evaluations wait, since "  # so begins the error of a call that no repeat can mend
+QUIET_TURNS = 20  # in a row, or as many as take SLOW_REFERENCE_S, after which calls run side by side again
+FOREIGN_FILES = 8
+_EDITED = (
+    "the problem reads {}, which the run's snapshot has otherwise or lacks. Undo that change; the snapshot's files are "
+    "in {}. `evoring update --same-fitness` takes up an edit that changes no score. If the problem itself writes such "
+    "a file, have it work on a copy, or list the file in `ignore` under [problem] and fork the run"
+)
+_NO_TURNS = (
+    "the problem writes {} in a folder that other machines work in too, or that has no locks. Write scratch files in a "
+    "`tempfile.TemporaryDirectory()`, and list logs and results in `outputs` under [problem]"
+)
+
+
+class Kind(enum.Enum):
+    LOAD = ledger.LOADS_IN_TURN
+    EVALUATION = ledger.TURNS
+    BREEDING = ""  # it gives no score, so it needs no turn
+
+
+class Verdict(NamedTuple):
+    """On a call that does not count."""
+
+    needs_a_new_process: bool
+    error: str = ""  # if a repeat would fare no better
+
+
+class Project:
+    def __init__(self, settings: ProblemSettings, plan: Plan) -> None:
+        self.waiting: Callable[[], AbstractContextManager[object]] = nullcontext  # for a turn
+        self.on_edit: Callable[[], None] | None = None  # called once, as soon as this call has read an edited file
+        self.foreign: set[str] = set()  # files that the problem has read, and that the user may have added
+        self._store = os.path.join(os.fsdecode(plan.store), "")
+        self._tree, self._ledger = Tree(settings, plan), ledger.Ledger(os.fsdecode(plan.ledger))
+        self._turns, self._claim = Turns(self._tree.root), Claim(self._tree.root)
+        self._activity = Activity(self._tree)
+        self._pins = Pins(plan, self._tree, self._ledger)
+        self._call: Call | None = None
+        self._kind, self._pid = Kind.LOAD, os.getpid()
+        self._runs_programs = self._wants_a_turn = False
+        self._takes_turns: bool | None = None  # None: the ledger knows
+        self._quiet_turns = 0.0  # as a share of those that end the turns
+        self._held: set[str] = set()
+        self._openings = Counter[str]()
+        self._logs: set[str] = set()  # Python has only appended to them
+        self._activity.follow(self.look)
+
+    def begin(self, kind: Kind) -> None:
+        """Waits until the call may run."""
+        while True:
+            if self._takes_turns is None and kind is Kind.EVALUATION:
+                self._takes_turns = bool(self._ledger.read(ledger.TURNS))
+            wants = (
+                self._ledger.read(kind.value) if kind is Kind.LOAD else kind is Kind.EVALUATION and self._takes_turns
+            )
+            self._kind, self._wants_a_turn = kind, bool(wants)
+            has_lock = self._turns.enter(self._wants_a_turn, self.waiting)
+            with self._activity.lock:
+                changed = self._activity.begin()
+                if changed and kind is Kind.EVALUATION and not wants and self._ledger.read(ledger.TURNS):
+                    self._takes_turns = True
+                    self._turns.leave()
+                    continue
+                self._call = Call(kind is Kind.LOAD, self._wants_a_turn and has_lock)
+                self._call.runs_programs, self._call.held = self._runs_programs, self._held
+                self._call.changed_before = changed
+                return
+
+    def note(self, use: Use, path: str) -> None:
+        if (call := self._call) is None or os.getpid() != self._pid:
+            return
+        with self._activity.lock:
+            if use is Use.RUN:
+                call.runs_programs = self._runs_programs = True
+            elif path.startswith(self._store):
+                if name := self._name_of(self._tree.path_of(path.removeprefix(self._store))):
+                    call.imported.update({name} & self._tree.entries.keys())
+            elif (name := self._name_of(path)) is not None:
+                call.note(use, name)
+                if use in (Use.WRITE, Use.REPLACE, Use.REMOVE):
+                    self._pins.note_write(name)
+                elif name in self._tree.entries:
+                    self.look()
+
+    def look(self) -> None:
+        """During a call."""
+        if self.on_edit and os.getpid() == self._pid:
+            with self._activity.lock:
+                tell, call = self.on_edit, self._call
+                if tell is not None and call and self._pins.has_read_an_edit(call, self._activity.so_far()):
+                    self.on_edit = None
+                    tell()
+
+    def end(self, has_failed: bool) -> Verdict | None:
+        """None if the call counts."""
+        if self._call is None or os.getpid() != self._pid:
+            return None
+        self.look()
+        with self._activity.lock:
+            call, self._call, self.on_edit = self._call, None, None
+            try:
+                return self._judge(call, self._activity.so_far(), has_failed)
+            finally:
+                self._turns.leave()
+
+    def _name_of(self, path: str) -> str | None:
+        tree = self._tree
+        if (name := tree.name_of(path)) not in tree.entries:
+            name = tree.name_of(os.path.realpath(path))
+        return name if tree.is_watched(name) else None
+
+    def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
+        self._find_held(call, traffic)
+        found = self._pins.judge(call, traffic)
+        if found.edited:
+            return Verdict(True, HELD + _EDITED.format(_in_words(found.edited), _in_words({self._store})))
+        if len(self.foreign) < FOREIGN_FILES:
+            read = (name for name in call.uses if name in traffic and not traffic[name].is_changed)
+            self.foreign.update(name for name in read if traffic[name].is_read and self._pins.is_foreign(name))
+        written = self._written(call, traffic)
+        used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
+        seconds = (time.time_ns() - call.began_ns) / 1e9
+        if self._kind is Kind.EVALUATION:
+            verdict = self._judge_evaluation(call, written | used, bool(used), seconds)
+        elif self._kind is Kind.LOAD:
+            verdict = self._judge_load(call, written | used if has_failed else used, bool(written))
+        else:
+            verdict = None
+        is_doubted = found.doubted or (found.contested and self._kind is not Kind.BREEDING)
+        return Verdict(True) if is_doubted and not (verdict and verdict.error) else verdict
+
+    def _written(self, call: Call, traffic: dict[str, Traffic]) -> set[str]:
+        """The files whose change may have reached the call. Nothing reaches it through a log that nobody reads."""
+        for name, uses in call.uses.items():
+            self._logs.add(name) if uses == [Use.APPEND] else self._logs.discard(name)
+        return {
+            name
+            for name, file in traffic.items()
+            if (file.is_written or (file.is_changed and call.has_used(name)))
+            and (file.is_read or name not in self._logs)
+            and call.may_have_used(name)
+            and not (name.endswith("-wal") and is_an_idle_journal(self._tree.path_of(name)))
+        }
+
+    def _judge_load(self, call: Call, shared: set[str], has_met_writes: bool) -> Verdict | None:
+        if self._wants_a_turn:
+            if shared and not call.is_alone:
+                return Verdict(True, HELD + _NO_TURNS.format(_in_words(shared)))
+            if not has_met_writes:
+                self._ledger.remove(ledger.LOADS_IN_TURN)
+        elif shared:
+            return self._ask_for_turns(shared, needs_a_new_process=True)
+        return None
+
+    def _judge_evaluation(self, call: Call, written: set[str], is_read: bool, seconds: float) -> Verdict | None:
+        is_slow = seconds > SLOW_REFERENCE_S
+        if not written:
+            self._note_quiet(seconds)
+            return None
+        self._quiet_turns = 0.0
+        if self._wants_a_turn:
+            is_alone = call.is_alone and not self._claim.has_rivals()
+            return None if is_alone else Verdict(True, HELD + _NO_TURNS.format(_in_words(written)))
+        if is_slow and not (is_read or any(map(call.has_used, written))) and self._ledger.read(ledger.QUIET):
+            return None  # this problem writes nothing, so it was the user, and nothing has read it
+        if is_slow and call.began_ns < int(warned := self._ledger.read(ledger.WARNED) or time.time_ns()):
+            self._ledger.write(ledger.WARNED, str(warned))
+            return Verdict(is_read)  # it may have been a cache that is built once, and turns would cost hours
+        return self._ask_for_turns(written, is_read)
+
+    def _ask_for_turns(self, names: set[str], needs_a_new_process: bool) -> Verdict:
+        self._ledger.write(self._kind.value, _in_words(names))
+        self._takes_turns = self._takes_turns or self._kind is Kind.EVALUATION
+        return Verdict(needs_a_new_process)
+
+    def _note_quiet(self, seconds: float) -> None:
+        if seconds > SLOW_REFERENCE_S:
+            self._ledger.write(ledger.QUIET, "yes")
+            self._ledger.remove(ledger.WARNED)
+        if self._takes_turns:
+            self._quiet_turns += 1 / QUIET_TURNS + seconds / SLOW_REFERENCE_S
+            if self._quiet_turns >= 1 or not self._ledger.read(ledger.TURNS):
+                self._takes_turns, self._quiet_turns = False, 0.0
+                self._ledger.remove(ledger.TURNS)
+
+    def _find_held(self, call: Call, traffic: dict[str, Traffic]) -> None:
+        """A file that stays open is read with no event that tells by whom. The search is dear, so it grows rarer."""
+        opened = [name for name, file in traffic.items() if file.is_opened and os.path.isfile(self._tree.path_of(name))]
+        if len(self._openings) > len(self._tree.entries) + 1000:
+            self._openings.clear()
+        self._openings.update(opened)
+        if any(self._openings[name].bit_count() == 1 for name in opened):
+            names = filter(self._tree.is_watched, map(self._tree.name_of, held_by_family()))
+            call.held = self._held = {name for name in names if os.path.isfile(self._tree.path_of(name))}
+
+
+def _in_words(names: set[str]) -> str:
+    return some_of(sorted(name if name.isprintable() else ascii(name) for name in names))

@@ -1,0 +1,98 @@
+"""The part of the project's folder that evaluators watch: all but what is declared, and what tools keep there."""
+
+import fnmatch
+import os
+import re
+import tempfile
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+
+from evoring.evaluate.audit import Unwatched
+from evoring.evaluate.contents import State, own_cache, state_of
+from evoring.evaluate.plan import Plan
+from evoring.evaluate.protocol import DATA, SCRATCH, TRIALS
+from evoring.model.search import ProblemSettings
+
+MOST_FOLDERS = 10_000  # nearest first. A snapshot has at most half as many
+MARKS = frozenset(("pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db", "check.passes"))  # of a tool's folder
+_OF_TOOLS = (
+    ".git", ".hg", ".svn", ".idea", ".vscode", ".ipynb_checkpoints", ".mypy_cache", ".ruff_cache", ".pytest_cache",
+    "__pycache__", ".DS_Store", ".*.sw?", "*~", "#*#", ".#*", ".nfs*", "nohup.out", "slurm-*.out", ".*_history",
+    "evoring-snapshots", ".evoring-*", "peer-[0-9]*", "peer-m[0-9]*", "*.ticket", "*-shm",
+)  # fmt: skip
+_is_a_tools = re.compile("|".join(map(fnmatch.translate, _OF_TOOLS))).match
+
+Listing = dict[str, State | None]
+
+
+class Tree:
+    """A file goes by its path from the folder, which passes through no link. So each has one name."""
+
+    def __init__(self, settings: ProblemSettings, plan: Plan) -> None:
+        self.root = os.fsdecode(plan.project)
+        self._prefix = os.path.join(self.root, "")
+        self.entries: dict[str, str] = {}  # of the snapshot's files
+        self.links: dict[str, str] = {}  # those on the way to them, and where each leads
+        folders = {name: os.path.realpath(self._prefix + name) for name in set(map(os.path.dirname, plan.files))}
+        for name, entry in plan.files.items():
+            path = os.path.join(folders[os.path.dirname(name)], os.path.basename(name))
+            self.entries[real := self.name_of(os.path.realpath(path) if os.path.islink(path) else path)] = entry
+            if real != name:
+                links = (each for each in (name, *parents(name)) if os.path.islink(self._prefix + each))
+                self.links |= {each: os.path.realpath(self._prefix + each) for each in links}
+        self.folders = {each for name in (*self.entries, *self.links) for each in parents(name)}
+        ours = *(os.environ.get(each) for each in (DATA, SCRATCH, TRIALS)), own_cache(), tempfile.gettempdir()
+        paths = (*map(settings.path_of, (*settings.inputs, *settings.outputs)), *filter(None, ours))
+        self._exempt = {self.name_of(each) for path in paths for each in (path, os.path.realpath(path))}
+        self._exempt -= {self.name_of(os.path.realpath(path)) for path in filter(None, ours)} & self.folders
+
+    def name_of(self, path: str) -> str:
+        """A path outside the folder stays as it is."""
+        return "" if path == self.root else path.removeprefix(self._prefix)
+
+    def path_of(self, name: str) -> str:
+        return os.path.join(self.root, name) if name else self.root
+
+    def is_watched(self, name: str) -> bool:
+        if name.startswith("/"):
+            return name in self.entries or name in self.folders
+        return not any(map(self._skips, (name, *parents(name))))
+
+    def exempt(self, folder: str) -> None:
+        """It has turned out to be a tool's."""
+        if folder and folder not in self.folders:
+            self._exempt.add(folder)
+
+    def files(self, top: str = "", before_listing: Callable[[str], None] = lambda path: None) -> Iterator[str]:
+        waiting, room = deque([top]), MOST_FOLDERS
+        while waiting:
+            before_listing(path := self.path_of(folder := waiting.popleft()))
+            with suppress(OSError), os.scandir(Unwatched(path)) as listing:
+                found = {each.name: each.is_dir(follow_symlinks=False) for each in listing}
+                if folder and folder not in self.folders and not MARKS.isdisjoint(found):
+                    self.exempt(folder)
+                    continue
+                for each, is_a_folder in found.items():
+                    if self._skips(name := os.path.join(folder, each)):
+                        continue
+                    if not is_a_folder:
+                        yield name
+                    elif (room := room - 1) > 0 or name in self.folders:
+                        waiting.append(name)
+
+    def listing(self) -> Listing:
+        return {name: state_of(self.path_of(name)) for name in (*self.files(), *self.entries)}
+
+    def _skips(self, name: str) -> bool:
+        is_pinned = name in self.entries or name in self.folders
+        return name in self._exempt or (not is_pinned and bool(_is_a_tools(os.path.basename(name))))
+
+
+def parents(name: str) -> Iterator[str]:
+    while (name := os.path.dirname(name)).strip("/"):
+        yield name
+
+
+def changed_between(before: Listing, after: Listing) -> list[str]:
+    return sorted(name for name in before | after if before.get(name, ()) != after.get(name, ()))

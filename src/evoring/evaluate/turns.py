@@ -1,0 +1,94 @@
+"""The lock of a project's folder, which all evaluators of a machine share, whatever their peer or run.
+
+A call of the problem holds it with the others, or alone if it takes a *turn*. Linux serves waiters in no order, so each
+also holds a *ticket*: a lock on the byte whose number is the time at which it came. Both are on the folder itself, so
+they need no file, and end with their process. They do not reach other machines, for which there is `Claim`.
+"""
+
+import fcntl
+import os
+import struct
+import time
+import zlib
+from collections.abc import Callable
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
+
+CLAIMS = ".evoring-machines"
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.0002, 0.05
+_RANGE = struct.Struct("hhqqi4x")  # struct flock
+_GET, _SET = 36, 37  # F_OFD_GETLK and F_OFD_SETLK, which some builds of Python lack
+_NETWORKED = tuple(b"nfs cifs smb lustre gpfs beegfs ceph fuse. 9p virtiofs panfs weka afs gfs2 ocfs2".split())
+
+
+class Turns:
+    def __init__(self, folder: str) -> None:
+        self._folder = os.open(folder, os.O_RDONLY)
+
+    def enter(self, is_alone: bool, waiting: Callable[[], AbstractContextManager[object]]) -> bool:
+        """Gives False if the file system has no locks."""
+        kind = fcntl.LOCK_EX if is_alone else fcntl.LOCK_SH
+        try:
+            with suppress(BlockingIOError):
+                if not _is_locked(self._folder, 0, 0):
+                    fcntl.flock(self._folder, kind | fcntl.LOCK_NB)
+                    return True
+            with waiting():
+                self._queue_for(kind)
+        except OSError:
+            return False
+        return True
+
+    def leave(self) -> None:
+        with suppress(OSError):
+            fcntl.flock(self._folder, fcntl.LOCK_UN)
+
+    def _queue_for(self, kind: int) -> None:
+        _lock(self._folder, fcntl.F_RDLCK, ticket := time.time_ns())
+        try:
+            pause_s = FIRST_PAUSE_S
+            while _is_locked(self._folder, 0, ticket):
+                time.sleep(pause_s := min(1.1 * pause_s, LONGEST_PAUSE_S))
+            fcntl.flock(self._folder, kind)
+        finally:
+            _lock(self._folder, fcntl.F_UNLCK, ticket)
+
+
+class Claim:
+    """Tells the machines that evaluate in one folder on a network of each other. Each locks a byte of its own."""
+
+    def __init__(self, folder: str) -> None:
+        self._file: int | None = None
+        self._byte = 1 + zlib.crc32(machine())
+        if is_on_a_network(folder):
+            with suppress(OSError):  # nothing can be written there, or it has no locks
+                self._file = os.open(os.path.join(folder, CLAIMS), os.O_RDONLY | os.O_CREAT, 0o666)
+                _lock(self._file, fcntl.F_RDLCK, self._byte)
+
+    def has_rivals(self) -> bool:
+        """Also if that cannot be told."""
+        if self._file is None:
+            return False
+        with suppress(OSError):
+            return _is_locked(self._file, 0, self._byte) or _is_locked(self._file, self._byte + 1, 0)
+        return True
+
+
+def machine() -> bytes:
+    return Path("/proc/sys/kernel/random/boot_id").read_bytes()
+
+
+def is_on_a_network(folder: str) -> bool:
+    device = b"%d:%d" % (os.major(number := os.stat(folder).st_dev), os.minor(number))
+    mounts = (line for line in Path("/proc/self/mountinfo").read_bytes().splitlines() if line.split()[2] == device)
+    return any(line.partition(b" - ")[2].startswith(_NETWORKED) for line in mounts)
+
+
+def _lock(descriptor: int, kind: int, byte: int) -> None:
+    fcntl.fcntl(descriptor, _SET, _RANGE.pack(kind, os.SEEK_SET, byte, 1, 0))
+
+
+def _is_locked(descriptor: int, start: int, count: int) -> bool:
+    """By another. A count of 0 stands for all further bytes."""
+    found = fcntl.fcntl(descriptor, _GET, _RANGE.pack(fcntl.F_WRLCK, os.SEEK_SET, start, count, 0))
+    return bool(_RANGE.unpack(found)[0] != fcntl.F_UNLCK)
