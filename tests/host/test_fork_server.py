@@ -1,4 +1,4 @@
-"""Workers share one load of the problem where that is safe, and an evaluation leaves nothing for the next."""
+"""Each worker loads the problem afresh, and an evaluation leaves nothing in it for the next."""
 
 import contextlib
 import os
@@ -59,29 +59,30 @@ async def scores(pool, *codes):
 
 
 @pytest.mark.parametrize(
-    ("constructor", "is_shared"),
+    "constructor",
     [
-        ("import numpy; self.data = numpy.random.RandomState(0).rand(300, 300) @ numpy.ones(300)", True),
-        ("logging.basicConfig(filename='own.log'); logging.warning('loaded')", True),
-        ("self.file = open(__file__)", True),
-        ("self.pool = concurrent.futures.ThreadPoolExecutor(); self.pool.submit(int).result()", False),
-        ("self.solver = subprocess.Popen(['sleep', '60'])", False),
-        ("self.link = socket.socketpair()", False),
-        ("self.db = sqlite3.connect('own.db'); self.db.execute('select * from sqlite_master')", False),
-        ("self.buffer = mmap.mmap(-1, 8)", False),
-        ("self.folder = tempfile.mkdtemp(dir='.')", False),
-        ("self.name = f'scratch-{os.getpid()}'", False),
-        ("self.name = uuid.uuid4()", False),
-        ("self.port = random.randrange(9000, 9999)", False),
-        ("self.port = 9000 + evoring.trial().slot", False),
-        ("self.device = os.environ['EVORING_SLOT']", False),
+        "import numpy; self.data = numpy.random.RandomState(0).rand(300, 300) @ numpy.ones(300)",
+        "logging.basicConfig(filename='own.log'); logging.warning('loaded')",
+        "self.file = open(__file__)",
+        "self.pool = concurrent.futures.ThreadPoolExecutor(); self.pool.submit(int).result()",
+        "self.solver = subprocess.Popen(['sleep', '60'])",
+        "self.link = socket.socketpair()",
+        "self.db = sqlite3.connect('own.db'); self.db.execute('select * from sqlite_master')",
+        "self.buffer = mmap.mmap(-1, 8)",
+        "self.folder = tempfile.mkdtemp(dir='.')",
+        "self.name = f'scratch-{os.getpid()}'",
+        "self.name = uuid.uuid4()",
+        "self.port = random.randrange(9000, 9999)",
+        "self.port = 9000 + evoring.trial().slot",
+        "self.device = os.environ['EVORING_SLOT']",
+        "self.name = time.time_ns()",
     ],
 )
 @on_uvloop
-async def test_the_problem_is_loaded_once_unless_a_fork_would_differ(tmp_path, constructor, is_shared):
+async def test_each_worker_loads_the_problem(tmp_path, constructor):
     with a_pool(tmp_path, constructor, [{}] * 3) as pool:
         assert await scores(pool, "Result(1)") == [1]
-    assert loads(tmp_path) == (1 if is_shared else 3)
+    assert loads(tmp_path) == 3
 
 
 @on_uvloop
@@ -90,7 +91,7 @@ async def test_workers_with_other_gpus_share_nothing(tmp_path):
     meet = f"[open('{tmp_path}/met', 'a').write('x')] and [0 for _ in iter(lambda: os.stat('{tmp_path}/met')[6], 4)]"
     with a_pool(tmp_path, "self.gpu = os.environ['CUDA_VISIBLE_DEVICES']", gpus) as pool:
         seen = await scores(pool, *[f"[{meet}] and Result(int(os.environ['EVORING_SLOT'] + self.gpu))"] * 4)
-    assert sorted(seen) == [0, 11, 20, 31] and loads(tmp_path) == 2
+    assert sorted(seen) == [0, 11, 20, 31] and loads(tmp_path) == 4
 
 
 @pytest.mark.parametrize("constructor", ["", "os.getpid()"])
@@ -99,7 +100,7 @@ async def test_workers_with_other_gpus_share_nothing(tmp_path):
 async def test_a_worker_is_replaced_after_a_failure_or_once_its_problem_is_spent(tmp_path, constructor, ending):
     with a_pool(tmp_path, constructor) as pool:
         *_, after = await scores(pool, f"setattr(self, 'bad', 1) or {ending}", "Result(getattr(self, 'bad', 0))")
-    assert after == 0 and loads(tmp_path) == 1 + bool(constructor)
+    assert after == 0 and loads(tmp_path) == 2
 
 
 @on_uvloop
@@ -162,14 +163,15 @@ async def test_a_variable_that_an_import_has_set_stays(tmp_path):
         ("import numpy.random; self.rng = numpy.random", False, False),
         ("import numpy; self.rng = numpy.random.default_rng(2**127)", False, True),
         ("self.rng = random; random.seed(1)", False, True),
-        ("self.rng = random.Random(1)", True, False),
+        ("self.rng = random.Random(1)", True, True),
+        ("import numpy.random as r; self.rng = r.default_rng(r.PCG64(1).jumped())", False, True),
     ],
 )
 @on_uvloop
-async def test_forks_repeat_only_the_draws_that_a_seed_has_fixed(tmp_path, constructor, noisy, is_same):
+async def test_workers_repeat_only_the_draws_that_a_seed_has_fixed(tmp_path, constructor, noisy, is_same):
     with a_pool(tmp_path, constructor, noisy=noisy) as pool:
         one, other = await scores(pool, draw := "Result(self.rng.random())", FAIL, draw)
-    assert (one == other) == is_same and loads(tmp_path) == 1
+    assert (one == other) == is_same and loads(tmp_path) == 2
 
 
 @on_uvloop
@@ -211,14 +213,12 @@ async def test_a_reload_lets_the_running_evaluation_end(tmp_path):
         assert [each.record.fitness for each in await collect(pool, 2)] == [1, 2]
 
 
-@pytest.mark.parametrize(
-    ("constructor", "has_snapshot", "is_shared"), [("", False, True), ("os.getpid()", False, False), ("", True, False)]
-)
-def test_the_memory_that_a_wide_peer_needs_counts_shared_data_once(tmp_path, constructor, has_snapshot, is_shared):
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_the_memory_that_a_wide_peer_needs_counts_the_data_of_each_worker(tmp_path, has_snapshot):
     (tmp_path / "large.py").write_text(
-        f"import os, evoring\nDATA = b'x' * 100_000_000\n{constructor}\nclass Large:\n"
+        "import os, evoring\nDATA = b'x' * 100_000_000\nclass Large:\n"
         "    random = breed = lambda *_: 1\n    evaluate = lambda *_: evoring.Result(1)"
     )
     search = Search(problem=ProblemSettings("large:Large", directory=str(tmp_path)))
     run = new_run(search, 1) if has_snapshot else with_reference(create_run(search, 1, {}))
-    assert (memory_need(run, 192).least < 5e9) == is_shared
+    assert memory_need(run, 192).least > 192 * 1e8

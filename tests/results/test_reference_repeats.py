@@ -42,3 +42,12 @@ def test_after_a_fluke_the_score_that_repeats_is_the_reference(reference_of):
 
 def test_one_failed_repeat_does_not_cost_the_reference(reference_of):
     assert reference_of("7 / (LOAD != 2)").fitness == 7
+
+
+def test_a_result_that_no_other_process_can_make_is_refused(reference_of):
+    with pytest.raises(InvalidInput, match=r"scored 7\.0, but a new process.*ZeroDivisionError"):
+        reference_of("7 / (LOAD == 1)")
+
+
+def test_a_repeat_has_the_variables_of_a_peers_check(reference_of):
+    assert reference_of("os.environ['EVORING_PEER'] and 7").fitness == 7

@@ -26,18 +26,25 @@ _STATE = struct.Struct("<d?")
 
 
 class Checkpoints:
-    def __init__(self, folder: Path) -> None:
-        """If another evaluation of the structure has the folder, as in a partition, this one works on a copy."""
-        for number in itertools.count():
+    def __init__(self, folder: Path, own: int | None = None) -> None:
+        """If another evaluation of the structure has the folder, as in a partition, this one works on a copy.
+
+        `own` is the `number` that another process of this very evaluation has got.
+        """
+        for number in itertools.count(own or 0):
             self._folder = folder.with_name(f"{folder.name}.{number}") if number else folder
             (self._folder / "files").mkdir(parents=True, exist_ok=True)
             if (lock := _lock(self._folder)) is not None:
                 break
+            if number == own:
+                lock = os.open(self._folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+                break
         assert lock is not None
+        self.number = number
         self._lock, self.files = lock, self._folder / "files"
         self.step, _ = _state(lock)
         self.is_open, self._is_durable = True, False
-        if number and not os.listdir(self.files):
+        if number and own is None and not os.listdir(self.files):
             with suppress(OSError):  # the other may replace a file meanwhile
                 shutil.copytree(folder / "files", self.files, dirs_exist_ok=True)
             with suppress(OSError):

@@ -29,7 +29,9 @@ def reseed(generator: Any) -> None:
     if isinstance(generator, random.Random):
         generator.seed()
     else:
-        generator.state = type(generator)().state
+        generator.state = (fresh := type(generator)()).state
+        if hasattr(seeds := getattr(generator, "seed_seq", None), "n_children_spawned"):  # `spawn` draws on it
+            type(seeds).__init__(seeds, fresh.seed_seq.entropy)
 
 
 def reseed_globals() -> None:

@@ -21,6 +21,11 @@ class Scripts:
         folders = os.path.dirname(sitecustomize.__file__), os.environ.get("PYTHONPATH")
         os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, folders))
         self.open()
+        os.register_at_fork(after_in_child=self._forget_threads)
+
+    def _forget_threads(self) -> None:
+        """The follower may hold the lock at the moment of a fork."""
+        self._lock, self._follower = threading.Lock(), None
 
     def open(self) -> None:
         """The log has no name, so it ends with this process. Each fork needs its own."""

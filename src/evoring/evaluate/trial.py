@@ -6,14 +6,13 @@ report costs no message.
 
 import atexit
 import math
-import mmap
 import os
 import resource
 import shutil
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import NamedTuple, SupportsFloat
 
@@ -22,6 +21,7 @@ from evoring.evaluate.checkpoints import Checkpoints
 from evoring.evaluate.devices import SLOT
 from evoring.evaluate.folds import Folds
 from evoring.evaluate.inputs import Inputs
+from evoring.evaluate.kin import Kin
 from evoring.evaluate.protocol import TrialFields
 from evoring.evaluate.provenance import Provenance
 from evoring.evaluate.rungs import FOLDER, Rungs
@@ -50,7 +50,10 @@ class Interrupted(Pruned):
 class Trial:
     """One evaluation. Outside a ring its folder is temporary, and it is never pruned or stopped."""
 
-    def __init__(self, settings: ProblemSettings, shared: TrialFields, subject: Subject) -> None:
+    def __init__(
+        self, settings: ProblemSettings, shared: TrialFields, subject: Subject, kin: Kin | None = None
+    ) -> None:
+        self._kin = kin
         root = os.environ.get(protocol.TRIALS) if subject.name else None
         self._root = Path(root) if root else None
         self._settings, self._shared, self._subject = settings, shared, subject
@@ -74,10 +77,7 @@ class Trial:
     def dir(self) -> Path:
         """A folder for checkpoints, which is still there if this evaluation is cut short and run again."""
         if self._root is None:
-            if self._scratch is None:
-                self._scratch = Path(tempfile.mkdtemp(prefix=protocol.SCRATCH_PREFIX, dir=os.getenv(protocol.SCRATCH)))
-                atexit.register(shutil.rmtree, self._scratch, ignore_errors=True)
-            return self._scratch
+            return self._temporary()
         self._shared.saves = True
         (checkpoints := self._open(self._root)).make_durable()
         return checkpoints.files
@@ -103,15 +103,43 @@ class Trial:
         if self._ending:
             raise self._ending
 
+    def _alone(self) -> AbstractContextManager[None]:
+        return self._kin.alone() if self._kin else nullcontext()
+
+    def _temporary(self) -> Path:
+        with self._alone():
+            if self._scratch is None:
+                name = protocol.SCRATCH_PREFIX + (self._kin.name if self._kin else os.urandom(8).hex())
+                (scratch := Path(os.getenv(protocol.SCRATCH) or tempfile.gettempdir(), name)).mkdir(
+                    0o700, exist_ok=True
+                )
+                self._scratch = scratch
+                if self._kin:
+                    self._kin.folder = 0
+                else:
+                    atexit.register(shutil.rmtree, scratch, ignore_errors=True)
+            return self._scratch
+
     def _open(self, root: Path) -> Checkpoints:
-        if self._checkpoints is None:
-            self._shared.has_folders = True
-            root.mkdir(0o700, parents=True, exist_ok=True)
-            self._checkpoints = Checkpoints(root / self._subject.name)
-            self._subject.vet(self._checkpoints)
-            self._is_resumed = self._checkpoints.step > self._step
-            self._step = max(self._step, self._checkpoints.step)
-        return self._checkpoints
+        with nullcontext() if self._checkpoints else self._alone():
+            if self._checkpoints is None:
+                self._shared.has_folders = True
+                root.mkdir(0o700, parents=True, exist_ok=True)
+                checkpoints = Checkpoints(root / self._subject.name, self._kin.folder if self._kin else None)
+                if self._kin:
+                    self._kin.folder = checkpoints.number
+                try:
+                    self._subject.vet(checkpoints)
+                    self._is_resumed = checkpoints.step > self._step
+                    self._step = max(self._step, checkpoints.step)
+                finally:
+                    self._checkpoints = checkpoints
+            return self._checkpoints
+
+    def _adopt_folder(self) -> None:
+        """That of a fork, so that it ends with the evaluation."""
+        with suppress(OSError):
+            self._open(self._root) if self._root else self._temporary()
 
     def _advance(self, step: float, value: float) -> Pruned | None:
         """A step that an earlier run has passed is neither judged again nor taken for progress."""
@@ -177,7 +205,7 @@ class Trial:
 class Trials:
     """A worker's end: it calls `begin` for each evaluation, ends it with `fail` or `finish`, and clears `subject`.
 
-    A result needs no `finish` unless there is a `current` trial, or this process `was_signalled`.
+    A result needs no `finish` unless a trial `is_in_use`, or this process `was_signalled`.
     """
 
     def __init__(self, settings: ProblemSettings, words: memoryview, inputs: Inputs) -> None:
@@ -191,11 +219,11 @@ class Trials:
         self.subject: tuple[bytes, bytes | None, str] | None = None  # id, structure and the suffix of its folder
         self.current: Trial | None = None
         self.has_resumed = False  # the last evaluation, from checkpoints
-        self._begun, self._begun_by_worker = 0, memoryview(mmap.mmap(-1, 8)).cast("q")  # a fork shares the second
+        self.kin = Kin()
 
     def begin(self, id: bytes, structure: bytes | None, suffix: str = "") -> None:
         self.subject, self.has_resumed = (id, structure, suffix), False
-        self._begun = self._begun_by_worker[0] = self._begun + 1
+        self.kin.begin()
 
     def vet(self, checkpoints: Checkpoints) -> None:
         self.provenance.follow(checkpoints)
@@ -203,12 +231,7 @@ class Trials:
 
     @property
     def is_in_use(self) -> bool:
-        return self.current is not None
-
-    @property
-    def is_left_over(self) -> bool:
-        """Whether this process is a fork from an earlier evaluation."""
-        return self._begun != self._begun_by_worker[0]
+        return self.current is not None or self.kin.folder is not None
 
     def finish(self, keep: bool) -> None:
         """For one that has returned. Raises what it has caught."""
@@ -222,9 +245,11 @@ class Trials:
         self.shared.reports += 1
 
     def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
-        current, self.current = self.current, None
         if os.getpid() != self._pid:
             return error
+        if self.kin.folder is not None:
+            trial()._adopt_folder()
+        current, self.current, self.kin.folder = self.current, None, None
         if not (current and current._ending) and self._was_cut_short(error):
             error = Interrupted("the machine has notice")
         return current._close(error, keep) if current else error
@@ -274,13 +299,14 @@ def trial() -> Trial:
     """The evaluation that is running. In a plain call of your function it is a new one each time."""
     if _worker is None or _worker.subject is None:
         return Trial(ProblemSettings(), TrialFields(), Subject(""))
-    if _worker.is_left_over:
+    if _worker.kin.is_left_over:
         raise InvalidInput(
             "evoring.trial() was called in a process that an earlier evaluation started; "
             "call it in the evaluation itself, and pass on `trial.dir`"
         )
-    if _worker.current is None:
-        id, structure, suffix = _worker.subject
-        subject = Subject(id.hex() + suffix, structure, _worker.vet)
-        _worker.current = Trial(_worker.settings, _worker.shared, subject)
-    return _worker.current
+    with _worker.kin.lock:
+        if _worker.current is None:
+            id, structure, suffix = _worker.subject
+            subject = Subject(id.hex() + suffix, structure, _worker.vet)
+            _worker.current = Trial(_worker.settings, _worker.shared, subject, _worker.kin)
+        return _worker.current

@@ -62,9 +62,9 @@ async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:
             shared_bytes=0 if run.problem.has_project else process.loaded.shared_bytes,
         )
     reference = replace(reference, seconds=result.seconds[0])
-    if run.problem.noisy or not (agreeing := await _reproduced(run.problem, workspace, data, result)):
+    if run.problem.noisy:
         return replace(run, reference=reference)
-    record, again = agreeing
+    record, again = await _reproduced(run.problem, workspace, data, result)
     body = record.open()
     weights = body.weights if process.loaded.rescores else b""
     if len(weights) <= WEIGHTS_BYTES and not (body.bundle and process.loaded.rescores):
@@ -93,17 +93,13 @@ async def _some_outputs(pool: WorkerPool) -> tuple[list[Output], bool]:
 
 async def _reproduced(
     settings: ProblemSettings, workspace: Workspace, data: str, result: Evaluated
-) -> tuple[Record, Record] | None:
-    """Two results of its structure that agree, from separate loads of the problem. None if no repeat has one."""
+) -> tuple[Record, Record]:
+    """Two results of its structure that agree, from separate loads of the problem. Raises InvalidInput."""
     records, outcomes = [result.record], []
     for _attempt in range(TRIES - 1):
         async with one_evaluator(settings, workspace, data) as (pool, _):
             for record in records:  # the first may have been a fluke
-                try:
-                    async with asyncio.timeout(SLOW_REFERENCE_S + 3 * result.seconds[0]):
-                        again = await pool.first_worker.repeat((record,), abs(record.fitness))
-                except TimeoutError:
-                    return None
+                again = await pool.first_worker.repeat((record,), abs(record.fitness))
                 if isinstance(again, Failed):
                     break
                 if again.agrees:
@@ -114,7 +110,11 @@ async def _reproduced(
             outcomes.append(repr(again.record.fitness))
             records.append(again.record)
     if len(records) == 1:
-        return None
+        raise InvalidInput(
+            f"one structure scored {result.record.fitness!r}, but a new process gave it {outcomes[-1]}. Each evaluator "
+            "loads the problem for itself, and may evaluate a structure again. So the problem must not fail on the "
+            "files that an earlier load or evaluation has left; put those in a `tempfile.TemporaryDirectory()`"
+        )
     raise InvalidInput(
         f"one structure scored {result.record.fitness!r}, then {' and '.join(outcomes)}. {VARYING_ADVICE}. "
         "Each process loads the problem anew, so what it draws at random needs a seed"

@@ -30,6 +30,7 @@ from evoring.peer.search.merit import merit_of
 from evoring.system.bundles.format import BUNDLES, DRAFT, path_of, read_head
 
 NAMES_ADVISED = 20
+NO_PEER = {"EVORING_PEER": "-1"}  # as for the check of a peer that has no id yet
 _REPEATS = 2  # of random structures, and as many of bred ones
 
 
@@ -141,7 +142,7 @@ async def one_evaluator(
     """Evaluators that get the same `data` folder share their bundles."""
     with (
         tempfile.TemporaryDirectory() as spool,
-        closing(WorkerProcess(settings, workspace.environment | {SCRATCH: spool, DATA: data})) as process,
+        closing(WorkerProcess(settings, workspace.environment | NO_PEER | {SCRATCH: spool, DATA: data})) as process,
     ):
         identity = process.wait_until_loaded()
         with closing(WorkerPool([process], identity, Path(spool))) as pool:
