@@ -284,9 +284,7 @@ async def test_a_new_worker_never_runs_a_changed_problem(tmp_path, monkeypatch, 
     (version := tmp_path / "version").write_text("1")
     with a_pool(tmp_path, version_file=str(version)) as pool:
         getattr(version, change)("2")
-        assert isinstance((await evaluate(pool, "os._exit(1)", PID))[1], Evaluated), "a fork has the problem as it was"
-        pool.reload({})
-        (refused,) = await evaluate(pool, PID)
+        _, refused = await evaluate(pool, "os._exit(1)", PID)
         assert error in refused.error and not refused.began
 
 

@@ -16,6 +16,7 @@ from evoring.evaluate.check import Check, Passes
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.names import is_checkpoint
 from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.project import HELD
 from evoring.evaluate.samples import Samples
 from evoring.evaluate.workspace import Workspace
 from evoring.launch.creation import create_run
@@ -78,6 +79,8 @@ def a_machine(run, home, after_loading=lambda: None):
                 for each in await pool.outputs():
                     if isinstance(each, Evaluated):
                         return each.record.fitness
+                    if HELD in getattr(each, "error", ""):
+                        return each.error
         return check.refusal
 
     with (

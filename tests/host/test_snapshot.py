@@ -106,9 +106,13 @@ async def test_no_edit_reaches_a_noisy_run_however_its_data_is_read(home, value,
         assert [await evaluate() for _ in range(3)] == [1, 1, 1]
         put(home / name, "2")
         outcomes = [await evaluate()]
-    with a_machine(run, home) as evaluate:
-        outcomes.append(await evaluate())
-    assert all(f"It differs in {name}." in str(each) if is_declared else each == 1 for each in outcomes), outcomes
+    try:
+        with a_machine(run, home) as evaluate:
+            outcomes.append(await evaluate())
+    except InvalidInput as refusal:
+        outcomes.append(refusal)
+    expected = f"It differs in {name}." if is_declared else f"the problem reads {name}, which"
+    assert all(expected in str(each) for each in outcomes), outcomes
 
 
 @on_uvloop
@@ -131,7 +135,7 @@ async def test_a_database_that_is_seldom_written_refuses_no_restarted_machine_an
     for _ in range(2):
         with a_machine(run, home) as evaluate:
             assert [await evaluate(), await evaluate(good=True)] == [0, 0]
-    assert [each.read_text() for each in (home / "a", *home.parent.glob("written/*/*"))] == ["1", "12\n", "12\n"]
+    assert (home / "a").read_text().startswith("12\n2\n")
 
 
 @on_uvloop
@@ -139,17 +143,17 @@ async def test_declared_outputs_reach_the_project_even_by_a_rename(home):
     writes = '"w" in structure and os.system("echo 1 >> log; echo 2 > out/x; echo 3 > draft; mv draft best")'
     with a_machine(await a_noisy_run(home, writes, outputs=["log", "out/", "best"]), home) as evaluate:
         assert [await evaluate(w=n) for n in range(2)] == [0, 0]
-    assert [(home / name).read_text() for name in ("log", "out/x", "best")] == ["1\n1\n", "2\n", "3\n"]
+    # The first evaluation is made again in turn, for the sake of its draft.
+    assert [(home / name).read_text() for name in ("log", "out/x", "best")] == ["1\n1\n1\n", "2\n", "3\n"]
 
 
 @on_uvloop
-async def test_a_write_to_a_linked_file_of_the_snapshot_is_in_no_score(home, monkeypatch):
-    monkeypatch.setattr(workspace, "COPIED_BYTES", 0)
-    run = await a_noisy_run(home, f'("w" in structure and os.system("chmod u+w a; echo 2 > a")) or {CAT}')
-    with a_machine(run, home) as evaluate:
-        assert "files/a." in str(await evaluate(w=1))
-    with a_machine(run, home) as evaluate:
-        assert await evaluate() == 1
+async def test_a_write_to_the_data_of_the_snapshot_is_in_no_score_and_spares_its_copy(home):
+    run = await a_noisy_run(home, f'("w" in structure and os.system("echo 2 > a")) or {CAT}')
+    for structure in ({"w": 1}, {}):
+        with a_machine(run, home) as evaluate:
+            assert "the problem reads a, which" in str(await evaluate(**structure))
+    assert Path(run.folder, snapshot.STORE, run.snapshot, "files/a").read_text() == "1"
 
 
 async def score_after_an_edit_among_many_files(home, read, loading="pass", edit=None):

@@ -1,5 +1,6 @@
 """Evaluations work in the project itself, where no edit and no other evaluator changes a score in silence."""
 
+import asyncio
 import contextlib
 import fcntl
 import os
@@ -16,7 +17,7 @@ from evoring.evaluate.project import HELD
 from evoring.evaluate.workspace import Workspace
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
-from tests.host.support import a_run, on_uvloop
+from tests.host.support import a_run, on_uvloop, until
 from tests.host.test_evaluator import evaluate
 from tests.host.test_fork_server import FAIL, scores
 from tests.host.test_other_data import put
@@ -72,7 +73,7 @@ def is_held_for(name, found):
 
 
 BLIND = "import evoring.evaluate.watch as w; w._libc.inotify_init1 = lambda flags: -1"
-NATIVE = "(c := __import__('ctypes')).CDLL(None).fgetc(c.c_void_p(c.CFUNCTYPE(c.c_void_p)(('fopen', c.CDLL(None)))(b'a', b'r'))) - 48"  # noqa: E501
+NATIVE = "(c := __import__('ctypes').CDLL(None)).read(d := c.open(b'a', 0), b := bytes(2), 1) and c.close(d) or b[:1]"
 
 
 def before_any_python(home, monkeypatch, code):
@@ -141,7 +142,7 @@ async def test_machines_that_share_the_folder_refuse_a_problem_with_scratch_file
 @pytest.mark.parametrize("read", ["open('a').read()", "shell('cat [a]') or 0", NATIVE])
 @on_uvloop
 async def test_an_edit_of_data_holds_evaluations_until_it_is_undone(home, read, edit):
-    read = f"os.path.exists('a') and {read}"
+    read = f"os.path.exists('a') and ({read})"
     with a_pool(home) as pool:
         assert await scores(pool, *[read] * 3) == [1] * 3
         subprocess.run(edit, shell=True, cwd=home, check=True)
@@ -184,8 +185,10 @@ async def test_a_problem_that_counts_on_getting_its_template_back_is_refused(hom
 async def test_edits_of_code_and_of_files_that_are_never_read_hold_nothing(home, read):
     for name in ("README.md", "old.log", "run.log", "plot.png"):
         put(home / name, "old\n")
-    edits = "sed -i s/d/dd/ README.md; echo >> .made.py.swp; echo 1/0 > made.py; echo; rm -f old.log; echo > plot.png"
+    edits = "sed -i s/d/dd/ README.md; echo >> .made.py.swp; sed -i 1i1/0 made.py; echo; rm -f old.log"
+    edits += "; echo > plot.png"
     with a_pool(home, slots=2) as pool, (home / "run.log").open("a") as log:
+        assert await scores(pool, *[f"time.sleep(0.05), {read}"] * 4) == [1] * 4
         with subprocess.Popen(f"while sleep 0.01; do {edits}; done", shell=True, cwd=home, stdout=log) as user:
             try:
                 found = await scores(pool, *[f"time.sleep(0.05), {read}", FAIL] * 4)
@@ -193,6 +196,18 @@ async def test_edits_of_code_and_of_files_that_are_never_read_hold_nothing(home,
                 user.kill()
         (home / "made.py").unlink()
         assert found + await scores(pool, FAIL, FAIL, read) == [1] * 5
+
+
+@on_uvloop
+async def test_a_slow_evaluation_is_not_made_again_for_an_edit_of_code_or_notes(home, monkeypatch):
+    before_any_python(home, monkeypatch, "import evoring.evaluate.calls as c; c.SLOW_REFERENCE_S = 0")
+    put(home / "README.md", "old")
+    with a_pool(home, outputs=("out/",)) as pool:
+        wait = "shell('echo >> out/calls; until [ -e out/go ]; do sleep 0.01; done; cat a')"
+        result = asyncio.create_task(outcome(pool, wait))
+        await until((home / "out/calls").exists)
+        subprocess.run("sed -i 1i1/0 made.py README.md; cat made.py; touch out/go", shell=True, cwd=home, check=True)
+        assert await result == 1 and (home / "out/calls").read_text() == "\n"
 
 
 @pytest.mark.parametrize("is_left_over", [False, True])
@@ -299,8 +314,8 @@ async def test_a_database_whose_index_is_in_memory_is_not_restored_under_it(home
 @on_uvloop
 async def test_a_log_loses_no_line_and_costs_no_worker(home, loading, write):
     with a_pool(home, loading) as pool:
-        codes = (f"{write.format(number)}, os.getpid()" for number in range(4))
-        assert await scores(pool, *codes) == await scores(pool, "os.getpid()") * 4
+        pids = [await outcome(pool, f"{write.format(number)}, os.getpid()") for number in range(4)]
+        assert pids == await scores(pool, "os.getpid()") * 4
     assert "".join((home / "log").read_text().split()) == "0123"
 
 

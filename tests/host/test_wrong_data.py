@@ -87,8 +87,8 @@ async def test_a_named_file_that_another_program_rewrites_costs_the_checkpoints_
 
 @on_uvloop
 @pytest.mark.parametrize("reads", ['open("data/value", "r+").read()', 'os.popen("cat data/val*").read()'])
-@pytest.mark.parametrize(("inputs", "expected"), [((), (3, 2)), (("data",), (3, 0))], ids=["snapshot", "declared"])
-async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(home, reads, inputs, expected):
+@pytest.mark.parametrize("inputs", [(), ("data",)], ids=["snapshot", "declared"])
+async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(home, reads, inputs):
     reports = "trial.report(step, total)\n            if total < 0"
     (home / "sum.py").write_text(PROBLEM.replace(READS, reads).replace("if total < 0", reports))
     marks = tuple(f"hold-{step}" for step in (1, 2, 3))
@@ -99,7 +99,7 @@ async def test_checkpoints_of_wrong_data_are_not_resumed_however_it_is_read(home
         pool.submit([job(waits=True)])
         await through(home, 5)
     put(home, 1)
-    assert await resumed(home, run) == expected
+    assert await resumed(home, run) == (3, 0)
 
 
 @on_uvloop

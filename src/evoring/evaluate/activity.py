@@ -13,6 +13,7 @@ from contextlib import suppress
 import msgspec
 
 from evoring.evaluate import watch
+from evoring.evaluate.contents import FOLDER, state_of
 from evoring.evaluate.tree import MARKS, Listing, Tree, changed_between
 from evoring.evaluate.watch import CLOSED_AFTER_WRITING, CREATED, IS_A_FOLDER, MODIFIED, OPENED, READ, REMOVED
 
@@ -66,7 +67,7 @@ class Activity:
         before = self.so_far()
         self._traffic, self._began_ns, self._has_gaps = {}, time.time_ns(), False
         if self._watch.is_blind:
-            self._before = self._tree.listing()
+            self._before = self._listing()
         return {name for name, each in before.items() if each.is_written}
 
     def so_far(self) -> dict[str, Traffic]:
@@ -124,13 +125,19 @@ class Activity:
             return os.lstat(self._tree.path_of(name)).st_mtime_ns > self._began_ns
         return False
 
+    def _listing(self) -> Listing:
+        """With folders, whose times tell of files that came and went."""
+        folders: list[str] = []
+        files = self._tree.listing(folders.append)
+        return files | {self._tree.name_of(path) or ".": state_of(path + FOLDER) for path in folders}
+
     def _fill_gaps(self) -> None:
         """Any file may have been read, and its state tells whether it has changed."""
         if self._watch.is_blind:
-            changed = changed_between(self._before, self._tree.listing())
+            changed = changed_between(self._before, self._listing())
         else:
             self._watch_all()
-            changed = list(filter(self._is_new, (*self._tree.files(), *self._tree.folders)))
+            changed = list(filter(self._is_new, (*self._tree.files(), *self._tree.folders, ".")))
         for name in self._tree.entries.keys() - self._traffic.keys():
             self._traffic[name] = Traffic(True, True, is_guessed=True)
         for name in changed:

@@ -5,10 +5,17 @@ import re
 import time
 
 from evoring.evaluate.audit import Use
+from evoring.model.search import SLOW_REFERENCE_S
 
 _WRITES = frozenset((Use.WRITE, Use.REPLACE, Use.REMOVE))
 _NOTES = re.compile(r"(?i)(^|/)(readme|notes|todo|changelog|licen[cs]e)(\.(md|rst|txt|org))?$|\.ipynb$")
-_TEXTS = ".py", ".md", ".rst", ".tex", ".sh", ".sbatch", ".log", ".out", ".html", ".toml"  # no native library's data
+_TEXTS = ".py", ".md", ".rst", ".tex", ".html", ".log", ".sbatch"
+_FOR_PROGRAMS = ".sh", ".out", ".toml"  # like those, they are no native library's data
+
+
+def is_text(name: str) -> bool:
+    """Code, prose or a log, which people open all day."""
+    return name.endswith(_TEXTS) or bool(_NOTES.search(name))
 
 
 class Call:
@@ -16,10 +23,19 @@ class Call:
         self.is_a_load, self.is_alone = is_a_load, is_alone
         self.began_ns = time.time_ns()
         self.runs_programs = False  # this call or an earlier one, whose program may still be there
+        self.reads_code = ""  # see `ledger.READS_CODE`
         self.uses: dict[str, list[Use]] = {}  # in the order of their first times
         self.changed_before: set[str] = set()  # since the last call began
         self.imported: set[str] = set()  # the modules whose text came from the snapshot
         self.held: set[str] = set()  # open for reading, or mapped, in the worker or in one of its programs
+
+    @property
+    def seconds(self) -> float:
+        return (time.time_ns() - self.began_ns) / 1e9
+
+    @property
+    def is_slow(self) -> bool:
+        return self.seconds > SLOW_REFERENCE_S
 
     def note(self, use: Use, name: str) -> None:
         if use not in (uses := self.uses.setdefault(name, [])):
@@ -37,4 +53,10 @@ class Call:
 
     def may_have_used(self, name: str) -> bool:
         """An editor and a program of the problem's make the same events, so only a file's kind can rule it out."""
-        return self.has_used(name) or not (_NOTES.search(name) or (name.endswith(_TEXTS) and not self.runs_programs))
+        if self.has_used(name) or not (is_text(name) or name.endswith(_FOR_PROGRAMS)):
+            return True
+        if _NOTES.search(name) or not self.runs_programs:
+            return False
+        if name.endswith(".py"):  # other Pythons report what they read
+            return self.reads_code == "yes" or not (self.reads_code or self.is_slow)
+        return True

@@ -30,8 +30,8 @@ def reseed(generator: Any) -> None:
         generator.seed()
     else:
         generator.state = (fresh := type(generator)()).state
-        if hasattr(seeds := getattr(generator, "seed_seq", None), "n_children_spawned"):  # `spawn` draws on it
-            type(seeds).__init__(seeds, fresh.seed_seq.entropy)
+        if hasattr(getattr(generator, "seed_seq", None), "n_children_spawned"):  # `spawn` draws on it
+            generator.seed_seq.__init__(fresh.seed_seq.entropy)
 
 
 def reseed_globals() -> None:

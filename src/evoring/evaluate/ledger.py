@@ -17,7 +17,8 @@ from evoring.evaluate.contents import State
 
 WHOLE = "whole"  # the folder has once held the whole snapshot, and so is the project itself
 TURNS, LOADS_IN_TURN = "turns", "loads-in-turn"  # evaluations, or loads, write these files in the project
-WARNED = "warned"  # a slow evaluation has met a change, and is being made again beside the others
+WARNED = "warned"  # a slow evaluation has met a change, and is made again beside the others: the time of that
+READS_CODE = "reads-code"  # whether the last evaluation read Python files unseen, as `python -I` does
 QUIET = "quiet"  # a slow evaluation has ended with no change in the project
 
 

@@ -76,6 +76,14 @@ class Pins:
             found.edited.update(self._listed_additions(folder, traffic))
         return found
 
+    def has_read_code_unseen(self, call: Call, traffic: dict[str, Traffic]) -> bool:
+        """Edited files say nothing, since editors read those."""
+        unseen = (
+            name for name, file in traffic.items() if name.endswith(".py") and file.is_read and not file.is_guessed
+        )
+        pinned = (name for name in unseen if name in self._tree.entries and not call.has_used(name))
+        return any((state := state_of(self._tree.path_of(name))) and self._is_sound(name, state) for name in pinned)
+
     def has_read_an_edit(self, call: Call, traffic: dict[str, Traffic]) -> bool:
         """For a call that goes on."""
         for name in self._tree.entries.keys() & {*traffic, *call.uses, *call.held}:
@@ -91,7 +99,7 @@ class Pins:
     def _is_read(self, name: str, call: Call, file: Traffic) -> bool:
         uses = call.uses.get(name, ())
         if name in self._modules or name in call.imported:  # Python reads their files for its tracebacks
-            return file.is_read and call.runs_programs and (Use.READ not in uses or Use.PASS in uses)
+            return file.is_read and call.may_have_used(name) and (Use.READ not in uses or Use.PASS in uses)
         is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
         return name in call.held or Use.READ in uses or (file.is_read and not is_a_log and call.may_have_used(name))
 
@@ -111,7 +119,7 @@ class Pins:
             self._missing.add(name)
         is_changed = file.is_changed or bool(state and state != self._sound.get(name) and state[2] > call.began_ns)
         if is_changed and is_read and (file.is_read_first or not file.is_written or self._has_only_grown(name, call)):
-            if self._ledger.note_on(name).role == Role.OWN and not call.is_alone:
+            if self._ledger.note_on(name).role >= Role.SUSPECT and not call.is_alone:
                 found.contested.add(name)
             elif name in call.held and call.uses.get(name, [None])[0] is Use.WRITE:
                 self._ledger.keep(name, Note(Role.OWN, state, True))

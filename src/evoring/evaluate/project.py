@@ -19,7 +19,7 @@ from typing import NamedTuple
 from evoring.evaluate import ledger
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
-from evoring.evaluate.calls import Call
+from evoring.evaluate.calls import Call, is_text
 from evoring.evaluate.contents import held_by_family, is_an_idle_journal, some_of
 from evoring.evaluate.pins import Pins
 from evoring.evaluate.plan import Plan
@@ -69,6 +69,7 @@ class Project:
         self._runs_programs = self._wants_a_turn = False
         self._takes_turns: bool | None = None  # None: the ledger knows
         self._quiet_turns = 0.0  # as a share of those that end the turns
+        self._reads_code = self._ledger.read(ledger.READS_CODE)
         self._held: set[str] = set()
         self._openings = Counter[str]()
         self._logs: set[str] = set()  # Python has only appended to them
@@ -92,7 +93,7 @@ class Project:
                     continue
                 self._call = Call(kind is Kind.LOAD, self._wants_a_turn and has_lock)
                 self._call.runs_programs, self._call.held = self._runs_programs, self._held
-                self._call.changed_before = changed
+                self._call.changed_before, self._call.reads_code = changed, self._reads_code
                 return
 
     def note(self, use: Use, path: str) -> None:
@@ -148,9 +149,10 @@ class Project:
             self.foreign.update(name for name in read if traffic[name].is_read and self._pins.is_foreign(name))
         written = self._written(call, traffic)
         used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
-        seconds = (time.time_ns() - call.began_ns) / 1e9
         if self._kind is Kind.EVALUATION:
-            verdict = self._judge_evaluation(call, written | used, bool(used), seconds)
+            verdict = self._judge_evaluation(call, written | used, bool(used))
+            if call.runs_programs and not (verdict or found.doubted or has_failed):
+                self._note_code_read("yes" if self._pins.has_read_code_unseen(call, traffic) else "no")
         elif self._kind is Kind.LOAD:
             verdict = self._judge_load(call, written | used if has_failed else used, bool(written))
         else:
@@ -166,7 +168,7 @@ class Project:
             name
             for name, file in traffic.items()
             if (file.is_written or (file.is_changed and call.has_used(name)))
-            and (file.is_read or name not in self._logs)
+            and (file.is_read or not (name in self._logs or is_text(name)))
             and call.may_have_used(name)
             and not (name.endswith("-wal") and is_an_idle_journal(self._tree.path_of(name)))
         }
@@ -181,33 +183,45 @@ class Project:
             return self._ask_for_turns(shared, needs_a_new_process=True)
         return None
 
-    def _judge_evaluation(self, call: Call, written: set[str], is_read: bool, seconds: float) -> Verdict | None:
-        is_slow = seconds > SLOW_REFERENCE_S
+    def _note_code_read(self, answer: str) -> None:
+        if answer != self._reads_code:
+            self._reads_code = answer
+            self._ledger.write(ledger.READS_CODE, answer)
+
+    def _judge_evaluation(self, call: Call, written: set[str], is_read: bool) -> Verdict | None:
+        if call.is_slow and not (self._wants_a_turn or is_read or any(map(call.has_used, written))):
+            # A repeat is dear. An editor's drafts are gone again, and a problem that writes nothing has not begun to.
+            is_quiet = self._ledger.read(ledger.QUIET)
+            written = {name for name in written if not is_quiet and os.path.isfile(self._tree.path_of(name))}
         if not written:
-            self._note_quiet(seconds)
+            self._note_quiet(call)
             return None
         self._quiet_turns = 0.0
         if self._wants_a_turn:
             is_alone = call.is_alone and not self._claim.has_rivals()
             return None if is_alone else Verdict(True, HELD + _NO_TURNS.format(_in_words(written)))
-        if is_slow and not (is_read or any(map(call.has_used, written))) and self._ledger.read(ledger.QUIET):
-            return None  # this problem writes nothing, so it was the user, and nothing has read it
-        if is_slow and call.began_ns < int(warned := self._ledger.read(ledger.WARNED) or time.time_ns()):
-            self._ledger.write(ledger.WARNED, str(warned))
-            return Verdict(is_read)  # it may have been a cache that is built once, and turns would cost hours
+        if call.is_slow and not self._is_a_second_warning(call):
+            return Verdict(is_read)  # it may have been the user, or a cache that is built once
         return self._ask_for_turns(written, is_read)
+
+    def _is_a_second_warning(self, call: Call) -> bool:
+        """The calls that were under way together have met the same change."""
+        if (warned := self._ledger.read(ledger.WARNED)).isdecimal():
+            return call.began_ns > int(warned)
+        self._ledger.write(ledger.WARNED, str(time.time_ns()))
+        return not self._ledger.read(ledger.WARNED)
 
     def _ask_for_turns(self, names: set[str], needs_a_new_process: bool) -> Verdict:
         self._ledger.write(self._kind.value, _in_words(names))
         self._takes_turns = self._takes_turns or self._kind is Kind.EVALUATION
         return Verdict(needs_a_new_process)
 
-    def _note_quiet(self, seconds: float) -> None:
-        if seconds > SLOW_REFERENCE_S:
+    def _note_quiet(self, call: Call) -> None:
+        if call.is_slow:
             self._ledger.write(ledger.QUIET, "yes")
             self._ledger.remove(ledger.WARNED)
         if self._takes_turns:
-            self._quiet_turns += 1 / QUIET_TURNS + seconds / SLOW_REFERENCE_S
+            self._quiet_turns += 1 / QUIET_TURNS + call.seconds / SLOW_REFERENCE_S
             if self._quiet_turns >= 1 or not self._ledger.read(ledger.TURNS):
                 self._takes_turns, self._quiet_turns = False, 0.0
                 self._ledger.remove(ledger.TURNS)

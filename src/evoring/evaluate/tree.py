@@ -81,8 +81,8 @@ class Tree:
                     elif (room := room - 1) > 0 or name in self.folders:
                         waiting.append(name)
 
-    def listing(self) -> Listing:
-        return {name: state_of(self.path_of(name)) for name in (*self.files(), *self.entries)}
+    def listing(self, before_listing: Callable[[str], None] = lambda path: None) -> Listing:
+        return {name: state_of(self.path_of(name)) for name in (*self.files("", before_listing), *self.entries)}
 
     def _skips(self, name: str) -> bool:
         is_pinned = name in self.entries or name in self.folders

@@ -145,11 +145,12 @@ class Worker:
         """None if the call counts, or if it has been ended before."""
         if not self._channel.is_fork:
             self._writers.flush()
-        return self._inputs.leave(has_failed)
+        verdict = self._inputs.leave(has_failed)
+        self._is_spent |= bool(verdict and verdict.needs_a_new_process)
+        return verdict
 
     def _void(self, job: int, verdict: Verdict, began: float) -> protocol.Raised | None:
         """What a call that does not count comes to. None: this process makes it again."""
-        self._is_spent |= verdict.needs_a_new_process
         if verdict.error:
             seconds = time.monotonic() - began
             return protocol.Raised(job, verdict.error, "", seconds, previous=self._previous, blames_machine=True)
@@ -297,10 +298,9 @@ class Worker:
             shared = self._scratch.shared() if self._scratch else ()
             if verdict and not (raised and raised.is_interrupted):
                 if raised := self._void(job, verdict, began):
-                    return msgspec.structs.replace(raised, id=id)
+                    return raised
                 continue
             if raised:
-                self._is_spent |= bool(verdict)
                 is_outcome = not (raised.is_interrupted or raised.blames_machine)
                 if not is_outcome or inputs == self._passed_inputs or self._stands(raised, inputs) or tries > RETRIES:
                     return raised
@@ -323,13 +323,8 @@ class Worker:
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
             if not (shared or inputs != self._passed_inputs or score > self._taker.figures[LIMIT]):
                 return scored
-            record = record or self._sealed(
-                id,
-                structure,
-                parents,
-                problem.Checked(result.fitness, b"", result.metrics, traits=result.traits),
-                began_at,
-            )
+            bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
+            record = record or self._sealed(id, structure, parents, bare, began_at)
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
             if record := self._await_verdict(scored, shared):
                 return protocol.settled(scored, record)

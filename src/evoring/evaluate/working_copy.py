@@ -54,9 +54,8 @@ def remove(folder: Path) -> None:
         folder.rmdir()
 
 
-def differs_only_in_code(folder: Path, entries: Digests) -> bool:
-    data = (name for name, entry in entries.items() if entry and not name.endswith(".py"))
-    return all(name.startswith(ADDED) or holds(folder / name, entries[name]) for name in data)
+def is_one(folder: str) -> bool:
+    return os.path.exists(os.path.join(folder, RECORD))
 
 
 def _placed(folder: Path) -> set[tuple[str, str]]:

@@ -4,6 +4,7 @@ That folder is the project itself, wherever a machine has it. Any other machine 
 `working_copy`. No link stands for a file, and nothing that a problem writes is ever moved or removed.
 """
 
+import itertools
 import os
 import tempfile
 from contextlib import ExitStack
@@ -12,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from evoring.evaluate import snapshot, working_copy
+from evoring.evaluate.calls import is_text
 from evoring.evaluate.contents import Digests, differing, digest, own_cache, some_of, variable_digest
 from evoring.evaluate.ledger import TURNS, WHOLE, Ledger
 from evoring.evaluate.plan import ADDED, VARIABLE, Plan
@@ -19,7 +21,7 @@ from evoring.evaluate.tree import Listing, Tree
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 
-COPIES = "project"  # in a peer's folder
+COPIES = "working-copies"  # in a peer's folder
 
 
 class Workspace:
@@ -81,17 +83,17 @@ class Workspace:
         """Once it has been, it stays so through every edit."""
         if snapshot.is_a_draft(self._run) or Ledger(_ledger_of(self._run, folder)).read(WHOLE):
             return True
-        return os.path.isdir(folder) and all(snapshot.holds(Path(folder, name), files[name]) for name in files)
+        edited = {name for name in files if not snapshot.holds(Path(folder, name), files[name])}
+        has_the_code = any(name.endswith(".py") and os.path.exists(f"{folder}/{name}") for name in files)
+        if has_the_code and not (self._run.copied_from or working_copy.is_one(folder)):
+            edited = set(itertools.filterfalse(is_text, edited))  # the ledger has been lost since an edit
+        return os.path.isdir(folder) and not edited and not working_copy.is_one(folder)
 
     def _place_for_a_copy(self, folder: str, data: Path | None) -> str:
         """A relative path to anything outside the snapshot leads there only from the folder that the run file names."""
         problem, reference = self._run.problem, self._run.reference
         outside = (*problem.inputs, *problem.outputs, problem.seed_from, *reference.files, *reference.sources)
-        has_the_code = any(
-            name.endswith(".py") and os.path.exists(f"{folder}/{name}") for name in self._run.project.files
-        )
-        is_an_edited_project = has_the_code and working_copy.differs_only_in_code(Path(folder), self._run.project.files)
-        if is_an_edited_project or any(name and not name.startswith(("/", "~", "$")) for name in outside):
+        if any(name and not name.startswith(("/", "~", "$")) for name in outside):
             return folder
         if data:
             return os.path.realpath(data / COPIES / self.snapshot)
