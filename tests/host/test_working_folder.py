@@ -125,6 +125,7 @@ async def test_the_wait_for_a_turn_is_no_part_of_the_timeout(home):
 async def test_outputs_and_logs_need_no_turns(home, write):
     wait = "[time.sleep(0.01) for _ in iter(lambda: len(list(Path('out').glob('?'))), 2)]"
     with a_pool(home, slots=2, outputs=("out/",), timeout_s=20) as pool:
+        await scores(pool, f"{write}, 0")
         assert await scores(pool, *(f"{write}, os.mkdir('out/{x}'), {wait}, 1" for x in range(2))) == [1, 1]
 
 

@@ -17,6 +17,7 @@ from evoring.client import Client, dashboard_link
 from evoring.evaluate.check import DIFFERS, Passes, Standing
 from evoring.evaluate.hashing import lacks_hashes
 from evoring.evaluate.memory import recall
+from evoring.evaluate.project import HELD
 from evoring.host.footprint import describe, fitted
 from evoring.launch import resume
 from evoring.launch.addresses import address
@@ -32,6 +33,7 @@ from evoring.model.files import load_run_as_written, settings_in, write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
+from evoring.model.vitals import ALL_FAIL
 from evoring.results import gathered
 from evoring.results.backup.mark import IS_NO_RING, is_backup
 from evoring.results.finished import FinishedRing
@@ -47,6 +49,7 @@ BUILT_IN = Search(
     stop=StopRules(evaluations=320),
 )
 BUILT_IN_PEERS = 4
+HOLD_S = 20.0
 QUIET_START_S = 5.0
 
 
@@ -206,7 +209,7 @@ def _see_through(
     try:
         with supervisor.running():
             with Board() as board:
-                progress = _Progress(board)
+                progress = _Progress(board, listening.is_open)
                 ring.follow(stop, progress.show, progress.wait, changes)
             with ring.connect(patience_s=30.0) as client:
                 if gathered.is_needed(plan.folder):
@@ -229,8 +232,9 @@ def _is_any_refused(folder: RingFolder) -> bool:
 
 
 class _Progress:
-    def __init__(self, board: Board) -> None:
-        self._board = board
+    def __init__(self, board: Board, has_joiners: bool = False) -> None:
+        self._board, self._has_joiners = board, has_joiners  # those go on in their own copies
+        self._evaluations, self._moved = 0, time.monotonic()
         self._linked = False
         self._answered = time.monotonic()
 
@@ -240,6 +244,19 @@ class _Progress:
             self._linked = True
             say(f"Dashboard: {dashboard_link(client.run, client.address)}")
         self._board.show(client, status)
+        self._end_a_long_hold(status)
+
+    def _end_a_long_hold(self, status: Status) -> None:
+        """Peers wait for ever for an edit to be undone, but nobody may be watching this command."""
+        cause = status.failure_causes[0].error if status.failure_causes else ""
+        failing = {peer for each in status.obstacles if each.message == ALL_FAIL for peer in each.peers}
+        if HELD not in cause or not failing or self._has_joiners or status.evaluations != self._evaluations:
+            self._evaluations, self._moved = status.evaluations, time.monotonic()
+        elif time.monotonic() - self._moved > HOLD_S:
+            raise InvalidInput(
+                f"{cause.partition('. ')[0]}. So the run stops, with nothing lost. `evoring failures` has the remedy, "
+                "and the same command then resumes"
+            )
 
     def wait(self, reason: str) -> None:
         if time.monotonic() - self._answered > QUIET_START_S:

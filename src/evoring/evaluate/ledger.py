@@ -17,6 +17,7 @@ from evoring.evaluate.contents import State
 
 WHOLE = "whole"  # the folder has once held the whole snapshot, and so is the project itself
 TURNS, LOADS_IN_TURN = "turns", "loads-in-turn"  # evaluations, or loads, write these files in the project
+UNTRIED = "untried"  # no evaluation has shown yet whether they write, so the first runs alone if it can
 WARNED = "warned"  # a slow evaluation has met a change, and is made again beside the others: the time of that
 READS_CODE = "reads-code"  # whether the last evaluation read Python files unseen, as `python -I` does
 QUIET = "quiet"  # a slow evaluation has ended with no change in the project
@@ -32,7 +33,7 @@ class Role(enum.IntEnum):
 class Note(msgspec.Struct, array_like=True):
     role: Role = Role.UNKNOWN
     state: State | None = None  # the last that was judged
-    is_sound: bool = False  # in that state it is as in the snapshot, or as the problem has written it
+    is_sound: bool = False  # in that state it is as in the snapshot, or as a load has written it
     strikes: int = 0  # calls in a row during which it was read in that state although it is not sound
     struck_ns: int = 0
 

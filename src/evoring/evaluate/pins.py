@@ -1,7 +1,7 @@
 """Holds a call of the problem to the snapshot, though it works among the real files, which anyone may edit.
 
 A file of the snapshot may differ from it as long as nothing reads it. One that a call reads must be as the snapshot has
-it, or as the problem itself has written it anew. A file that was added beside such data counts as an edit too.
+it, or as that call or a load has written it anew. A file that was added beside such data counts as an edit too.
 
 Python's own writes are seen. Any other may be the user's, so the file becomes the problem's own only if it has never
 served as an input, and is written again when the call is repeated alone.
@@ -98,6 +98,10 @@ class Pins:
 
     def _is_read(self, name: str, call: Call, file: Traffic) -> bool:
         uses = call.uses.get(name, ())
+        if file.is_guessed and not (file.is_changed or call.has_used(name)):
+            is_as_before = self._sound.get(name) == state_of(self._tree.path_of(name))
+            if is_as_before or self._ledger.note_on(name).role >= Role.SUSPECT:
+                return False
         if name in self._modules or name in call.imported:  # Python reads their files for its tracebacks
             return file.is_read and call.may_have_used(name) and (Use.READ not in uses or Use.PASS in uses)
         is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
@@ -122,11 +126,11 @@ class Pins:
             if self._ledger.note_on(name).role >= Role.SUSPECT and not call.is_alone:
                 found.contested.add(name)
             elif name in call.held and call.uses.get(name, [None])[0] is Use.WRITE:
-                self._ledger.keep(name, Note(Role.OWN, state, True))
+                self._ledger.keep(name, _as_written(call, state))
             else:
                 self._strike(name, call, found, is_sure=call.has_written(name))
         elif file.is_changed and call.has_written(name):
-            self._ledger.keep(name, Note(Role.OWN, state, True))
+            self._ledger.keep(name, _as_written(call, state))
         elif file.is_written and (
             is_read or (call.is_a_load and call.may_have_used(name) and name not in self._modules)
         ):
@@ -173,7 +177,7 @@ class Pins:
         state = state_of(self._tree.path_of(name))
         is_again = note.role == Role.SUSPECT and call.is_alone and call.began_ns > note.struck_ns
         is_own = note.role == Role.OWN or is_again
-        self._ledger.keep(name, Note(Role.OWN if is_own else Role.SUSPECT, state, is_own, 0, time.time_ns()))
+        self._ledger.keep(name, _as_written(call, state) if is_own else Note(Role.SUSPECT, struck_ns=time.time_ns()))
         return is_own
 
     def _strike(self, name: str, call: Call, found: Findings, is_sure: bool | None = None) -> None:
@@ -241,6 +245,11 @@ class Pins:
 
     def _digest_of(self, name: str) -> str:
         return self._tree.entries[name].removesuffix(EXECUTABLE)
+
+
+def _as_written(call: Call, state: State | None) -> Note:
+    """What a load has written serves every call. What an evaluation has written serves only itself."""
+    return Note(Role.OWN, state, is_sound=True) if call.is_a_load else Note(Role.OWN)
 
 
 def _kind_of(name: str) -> str:

@@ -70,6 +70,7 @@ class Project:
         self._takes_turns: bool | None = None  # None: the ledger knows
         self._quiet_turns = 0.0  # as a share of those that end the turns
         self._reads_code = self._ledger.read(ledger.READS_CODE)
+        self._may_be_first = True
         self._held: set[str] = set()
         self._openings = Counter[str]()
         self._logs: set[str] = set()  # Python has only appended to them
@@ -84,10 +85,13 @@ class Project:
                 self._ledger.read(kind.value) if kind is Kind.LOAD else kind is Kind.EVALUATION and self._takes_turns
             )
             self._kind, self._wants_a_turn = kind, bool(wants)
-            has_lock = self._turns.enter(self._wants_a_turn, self.waiting)
+            if has_lock := kind is Kind.EVALUATION and self._is_first() and self._turns.try_alone():
+                self._wants_a_turn = True
+            else:
+                has_lock = self._turns.enter(self._wants_a_turn, self.waiting)
             with self._activity.lock:
                 changed = self._activity.begin()
-                if changed and kind is Kind.EVALUATION and not wants and self._ledger.read(ledger.TURNS):
+                if changed and kind is Kind.EVALUATION and not self._wants_a_turn and self._ledger.read(ledger.TURNS):
                     self._takes_turns = True
                     self._turns.leave()
                     continue
@@ -95,6 +99,10 @@ class Project:
                 self._call.runs_programs, self._call.held = self._runs_programs, self._held
                 self._call.changed_before, self._call.reads_code = changed, self._reads_code
                 return
+
+    def _is_first(self) -> bool:
+        self._may_be_first = self._may_be_first and bool(self._ledger.read(ledger.UNTRIED))
+        return self._may_be_first
 
     def note(self, use: Use, path: str) -> None:
         if (call := self._call) is None or os.getpid() != self._pid:
@@ -151,6 +159,8 @@ class Project:
         used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
         if self._kind is Kind.EVALUATION:
             verdict = self._judge_evaluation(call, written | used, bool(used))
+            if self._may_be_first:
+                self._ledger.remove(ledger.UNTRIED)
             if call.runs_programs and not (verdict or found.doubted or has_failed):
                 self._note_code_read("yes" if self._pins.has_read_code_unseen(call, traffic) else "no")
         elif self._kind is Kind.LOAD:
@@ -198,6 +208,8 @@ class Project:
             return None
         self._quiet_turns = 0.0
         if self._wants_a_turn:
+            if not self._takes_turns:
+                self._ask_for_turns(written, is_read)
             is_alone = call.is_alone and not self._claim.has_rivals()
             return None if is_alone else Verdict(True, HELD + _NO_TURNS.format(_in_words(written)))
         if call.is_slow and not self._is_a_second_warning(call):

@@ -76,7 +76,8 @@ def edits_in_words(run: Run) -> str:
     edited = edited_files(run)
     return bool(edited) * (
         f"the run keeps its snapshot of {some_of(edited)}, which you have changed since. Evaluations wait if they read "
-        "such a file other than by an import. `evoring update` takes up an edit that changes no score; for any other, fork the run"
+        "such a file other than by an import. `evoring update` takes up an edit that changes no score; for any other, "
+        "fork the run"
     )
 
 

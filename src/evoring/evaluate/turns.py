@@ -39,6 +39,12 @@ class Turns:
             return False
         return True
 
+    def try_alone(self) -> bool:
+        with suppress(OSError):
+            fcntl.flock(self._folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        return False
+
     def leave(self) -> None:
         with suppress(OSError):
             fcntl.flock(self._folder, fcntl.LOCK_UN)

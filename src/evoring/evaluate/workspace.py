@@ -15,11 +15,11 @@ import msgspec
 from evoring.evaluate import snapshot, working_copy
 from evoring.evaluate.calls import is_text
 from evoring.evaluate.contents import Digests, differing, digest, own_cache, some_of, variable_digest
-from evoring.evaluate.ledger import TURNS, WHOLE, Ledger
+from evoring.evaluate.ledger import TURNS, UNTRIED, WHOLE, Ledger
 from evoring.evaluate.plan import ADDED, VARIABLE, Plan
 from evoring.evaluate.tree import Listing, Tree
 from evoring.model.errors import InvalidInput, Unsure
-from evoring.model.search import Run
+from evoring.model.search import SLOW_REFERENCE_S, Run
 
 COPIES = "working-copies"  # in a peer's folder
 
@@ -72,9 +72,13 @@ class Workspace:
             working_copy.fill(Path(folder), store, entries)
         for name in run.problem.outputs:
             os.makedirs(run.problem.path_of(os.path.dirname(name)), exist_ok=True)
-        (ledger := Ledger(place := _ledger_of(run, folder))).write(mark := WHOLE if is_the_project else COPIES, folder)
-        if not (ledger.read(mark) and os.access(place, os.W_OK)):
+        place, mark = _ledger_of(run, folder), WHOLE if is_the_project else COPIES
+        is_new = not Ledger(place).read(mark)
+        Ledger(place).write(mark, folder)
+        if not (Ledger(place).read(mark) and os.access(place, os.W_OK)):
             place = self._temporary()
+        if is_new and run.reference.seconds < SLOW_REFERENCE_S:
+            Ledger(place).write(UNTRIED, "yes")
         left_out = (*run.project.left_out, *map(os.path.normpath, run.problem.ignore))
         paths = os.fsencode(folder), bytes(store.resolve()), os.fsencode(place)
         return Plan(run.snapshot, run.project.inputs, *paths, files, left_out)

@@ -1,0 +1,56 @@
+"""A machine that lacks the project works in a copy of the snapshot, and loses no file to it."""
+
+import os
+from contextlib import closing
+
+from msgspec.structs import replace
+
+from evoring.evaluate import snapshot
+from evoring.evaluate.workspace import COPIES, Workspace
+from evoring.model.files import with_directory
+from evoring.results.trial import do, one_evaluator
+from tests.host.support import on_uvloop
+from tests.host.test_other_data import a_machine, put
+from tests.host.test_snapshot import CAT, a_noisy_run, home
+from tests.host.test_trial import job
+
+__all__ = ["home"]
+
+
+@on_uvloop
+async def test_a_machine_with_other_files_at_the_projects_path_works_in_its_own_copy(home, tmp_path):
+    run = await a_noisy_run(home, f"Path('made').write_text('x') and {CAT}")
+    put((there := tmp_path / "other/there") / "a", "5")
+    with a_machine(with_directory(run, str(there)), there) as evaluate:
+        assert await evaluate() == 1
+    assert set(os.listdir(there)) <= {"a", "spool"} and (there / "a").read_text() == "5"
+    assert (there.parent / COPIES / run.snapshot / "made").exists()
+
+
+@on_uvloop
+async def test_relative_inputs_are_found_and_an_update_replaces_only_evorings_own_copies(home, tmp_path):
+    for folder in (home, there := tmp_path / "other/there"):
+        put(folder.parent / "data/x", "2")
+    run = await a_noisy_run(home, f"{CAT} + open('../data/x').read()", problem='inputs = ["../data"]')
+    with a_machine(with_directory(run, str(there)), there) as evaluate:
+        assert await evaluate() == 12
+    for folder, name, text in ((home, "a", "3"), (home, "cases/notes.txt", "6"), (there, "cases/notes.txt", "mine")):
+        put(folder / name, text)
+    snapshot.store(updated := snapshot.with_snapshot(run), tmp_path)
+    with a_machine(with_directory(replace(updated, folder=str(tmp_path)), str(there)), there) as evaluate:
+        assert await evaluate() == 32
+    assert (there / "cases/notes.txt").read_text() == "mine"
+
+
+@on_uvloop
+async def test_a_commands_copy_goes_but_what_the_problem_has_put_there_stays(home, tmp_path, monkeypatch):
+    put(precious := tmp_path / "precious", "7")
+    run = await a_noisy_run(home, f"'moves' in structure and os.system('mv {precious} .')")
+    (temporary := tmp_path / "tmp").mkdir()
+    monkeypatch.setattr("tempfile.tempdir", str(temporary))
+    run = with_directory(run, str(tmp_path / "absent"))
+    for structure, left in (({}, []), ({"moves": 1}, ["precious"])):
+        with closing(Workspace(run)) as workspace:
+            async with one_evaluator(run.problem, workspace) as (pool, _):
+                await do(pool, job(**structure))
+        assert [each.name for each in temporary.glob("*/*")] == left and len(os.listdir(temporary)) == len(left)
