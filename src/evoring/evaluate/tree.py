@@ -19,7 +19,7 @@ MARKS = frozenset(("pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db", "chec
 _OF_TOOLS = (
     ".git", ".hg", ".svn", ".idea", ".vscode", ".ipynb_checkpoints", ".mypy_cache", ".ruff_cache", ".pytest_cache",
     "__pycache__", ".DS_Store", ".*.sw?", "*~", "#*#", ".#*", ".nfs*", "nohup.out", "slurm-*.out", ".*_history",
-    "evoring-snapshots", ".evoring-*", "peer-[0-9]*", "peer-m[0-9]*", "*.ticket", "*-shm",
+    "evoring-snapshots", ".evoring-*", "peer-[0-9m]*.l*", "*.ticket", "*-shm",
 )  # fmt: skip
 _is_a_tools = re.compile("|".join(map(fnmatch.translate, _OF_TOOLS))).match
 

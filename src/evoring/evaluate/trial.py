@@ -110,9 +110,8 @@ class Trial:
         with self._alone():
             if self._scratch is None:
                 name = protocol.SCRATCH_PREFIX + (self._kin.name if self._kin else os.urandom(8).hex())
-                (scratch := Path(os.getenv(protocol.SCRATCH) or tempfile.gettempdir(), name)).mkdir(
-                    0o700, exist_ok=True
-                )
+                scratch = Path(os.getenv(protocol.SCRATCH) or tempfile.gettempdir(), name)
+                scratch.mkdir(0o700, exist_ok=True)
                 self._scratch = scratch
                 if self._kin:
                     self._kin.folder = 0
@@ -126,14 +125,15 @@ class Trial:
                 self._shared.has_folders = True
                 root.mkdir(0o700, parents=True, exist_ok=True)
                 checkpoints = Checkpoints(root / self._subject.name, self._kin.folder if self._kin else None)
-                if self._kin:
-                    self._kin.folder = checkpoints.number
                 try:
                     self._subject.vet(checkpoints)
-                    self._is_resumed = checkpoints.step > self._step
-                    self._step = max(self._step, checkpoints.step)
-                finally:
-                    self._checkpoints = checkpoints
+                except BaseException:
+                    checkpoints.close(keep=True)
+                    raise
+                if self._kin:
+                    self._kin.folder = checkpoints.number
+                self._is_resumed = checkpoints.step > self._step
+                self._step, self._checkpoints = max(self._step, checkpoints.step), checkpoints
             return self._checkpoints
 
     def _adopt_folder(self) -> None:

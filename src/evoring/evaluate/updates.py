@@ -5,9 +5,9 @@ operator's key stays with whoever made the run: it is in no run file, client fil
 ring's secret nor its token gives the power to run code.
 """
 
-import ast
 import os
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,9 +17,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
+from evoring.evaluate.credentials import key_file
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import write_private
 from evoring.model.search import Run, Snapshot
+from evoring.model.syncing import sync_written
 
 
 class Update(msgspec.Struct, frozen=True):
@@ -31,10 +33,6 @@ class Update(msgspec.Struct, frozen=True):
     @property
     def signed_part(self) -> bytes:
         return b"evoring update\0" + msgspec.json.encode(replace(self, signature=b""), order="sorted")
-
-
-def key_file() -> Path:
-    return Path(os.environ.get("XDG_CONFIG_HOME") or os.path.expanduser("~/.config"), "evoring", "operator.key")
 
 
 def operator_key() -> Ed25519PrivateKey:
@@ -49,37 +47,31 @@ def operator_key() -> Ed25519PrivateKey:
         raise InvalidInput(f"cannot use the operator's key in {key_file()}: {error}") from None
 
 
-def publish(run: Run, updated: Run) -> None:
-    """Stores the new snapshot beside the run file, and signs it."""
+def sharing(run: Run, folders: Iterable[str]) -> Run:
+    """Adds to the places for updates those of the peers' folders in which this machine sees the run's snapshots."""
+    return replace(run, copied_from=(*run.copied_from, *(each for each in folders if _holds_snapshots(run, each))))
+
+
+def publish(run: Run, updated: Run, above: int = 0) -> None:
+    """Signs the new snapshot, and stores it beside the run file and the other copies of that.
+
+    The serial follows the clock, so that it also exceeds those of updates which lie only in folders out of sight.
+    """
     if (key := operator_key()).public_key().public_bytes_raw().hex() != run.operator:
         raise InvalidInput(f"{key_file()} is not the key with which the run was made; copy that file from there")
-    update = Update(run.run_id, _latest(run).serial + 1, updated.project)
-    try:
-        snapshot.store(updated, Path(run.folder))
-        _write(run, replace(update, signature=key.sign(update.signed_part)))
-    except OSError as error:
-        raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
+    update = Update(run.run_id, max(_latest(run).serial, above, time.time_ns() // 1_000_000) + 1, updated.project)
+    update = replace(update, signature=key.sign(update.signed_part))
+    for folder in dict.fromkeys((run.folder, *(each for each in run.copied_from if _holds_snapshots(run, each)))):
+        try:
+            snapshot.store(updated, Path(folder))
+            _write(run, update, folder)
+        except OSError as error:
+            if folder == run.folder:  # the peers of any other will be found to lack it
+                raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
 
 
-def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
-    """The edited files that differ in more than comments and the bodies of the methods `random` and `breed`."""
-    folders = [snapshot.store(run, Path(run.folder)) for run in (present, edited)]
-
-    def is_alike(name: str) -> bool:
-        with suppress(OSError, SyntaxError, ValueError):
-            return name.endswith(".py") and len({_without_breeding(folder / name) for folder in folders}) == 1
-        return False
-
-    return [name for name in names if not is_alike(name)]
-
-
-def _without_breeding(source: Path) -> str:
-    tree = ast.parse(source.read_bytes())
-    for node in ast.walk(tree):
-        for method in node.body if isinstance(node, ast.ClassDef) else ():
-            if isinstance(method, ast.FunctionDef) and method.name in ("random", "breed"):
-                method.body = []
-    return ast.dump(tree)
+def _holds_snapshots(run: Run, folder: str) -> bool:
+    return os.path.isdir(Path(folder, snapshot.STORE, run.snapshot)) or os.path.exists(_path(run, folder))
 
 
 def latest(run: Run) -> Run:
@@ -95,14 +87,19 @@ def later(run: Run, serial: int) -> tuple[Run, int] | None:
 
 def accept(run: Run, offered: bytes, store: Callable[[Run], object]) -> None:
     """Takes up what another machine offers, if it is signed and later. `store` must bring its files here first."""
-    if (update := _verified(run, offered)) and update.serial > _latest(run).serial:
+    try:
+        update = _verified(run, offered)
+    except (ValueError, msgspec.DecodeError):
+        return
+    if update and update.serial > _latest(run).serial:
         store(_with(run, update))
-        _write(run, update)
+        _write(run, update, run.folder)
 
 
 def _verified(run: Run, encoded: bytes) -> Update | None:
-    with suppress(ValueError, msgspec.DecodeError, InvalidSignature):
-        update = msgspec.json.decode(encoded, type=Update)
+    """None if it is not the operator's, or not for this run. Raises DecodeError or ValueError if it is damaged."""
+    update = msgspec.json.decode(encoded, type=Update)
+    with suppress(ValueError, InvalidSignature):
         Ed25519PublicKey.from_public_bytes(bytes.fromhex(run.operator)).verify(update.signature, update.signed_part)
         return update if update.run_id == run.run_id else None
     return None
@@ -113,23 +110,35 @@ def _with(run: Run, update: Update) -> Run:
 
 
 def _latest(run: Run) -> Update:
-    """Raises Unsure if the file cannot be read. A launcher's copy stands in for an original that is away."""
-    found = Update(run.run_id, 0, run.project)
+    """Raises Unsure if the file is damaged or unreadable. A launcher's copy stands in for an original that is away."""
+    found, damaged = Update(run.run_id, 0, run.project), None
     for folder in filter(None, (run.folder, *run.copied_from)) if run.operator else ():
         has_copy = run.folder not in ("", folder)
         try:
-            if (update := _verified(run, _path(run, folder).read_bytes())) and update.serial > found.serial:
+            update = _verified(run, _path(run, folder).read_bytes())
+            if update and update.serial > found.serial:
                 found = update
                 if has_copy:
-                    _write(run, update)
+                    with suppress(InvalidInput):  # its files are still being copied there
+                        snapshot.store(_with(run, update), Path(run.folder))
+                        _write(run, update, run.folder)
+        except (ValueError, msgspec.DecodeError):
+            damaged = _path(run, folder)
         except OSError as error:
             if not (has_copy or isinstance(error, FileNotFoundError | NotADirectoryError)):
                 raise Unsure(f"cannot tell which code to run, from {_path(run, folder)}: {error.strerror}") from None
+    if damaged and not found.serial:
+        raise Unsure(
+            f"cannot tell which code to run, as {damaged} is damaged. Copy it from another machine, or delete it "
+            "and repeat `evoring update`"
+        )
     return found
 
 
-def _write(run: Run, update: Update) -> None:
-    write_private(_path(run, run.folder), msgspec.json.encode(update), overwrite=True)
+def _write(run: Run, update: Update, folder: str) -> None:
+    """Whoever stored its files may have been killed before they were synced."""
+    sync_written(Path(folder, snapshot.STORE, snapshot.name_of(update.project)))
+    write_private(_path(run, folder), msgspec.json.encode(update), overwrite=True)
 
 
 def _path(run: Run, folder: str) -> Path:

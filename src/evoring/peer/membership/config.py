@@ -109,6 +109,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     previous_committee: bytes = b""
     lost_zone: LostZone | None = None
     worn: tuple[tuple[str, int], ...] = ()  # by zone: how many members were retired, and have not been replaced there
+    replacements: tuple[str, ...] = ()  # the zones of newcomers that came while as many members were absent
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
