@@ -141,23 +141,6 @@ def with_later_ignores(run: Run) -> Run:
     return replace(run, problem=replace(problem, ignore=tuple(patterns)))
 
 
-def spelt_out(settings: ProblemSettings, left_out: tuple[str, ...]) -> list[str]:
-    """What a snapshot leaves out, with the names that its patterns now match in place of those."""
-    home, patterns = settings.path_of("."), [each for each in left_out if re.search(r"[*?]", each)]
-    names = [each for each in left_out if each not in patterns]
-    named = set(names)
-
-    def skips(path: str) -> bool:
-        name = os.path.relpath(path, home)
-        if matches := bool(_first_match(name, patterns) or _first_match(os.path.basename(name), patterns)):
-            names.append(name)
-        return matches or name in named or name in settings.inputs
-
-    with suppress(FileNotFoundError, PermissionError):
-        list(walk(home, skips) if patterns else ())
-    return names
-
-
 def _spellings(settings: ProblemSettings, pattern: str) -> Iterator[str]:
     """A user's pattern as one for bare names, if it can be that, and as those for full paths."""
     home, given = settings.path_of("."), os.path.normpath(os.path.expanduser(pattern))
