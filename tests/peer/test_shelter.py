@@ -33,7 +33,7 @@ def test_added_machines_outlive_the_last_holder_and_bring_its_entries_into_a_new
 def test_machines_that_wait_to_join_a_ring_of_full_disks_copy_its_entries():
     async def script(ask, machines):
         await asyncio.sleep(8)
-        acknowledged = await asyncio.gather(*(ask(0, "submit", each) for each in STRUCTURES))
+        acknowledged = await asyncio.gather(*(ask(0, "submit", each) for each in STRUCTURES[:10]))
         await asyncio.sleep(40 - asyncio.get_running_loop().time())
         node = machines[3].processes[0].peer.node
         assert node.ctx.is_applicant

@@ -70,20 +70,21 @@ class Holders:
         chosen = with_fallbacks(peers, rule.copies, unable)
         willing = [peer for peer in (*chosen, *self._owner(rule)) if peer not in unable and peer not in slow]
         if rule.copies + len(self._owner(rule)) > 1:
-            for peer in self.elsewhere(rule, willing, chosen):
-                chosen.append(peer)
-                if peer not in unable and peer not in slow:
+            for tried, peer in enumerate(self.elsewhere(rule, willing, chosen, None)):
+                if (is_able := peer not in unable and peer not in slow) or tried < FALLBACKS:
+                    chosen.append(peer)
+                if is_able:
                     break
         return chosen
 
-    def elsewhere(self, rule: Rule, willing: Collection[int], asked: Container[int]) -> Iterator[int]:
+    def elsewhere(
+        self, rule: Rule, willing: Collection[int], asked: Container[int], most: int | None = FALLBACKS
+    ) -> Iterator[int]:
         """If the willing share a zone, a rack or a host: the next few peers outside it that have not been asked."""
         given: set[int] = set()
         for level, domain in self._confining(rule, willing):
             outside = (peer for peer in self.in_order(rule) if level.domains[peer] != domain)
-            for peer in itertools.islice(
-                (each for each in outside if each not in asked and each not in given), FALLBACKS
-            ):
+            for peer in itertools.islice((each for each in outside if each not in asked and each not in given), most):
                 given.add(peer)
                 yield peer
 
@@ -147,10 +148,12 @@ class Holders:
 
 
 def with_fallbacks(peers: Iterator[int], count: int, refusing: Container[int]) -> list[int]:
-    """The first `count`, and one more for each whose disk refuses. Those stay, so that their recovery is noticed."""
+    """The first `count`, and one more for each whose disk refuses. The nearest of those stay, as they may recover."""
     chosen: list[int] = []
+    willing = 0
     for peer in peers:
-        chosen.append(peer)
-        if sum(each not in refusing for each in chosen) == count or len(chosen) == count + FALLBACKS:
+        if peer not in refusing or len(chosen) < count + FALLBACKS:
+            chosen.append(peer)
+        if (willing := willing + (peer not in refusing)) == count:
             break
     return chosen
