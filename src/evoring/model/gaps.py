@@ -93,7 +93,10 @@ class Coverage:
     def covered_beside(self, count: Count) -> int:
         """A former member is credited with its other lines of sessions too, unless a start has reported them lost."""
         undone = {session for of_one in self._descents.values() for each in of_one for session in each.undone}
-        counted, covered = self._by_session(count), 0
+        counted, unnamed = self._by_session(count), self._numbers.get(NO_SESSION, [])
+        # Rows that name no session may be of a ring before a restore, in which another peer had this id.
+        unplaced = count.evaluations - sum(part for session, part in counted.items() if session in self._places)
+        covered = _covered(unnamed, max((last for _, last in unnamed), default=0)) - _covered(unnamed, unplaced)
         for other in sorted(each for each in self._last_counts() if each.session not in undone):
             for session, made in self._by_session(other).items():
                 places, before = self._places.get(session, []), counted.get(session, 0)

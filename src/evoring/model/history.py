@@ -199,6 +199,8 @@ def inherited(name: str, segment: bytes, keeps_its_score: Callable[[int], bool])
             if fitness is not None:
                 block.fitness[offset] = None
                 block.metrics.setdefault(offset, {})["old_fitness"] = fitness
+                for traits in (block.objectives, block.niches, block.violations):
+                    traits.pop(offset, None)
         return segments.frame_of(block.encode(), frame.first, len(block.ids), segments.THOROUGH)
 
     if name.endswith(LINES):
