@@ -16,6 +16,7 @@ from evoring.peer.storage import archive
 from evoring.proving.faults import Partition
 from evoring.proving.workload import submission
 from evoring.results.backup import taking
+from evoring.results.seal.lacks import lacks_of
 from evoring.results.seal.merge import Merge
 from evoring.system.bundles.unread import save_current, save_weights, unread
 from tests.peer.test_bundles import MB, heavy, rest
@@ -87,7 +88,7 @@ def test_a_backup_needs_a_dead_peers_own_members_and_not_the_migrants_that_nobod
     )
     seal, written = follow(replace(scenario, search=search, workload=replace(scenario.workload, trend=50)), script)[1]
     assert seal.members_of_islands() - written
-    assert not list(taking._lacks(seal, written, None, []))
+    assert not list(lacks_of(seal, written))
     assert not taking._Fetch(seal, written)._wanted
     written -= seal.members_of_islands().difference(seal.entries())
-    assert "members of islands have no intact copy" in next(taking._lacks(seal, written, None, []))
+    assert "members of islands have no intact copy" in next(lacks_of(seal, written))

@@ -1,11 +1,16 @@
 """Commands meet what is already at their output path. Each test first runs its command without the trigger."""
 
+import os
 import resource
 import shutil
 import subprocess
 
 import pytest
 
+from evoring.model.errors import EvoringError
+from evoring.model.syncing import whole_file
+from evoring.system.bundles.unread import save_weights
+from tests.results.test_unreadable_weights import damaged
 from tests.ring.harness import argv, ask, evoring
 from tests.stored.write import data_folders
 
@@ -62,3 +67,32 @@ def test_partial_reads_the_latest_backup_after_a_kill(sample):
     whole = rows("spared", "--partial")
     assert rows("killed") == whole
     assert (found := rows("killed", "--partial")) == whole, (found, whole)
+
+
+def test_weights_that_cannot_be_read_leave_the_earlier_file(tmp_path):
+    (file := tmp_path / "weights").write_text("earlier")
+    with pytest.raises(EvoringError, match="damaged"):
+        save_weights(damaged(tmp_path, 1), file)
+    assert file.read_text() == "earlier"
+
+
+def test_a_replaced_file_keeps_its_mode_and_the_links_to_it(tmp_path):
+    (file := tmp_path / "file").touch(0o600)
+    (link := tmp_path / "link").symlink_to(file)
+    with whole_file(link) as draft:
+        draft.write_text("new")
+    assert link.is_symlink() and file.read_text() == "new" and file.stat().st_mode & 0o777 == 0o600
+    os.mkfifo(pipe := tmp_path / "pipe")
+    with whole_file(pipe) as draft:
+        assert draft == pipe
+
+
+def test_parquet_that_finds_no_room_gives_the_reason(sample):
+    pytest.importorskip("polars")
+    folder = sample(4)
+
+    def leave_no_room():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (8000, 8000))
+
+    done = evoring("history", "--dir", "backup", "--out", "all.parquet", cwd=folder, code=2, preexec_fn=leave_no_room)
+    assert "cannot write all.parquet" in done.stderr and not (folder / "all.parquet").exists()

@@ -10,9 +10,10 @@ from evoring.evaluate import updates
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
 from evoring.results.backup import restoring, taking
-from evoring.results.backup.folder import warn_of_a_later_one
+from evoring.results.backup.folder import Backup, warn_of_a_later_one
 from evoring.results.backup.mark import WHOLE
 from evoring.results.backup.writer import writing
+from evoring.results.seal.seal import Sealed
 from evoring.system.terminal import print_json, say, warn
 
 PATIENCE_S = 60.0
@@ -37,10 +38,8 @@ def backup(
             with target.connect(run_file, usual_wait_s=10.0) as client:
                 seal, lacks = taking.from_ring(client, writer, PATIENCE_S if target.wait is None else target.wait, warn)
         lacks += writer.add_snapshot()
-        if run.problem.is_a_call and target.dir:
-            from evoring.optimize.outcome import back_up_function  # slow to import
-
-            back_up_function(RingFolder(target.dir), out)
+        if run.problem.is_a_call:
+            writer.add_call(_files_of_the_call(run_file, target, data, source))
         seal = writer.commit(seal, lacks).seal
     entries, evaluations = len(seal.scores(seal.entries())), seal.progress.totals.evaluations
     if json:
@@ -64,6 +63,20 @@ def backup(
             f"{words.named(seal.unread)} could not be read. Every acknowledged entry is in the backup, but their "
             "islands and history come from copies, which may lack some"
         )
+
+
+def _files_of_the_call(run_file: RunFile, target: Target, data: Disks, source: Sealed | None) -> dict[str, bytes]:
+    from evoring.optimize import keeping  # slow to import
+
+    if isinstance(source, Backup) and target.backup:
+        return source.files_of_the_call()
+    for path in filter(None, [target.dir, *(each.parent for each in data)]):
+        if files := keeping.of_folder(RingFolder(path)):
+            return files
+    if source:
+        return {}
+    with target.connect(run_file, usual_wait_s=10.0) as client:
+        return keeping.of_peers(taking.files_of_the_call(client))
 
 
 def restore(backup: Path, /, *, dir: Path, peers: int | None = None, partial: bool = False) -> None:

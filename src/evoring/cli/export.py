@@ -17,7 +17,8 @@ from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
 from evoring.model.search import Run, configured
 from evoring.results import gathered
 from evoring.results.backup.folder import Backup, warn_of_a_later_one
-from evoring.results.collect import Collected, from_disks, from_ring, from_seal, one_of_ring, one_of_seal
+from evoring.results.backup.mark import is_backup
+from evoring.results.collect import Collected, from_ring, from_seal, one_of_ring, one_of_seal
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
@@ -100,11 +101,10 @@ def export(
 def collect(
     run_file: str | None, target: Target, data: tuple[Path, ...], with_weights: int, partial: bool = False
 ) -> Collected:
-    if not data and (backup := _backup_of(target)):
-        return from_seal(target.load_run(run_file), _backup(backup, partial), with_weights)
-    if disks := stopped_disks(target, data, partial):
-        run = target.load_run(run_file)
-        return with_held_records(from_disks(run, disks, with_weights), run, disks)
+    with stopped_source(run := target.load_run(run_file), target, data, partial) as source:
+        if source:
+            disks = [each for each in source.folders if not is_backup(each)]
+            return with_held_records(from_seal(run, source, with_weights), run, disks)
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
         return from_ring(client, with_weights, warn, partial)
 
@@ -121,34 +121,27 @@ def stopped_source(
     run: Run, target: Target, given: tuple[Path, ...], partial: bool = False
 ) -> AbstractContextManager[Sealed | None]:
     """The backup or the folders to read in place of asking the ring, if any. Raises Unsure."""
-    if not given and (backup := _backup_of(target)):
-        return nullcontext(_backup(backup, partial))
-    return Folders(run, disks) if (disks := stopped_disks(target, given, partial)) else nullcontext()
-
-
-def _backup_of(target: Target) -> Path | None:
-    return target.backup or (gathered.backup_in(folder) if (folder := target.stopped_folder()) else None)
-
-
-def _backup(path: Path, partial: bool) -> Backup:
-    if not partial:
-        warn_of_a_later_one(path)
-    return Backup.open(path, latest=partial)
-
-
-def stopped_disks(target: Target, given: tuple[Path, ...], partial: bool = False) -> list[Path]:
-    """The folders to read in place of asking the ring, if any. Raises Unsure."""
-    if given or not (folder := target.folder_to_read()):
-        return list(given)
-    disks = folder.all_data()
-    may_span_machines = folder.launched.exists() or folder.contacts().peers
-    if not partial and may_span_machines and may_run_without(folder.load_run(), disks):
+    if given:
+        return Folders(run, list(given))
+    if backup := target.backup:
+        if not partial:
+            warn_of_a_later_one(backup)
+        return nullcontext(Backup.open(backup, latest=partial))
+    folder = target.folder_to_read()
+    if not (folder and (folder.all_data() or gathered.backup_to_read(folder))):
+        return nullcontext()
+    may_span_machines, disks = folder.launched.exists() or folder.contacts().peers, folder.all_data()
+    if may_span_machines and gathered.has_gone_on(folder):
+        return nullcontext()
+    if not partial and may_span_machines and not gathered.is_current(folder) and may_run_without(run, disks):
         raise Unsure(
             f"no peer of {folder.path} is running, and most disks of the ring are elsewhere, so it may be running "
             "without these. Ask one of its peers with --at HOST:PORT, or name the disks to read, as in "
             f"--data {disks[0]}"
+            + ". `export --partial` also reads what was gathered here"
+            * bool(gathered.backup_to_read(folder))
         )
-    return disks
+    return gathered.source_of(run, folder)
 
 
 def known_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:

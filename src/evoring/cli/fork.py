@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from evoring.cli.init import new_run, write_new_run
 from evoring.evaluate.seeding import without_seeds
+from evoring.host.beside import has_read_undeclared
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import as_written
 from evoring.launch.share import local_peers
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing
-from evoring.model.record import SETUP
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import is_backup
@@ -68,11 +68,12 @@ def fork(
         raise InvalidInput(f"--drop-peer takes a peer's id, not {min(drop_peer)}")
     refuse_existing(out)
     folders.refuse_half_an_import(old, folders_in)
+    folders_in = folders_in or (run_file if is_backup(run_file) else None)
     run = _forked(old, settings, (old.peers or None) if peers is None else peers, folders_in, search)
     run = replace(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
     )
-    cost = describe(run, folders_in or (run_file if is_backup(run_file) else None))
+    cost = describe(run, folders_in)
     write_new_run(run, out)
     say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {cost}")
     if drop_peer and old.fork.run_id and not old.fork.rescore:
@@ -126,7 +127,7 @@ def describe(run: Run, old: Path | None) -> str:
 
 def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None, file: Path | None) -> Run:
     run = new_run(search, peers, old, file)
-    rescore = not _is_known_to_score_alike(run, old) or bool(folders_in and _read_undeclared_files(old, folders_in))
+    rescore = not _is_known_to_score_alike(run, old) or _has_read_undeclared(old, folders_in)
     fork = Fork(
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
     )
@@ -148,19 +149,16 @@ def _is_known_to_score_alike(run: Run, old: Run) -> bool:
     return has_same_packages and _fitness_of(run) == _fitness_of(old)
 
 
-def _read_undeclared_files(old: Run, folders_in: Path) -> bool:
-    """Whether the old peers have seen an input that `init` did not, since only a few structures read it."""
-    from evoring.evaluate.check import Passes
-    from evoring.evaluate.contents import digest
-    from evoring.evaluate.inputs import DECLARED
-    from evoring.evaluate.memory import recall
-
-    known = (SETUP, *map(digest, (DECLARED, *old.reference.files)))
-    seen = (each for folder in folders.data_folders(folders_in) for each in recall(folder, Passes).fingerprints)
-    return old.problem.has_project and not all(each.startswith(known) for each in seen)
+def _has_read_undeclared(old: Run, folders_in: Path | None) -> bool:
+    """As far as can be told here. The new peers ask each part that they import, too."""
+    if folders_in and is_backup(folders_in):
+        return Backup.open(folders_in).seal.has_read_undeclared is not False
+    seen = (has_read_undeclared(old, data) for data in folders.data_folders(folders_in))
+    return old.fork.has_read_undeclared or any(seen)
 
 
 def _fitness_of(run: Run) -> Sequence[object]:
     variables = {name: each for name, each in run.reference.files.items() if name.startswith("$")}
     problem = run.problem.factory, as_written(run.problem).options, without_seeds(run.identity)
-    return run.snapshot, problem, run.reference.sources, variables, list(run.problem.objectives), run.problem.niches
+    aims = run.problem.direction, list(run.problem.objectives.items()), run.problem.niches
+    return run.snapshot, problem, run.reference.sources, variables, aims

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -28,13 +29,13 @@ from evoring.launch.local import LocalRing, Moved
 from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.causes import almost_all_failed
-from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.errors import EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.files import load_run_as_written, settings_in, write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
 from evoring.results import gathered
-from evoring.results.backup.mark import IS_NO_RING, is_backup
+from evoring.results.backup.mark import refuse_as_a_ring
 from evoring.results.finished import FinishedRing
 from evoring.results.fork.folders import remember, remembered
 from evoring.results.violations import nothing_feasible
@@ -49,6 +50,7 @@ BUILT_IN = Search(
 )
 BUILT_IN_PEERS = 4
 QUIET_START_S = 5.0
+SERVING_LOOK_S = 1.0
 
 
 def run(
@@ -92,8 +94,7 @@ def run(
         Likewise for clients, the dashboard and machines that fetch the project.
     """
     folder, listening = RingFolder(dir), Listening.of(listen, invitation, port, http_port)
-    if is_backup(dir):
-        raise InvalidInput(f"{dir} {IS_NO_RING}")
+    refuse_as_a_ring(dir)
     search = fork.search_in(search_file, old, folder)
     if folder.launched.exists():  # its other peers would be started a second time
         raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")
@@ -201,7 +202,6 @@ def _see_through(
     changes: Mapping[str, float | None] | None = None,
     listening: Listening = CLOSED,
 ) -> Status:
-    gathered.outdate(plan.folder)
     supervisor = Supervisor(plan, warn, say)
     ring, was_refused = LocalRing(plan.folder, the_run, supervisor, warn, listening), _is_any_refused(plan.folder)
     try:
@@ -210,12 +210,12 @@ def _see_through(
                 progress = _Progress(board)
                 ring.follow(stop, progress.show, progress.wait, changes)
             with ring.connect(patience_s=30.0) as client:
-                if gathered.is_needed(plan.folder):
+                if gathered.is_needed(plan.folder, client):
                     gathered.gather(client, plan.folder, warn)
                 _conclude(client, status := client.status(), plan.folder)
                 if keep_serving:
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
-                    supervisor.idle.wait()
+                    _serve(ring, supervisor, plan.folder, status)
     except KeyboardInterrupt:
         options = f"--dir {plan.folder.path}" + f" --listen {address(plan.host, plan.port)}" * listening.is_open
         say(f"The peers have stopped. `evoring run {options}` starts them again where they were.")
@@ -225,6 +225,17 @@ def _see_through(
     if kept := next(filter(Path.exists, (data / workspace.WRITTEN for data in plan.folder.all_data())), None):
         say(f"Each peer keeps the files that evaluations wrote outside `problem.outputs`, as in {kept}.")
     return status
+
+
+def _serve(ring: LocalRing, supervisor: Supervisor, folder: RingFolder, last: Status) -> None:
+    """A client may continue the run meanwhile, and each later finish is gathered too."""
+    while not supervisor.idle.wait(SERVING_LOOK_S if folder.contacts_file.exists() else None):
+        with suppress(Unsure), ring.connect() as client:
+            status = client.status()
+            is_new = last.state != "finished" or status.evaluations > last.evaluations
+            if status.state == "finished" and is_new and gathered.is_needed(folder, client):
+                gathered.gather(client, folder, warn)
+            last = status
 
 
 def _is_any_refused(folder: RingFolder) -> bool:

@@ -117,10 +117,10 @@ class Target:
             from evoring.results.finished import FinishedRing  # slow to import
 
             opener: Callable[[Run, RingFolder], FinishedRing | None] = FinishedRing.open
-            if folder.contacts().peers:
-                from evoring.results.gathered import GatheredRing, is_whole  # slower still
+            if folder.contacts_file.exists():
+                from evoring.results.gathered import GatheredRing, has_gone_on, is_whole  # slower still
 
-                opener = GatheredRing if is_whole(folder) else opener
+                opener = GatheredRing if is_whole(folder) and not has_gone_on(folder) else opener
             if finished := opener(self.load_run(run_file), folder):
                 yield finished
                 return

@@ -26,6 +26,7 @@ EVENTS = "events.jsonl"
 SPOOL = "spool"
 TRIALS = "trials"
 GIVEN = "given.json"  # beside the folders of a local ring
+FUNCTION = "function.json"  # likewise, for a search by `minimize`
 LAUNCHER_LOCK = "launcher.lock"  # in the folder above, if a launcher runs the peer
 OUT_OF_SPACE = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 WRONG_PATH = (

@@ -20,7 +20,7 @@ from evoring.evaluate.culprits import Attempts, Culprits
 from evoring.evaluate.memory import Memory, recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
-from evoring.host import oom
+from evoring.host import beside, oom
 from evoring.host.bundles.port import FileBundles
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile, Listener
@@ -133,6 +133,8 @@ class Lifetime:
                 http=served_at,
                 in_flight=pool.in_flight,
                 unnamed_seat=unnamed if unnamed != seat else "",
+                has_read_undeclared=partial(beside.has_read_undeclared, self._run, folder.path),
+                files_of_the_call=partial(beside.files_of_the_call, self._run, folder.path),
             )
             ports = _with_evaluators(self._adapt(ports), check, pool, culprits)
             gc.freeze()  # before there is a node, since what is frozen is never collected
@@ -284,7 +286,7 @@ class Lifetime:
             while peer.finished.is_set():  # until the run is continued
                 since_s, down = time.monotonic() - finished_at, peer.node.register.unretired - peer.node.ctx.members.up
                 is_over = lingering.is_over(since_s, down, handshake.last_knock - finished_at)
-                if is_over and not self._scrapes.is_due_after(finished_at):
+                if is_over and not (self._scrapes.is_due_after(finished_at) or peer.node.inventories.is_being_read):
                     return
                 await asyncio.sleep(LOOK_S)
             linger_s = LINGER_S

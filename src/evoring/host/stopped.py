@@ -12,7 +12,7 @@ from evoring.host.owner import owner_of
 from evoring.migrate import unnamed
 from evoring.migrate.database import is_old, rescue, upgrade
 from evoring.migrate.step import Source
-from evoring.model.errors import InvalidInput
+from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Fork, Run
 from evoring.peer.membership.config import Config
 from evoring.peer.ports import DiskError
@@ -68,6 +68,17 @@ def untouched(database: Path, run: Run | Fork | None = None) -> Iterator[View]:
             _refuse_if_foreign(view, database, 1)
             view.is_rescued = True
         yield view
+
+
+@contextmanager
+def noting_errors(database: Path, errors: list[Unsure]) -> Iterator[None]:
+    """Passes over a database that is missing or damaged. An error that may pass is noted, as it is no answer."""
+    try:
+        yield
+    except (OSError, sqlite3.Error) as error:
+        may_pass = isinstance(error, OSError) or isinstance(translate(error), DiskError)
+        if may_pass and database.exists():
+            errors.append(Unsure(f"cannot read {database}: {error}"))
 
 
 def agreed_on(run: Run, database: Path) -> tuple[RunState, Config | None]:

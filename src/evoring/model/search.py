@@ -191,6 +191,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     earlier_run_id: str = ""  # these two are the old run's `run_id` and `without`, if that is a fork too
     earlier_without: tuple[int, ...] = ()
     restores: Restored | None = None  # if this run goes on from a backup of that one
+    has_read_undeclared: bool = False  # the restored scores may depend on files that no `init` has seen
     objectives: Objectives = {}  # these three are the old run's
     niches: Grid = ()
     steps: dict[str, float] = {}

@@ -37,10 +37,11 @@ from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.model.vitals import ALL_FAIL
-from evoring.optimize import giving, inputs, opening, outcome, randomness, sameness, shipping
+from evoring.optimize import giving, inputs, keeping, opening, outcome, randomness, sameness, shipping
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried, aims_of
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
+from evoring.results.backup.mark import refuse_as_a_ring
 from evoring.results.finished import FinishedRing
 from evoring.results.reevaluate import evaluators, reevaluate
 
@@ -121,6 +122,7 @@ def _open_and_search(request: Request) -> None:
     reason = ""
     for number in itertools.count(1):
         folder = RingFolder(Path(request.dir if number == 1 else f"{request.dir}-{number}"))
+        refuse_as_a_ring(folder.path)
         folder.create()
         with _claimed(folder):
             try:
@@ -170,7 +172,6 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
     # Someone is waiting, so it has no patience with peers that refuse.
     plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0, is_local=True)
     supervisor = Supervisor(request.listening.applied_to(plan), _note_of_peers, _ignore)
-    gathered.outdate(folder)
     with _showing_failures(folder, peers) as raise_a_clash, supervisor.running():
         ring = LocalRing(folder, run, supervisor, _note, request.listening)
         while True:
@@ -179,15 +180,16 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
                 break
             except NoRoom:
                 _double_the_room(ring, run)
-        if gathered.is_needed(folder):
-            with ring.connect(gathered.PATIENCE_S) as client:
-                gathered.gather(client, folder, _note)
+        with ring.connect(gathered.PATIENCE_S) as client:
+            if gathered.is_needed(folder, client):
+                gathered.gather(client, folder, _note, lambda: keeping.of_folder(folder))
 
 
 def _has_finished(folder: RingFolder, run: Run, request: Request) -> bool:
     told = resume.told(folder)
     has_same_rules = told and told.stop == request.search.stop
-    return bool(has_same_rules and (gathered.is_whole(folder) or FinishedRing.open(run, folder)))
+    is_gathered = has_same_rules and gathered.is_whole(folder) and not gathered.has_gone_on(folder)
+    return bool(has_same_rules and (is_gathered or FinishedRing.open(run, folder)))
 
 
 def _double_the_room(ring: LocalRing, run: Run) -> None:

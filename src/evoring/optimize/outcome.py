@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
+from evoring.host.folder import FUNCTION
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
 from evoring.model.candidate import WEIGHTS_NOT_KEPT, Candidate, Structure
@@ -24,7 +25,6 @@ from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import with_noted
 from evoring.optimize.ranks import completed
 from evoring.results import gathered
-from evoring.results.backup.mark import FUNCTION
 from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of
 from evoring.results.held import with_held_records
@@ -143,13 +143,6 @@ def mixture(folder: RingFolder) -> str | None:
 
 def save_function(folder: RingFolder, function: Function) -> None:
     write_private(folder.path / FUNCTION, msgspec.json.encode(function), overwrite=True)
-
-
-def back_up_function(folder: RingFolder, backup: Path) -> None:
-    """After the results have been read, so that it names every file that they depend on."""
-    if (folder.path / FUNCTION).exists():
-        known = msgspec.structs.replace(saved_function(folder), mixture=mixture(folder) or "")
-        write_private(backup / FUNCTION, msgspec.json.encode(known), overwrite=True)
 
 
 class Ranking(msgspec.Struct):

@@ -18,7 +18,7 @@ from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.figures import VIOLATION, beside_repeats, steady_change, without_violation
 from evoring.evaluate.problem import is_close
 from evoring.evaluate.snapshot import with_snapshot
-from evoring.host.folder import TRIALS
+from evoring.host.folder import FUNCTION, TRIALS
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Candidate, Structure, structure_id
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
@@ -30,7 +30,6 @@ from evoring.optimize.identities import run_in
 from evoring.optimize.reports import Request
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
-from evoring.results.backup.mark import FUNCTION
 from evoring.results.reevaluate import Evaluator, evaluators
 
 SAMPLES = 4

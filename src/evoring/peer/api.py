@@ -22,7 +22,7 @@ from evoring.peer.change.command import Command, revision_of
 from evoring.peer.change.founding import USED_UP
 from evoring.peer.change.operator import Operator, RulesPatch
 from evoring.peer.copies import history
-from evoring.peer.inventory import AskInventory, AskRecords
+from evoring.peer.inventory import AskCall, AskInventory, AskRecords
 from evoring.peer.loans import Loans
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
@@ -381,6 +381,11 @@ class PeerApi:
     async def holdings(self, peer: int, refs: list[bytes] | None) -> bytes:
         """For a backup: that peer's inventory, or else those of its records, as MessagePack."""
         return await self.member.inventories.ask(peer, AskInventory() if refs is None else AskRecords(refs))
+
+    @_sheddable
+    @_in_the_node
+    async def files_of_the_call(self, peer: int) -> bytes:
+        return await self.member.inventories.ask(peer, AskCall())
 
     @property
     def is_finished(self) -> bool:

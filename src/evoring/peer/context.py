@@ -33,6 +33,7 @@ class Context:
         self.has_passed = ports.evaluator.has_passed
         self.mark, self.is_local = ports.mark, ports.is_local
         self.http = ports.http
+        self.has_read_undeclared, self.files_of_the_call = ports.has_read_undeclared, ports.files_of_the_call
         self.history = ports.history
         self.in_flight = ports.in_flight
         self.on_evolving = ports.on_evolving

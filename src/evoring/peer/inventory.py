@@ -5,8 +5,10 @@ Results are named by their refs. A ref names the content, so any disk that lists
 """
 
 import asyncio
+import math
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -16,7 +18,7 @@ from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.peer import healing
-from evoring.peer.archive import best_copy
+from evoring.peer.archive import best_copy, catalogue
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
@@ -29,10 +31,11 @@ from evoring.peer.saved.store import read_everything
 from evoring.peer.search.state import State
 from evoring.peer.storage import archive, blobs, leaders, meta
 from evoring.peer.storage.archive import Retention
-from evoring.peer.waiting import within
+from evoring.peer.waiting import now, within
 
 BATCH_BYTES = 4_000_000
 COMMIT_S = 2.0
+READ_S = 10.0  # a backup that has asked for nothing in so long has ended
 
 
 class Held(NamedTuple):
@@ -53,6 +56,8 @@ class Inventory(Message, frozen=True):
     is_sound: bool = True  # False if it is damaged or catching up, so that it may lack some of what it once held
     healed: healing.Healed = healing.Healed()
     unsaved: Sequence[leaders.Rank] = ()  # the outbox of a live peer that could not commit it first
+    verdict: catalogue.Verdict = catalogue.Verdict()  # on which acknowledged entries are lost
+    has_read_undeclared: bool = False  # this alone is not from the database, but from a file beside it
 
 
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
@@ -72,7 +77,13 @@ def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     except (msgspec.ValidationError, KeyError):
         raise sqlite3.DatabaseError("a column has a value of another type") from None
     index, healed = leaders.read(connection), healing.read(connection)
-    return Inventory(peer, *stored.read(connection), index, held, states, healed=healed)
+    verdict = meta.get(connection, catalogue.VERDICT_KEY, catalogue.Verdict) or catalogue.Verdict()
+    return Inventory(peer, *stored.read(connection), index, held, states, healed=healed, verdict=verdict)
+
+
+def acknowledged(connection: sqlite3.Connection) -> Iterator[int]:
+    """The keys of all the ring's acknowledged entries. A ring may stop before it has given its verdict on them."""
+    return (key for part in meta.items(connection, catalogue.PREFIX, list[int]).values() for key in part)
 
 
 def read_records(connection: sqlite3.Connection, refs: Iterable[bytes]) -> Iterator[Record]:
@@ -103,6 +114,15 @@ class AskRecords(Request[bytes], frozen=True):
     refs: list[bytes]
 
 
+class AskCall(Request[bytes], frozen=True):
+    """Answered likewise, with the files that `minimize` keeps beside this peer, by name."""
+
+    traffic = "archive"
+
+
+Ask = AskInventory | AskRecords | AskCall
+
+
 class Inventories:
     """Serves backups. A client may reach only some of the peers, so each also fetches for it from the others."""
 
@@ -113,8 +133,14 @@ class Inventories:
         self._replicator = replicator
         ctx.rpc.serve(AskInventory, lambda request, _: self._answer(request))
         ctx.rpc.serve(AskRecords, lambda request, _: self._answer(request))
+        ctx.rpc.serve(AskCall, lambda request, _: self._answer(request))
+        self._asked_at = -math.inf
 
-    async def ask(self, peer: int, request: AskInventory | AskRecords) -> bytes:
+    @property
+    def is_being_read(self) -> bool:
+        return now() < self._asked_at + READ_S
+
+    async def ask(self, peer: int, request: Ask) -> bytes:
         ctx = self._ctx
         if peer == ctx.me:
             return await self._answer(request)
@@ -122,15 +148,22 @@ class Inventories:
             return reply
         raise Unsure(f"peer {peer} is down, is no member, or cannot read its disk")
 
-    async def _answer(self, request: AskInventory | AskRecords) -> bytes:
+    async def _answer(self, request: Ask) -> bytes:
         """The disk's thread encodes the answer too, so the peer's loop only passes bytes on."""
-        me, is_sound = self._ctx.me, self._register.caught_up
+        me, is_sound, self._asked_at = self._ctx.me, self._register.caught_up, now()
         unsaved = await self._commit() if isinstance(request, AskInventory) else []
 
         def work(connection: sqlite3.Connection) -> bytes:
             if isinstance(request, AskInventory):
                 inventory = msgspec.structs.replace(take(connection, me), is_sound=is_sound, unsaved=unsaved)
-                return msgspec.msgpack.encode(inventory)
+                has_read = True
+                with suppress(OSError):
+                    has_read = self._ctx.has_read_undeclared()
+                return msgspec.msgpack.encode(msgspec.structs.replace(inventory, has_read_undeclared=has_read))
+            if isinstance(request, AskCall):
+                with suppress(OSError):
+                    return msgspec.msgpack.encode(self._ctx.files_of_the_call())
+                return b""
             batch, room_bytes = [], BATCH_BYTES
             for record in read_records(connection, request.refs):
                 batch.append(record)
@@ -138,8 +171,8 @@ class Inventories:
                     break
             return msgspec.msgpack.encode(batch)
 
-        if (answer := await self._ctx.store.read(work)) is None:
-            raise Unsure(f"the disk of peer {me} has taken no write yet")
+        if not (answer := await self._ctx.store.read(work)):
+            raise Unsure(f"the disk of peer {me} has taken no write yet, or cannot be read")
         return answer
 
     async def _commit(self) -> list[leaders.Rank]:

@@ -281,3 +281,5 @@ class Ports:
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)
     merge_rungs: MergeRungs = no_rungs
+    has_read_undeclared: Callable[[], bool] = bool  # these two are for backups, and block as `mark` does
+    files_of_the_call: Callable[[], dict[str, bytes]] = dict

@@ -20,6 +20,7 @@ from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.model.views import Described, Listed, Top
+from evoring.peer.archive.store import Label, label_of
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
@@ -139,13 +140,15 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     seal, sign = source.seal, run.problem.sign
     found: dict[bytes, Candidate] = {}
     best: dict[bytes, Record] = {}
+    labels: dict[bytes, Label] = {}
     for record in source.records([ref for ref in seal.entries() if not is_repeat(seal.results[ref].traits)]):
         if record.violation:  # an island's member that has the id and the score of an entry
             continue
         if (bundle := record.bundle) and not on_disks(bundle, [each / BUNDLES for each in source.folders]).exist():
             continue
-        if record.id not in found or record.fitness * sign > found[record.id].fitness * sign:
-            found[record.id], best[record.id] = record.without_weights(), record
+        label = label_of(record, sign)
+        if record.id not in labels or label.outdoes(labels[record.id]):
+            found[record.id], best[record.id], labels[record.id] = record.without_weights(), record, label
             if len(best) > 2 * top:
                 best = _best(best, top, run)
     held, notes = {id: each.fitness * sign for id, each in found.items()}, list(dict.fromkeys(source.notes))
@@ -154,7 +157,7 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
             f"incomplete: these disks list {len(lost):,} entries of which they hold no intact copy; "
             f"the best has the fitness {lost[-1].score * sign + 0.0!r}"
         )
-    notes, exact_to = ([NOT_IMPORTED, *notes], 0) if seal.is_half_imported else (notes, seal.exact_to(held))
+    notes, exact_to = [NOT_IMPORTED] * seal.is_half_imported + notes, seal.exact_to(held)
     found |= {id: candidate_in(each, source.folders) for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
     lineages = (

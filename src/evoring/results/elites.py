@@ -20,9 +20,8 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
         traits, described = elites.unpack(label.traits), read.get(refs[label], (msgspec.UNSET, msgspec.UNSET))
         fields = label.id.hex(), label.score * seal.sign + 0.0, label.is_archived, traits.objectives, traits.niche
         listed.append(views.Elite(*fields, *described))
-    may_lack = seal.may_lack_leaders or seal.is_half_imported or seal.board.lacks_elites or len(read) < len(refs)
     coarse = elites.too_coarse(run.problem, [each.objectives for each in listed]) if resolution else ()
-    return views.Elites(listed, len(seal.unread), not may_lack, resolution, coarse)
+    return views.Elites(listed, len(seal.unread), not seal.lacks_elites(read), resolution, coarse)
 
 
 def doubts_about(found: views.Elites) -> list[str]:

@@ -1,18 +1,17 @@
 """Answers reads of a finished ring from its disks, so that its results can be looked at with no peer running."""
 
-import sqlite3
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
 from evoring.host.folder import DATABASE, id_in
-from evoring.host.stopped import agreed_on, untouched
+from evoring.host.stopped import agreed_on, noting_errors, untouched
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
 from evoring.model.candidate import Candidate, parse_id, require_weights
-from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.membership.config import Phase
@@ -120,15 +119,15 @@ class FinishedRing:
     def _find(self, id: str) -> tuple[Candidate, bool, list[int]]:
         key = parse_id(id)
         held: dict[int, Record] = {}
-        archived = False
+        archived, errors = False, list[Unsure]()
         for peer, data in self._folders.items():
-            with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
+            with noting_errors(data / DATABASE, errors), untouched(data / DATABASE) as connection:
                 if record := archive.get(connection, key):
                     held[peer] = record
                     archived |= archive.retention_of(connection, key) == Retention.ARCHIVED
         for peer, data in () if held else self._folders.items():
             held.update((peer, each) for each in saved_records(data / DATABASE, "lineage_bests") if each.id == key)
         if not held:
-            raise NotFound(f"no peer's disk holds {key.hex()}")
+            raise errors[0] if errors else NotFound(f"no peer's disk holds {key.hex()}")
         best = max(held.values(), key=lambda each: each.fitness * self._run.problem.sign)
         return candidate_in(best, list(self._folders.values())), archived, list(held)

@@ -1,84 +1,149 @@
 """The whole result of a ring that other machines have joined, in the folder of `evoring run` or `minimize`.
 
-The disks there hold only their share. So at the finish the launcher takes a backup, which readers then use instead.
+The disks there hold only their share. So at the finish the launcher takes a backup, whose seal names that finish.
+Readers use it in place of the disks for as long as those know of no later `continue`, and beside them from then on.
 """
 
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, nullcontext
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import msgspec
 
 from evoring.client import Client
 from evoring.evaluate import updates
-from evoring.host.folder import DATABASE
+from evoring.host.folder import DATABASE, id_in
+from evoring.host.stopped import agreed_on
 from evoring.launch.folder import RingFolder
+from evoring.migrate.backups import is_of_the_last_finish
 from evoring.model.candidate import Candidate
-from evoring.model.errors import NotFound
+from evoring.model.errors import EvoringError, NotFound
 from evoring.model.history import History
 from evoring.model.search import Run
 from evoring.model.syncing import sync
 from evoring.peer.quorum.run_state import Best
 from evoring.results import held
-from evoring.results.backup.folder import Backup
+from evoring.results.backup.folder import SEALS, Backup
 from evoring.results.backup.mark import RESTORED
 from evoring.results.collect import one_of_seal, top_of
 from evoring.results.finished import FinishedRing
 from evoring.results.history import history_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
+from evoring.results.seal.together import Together
 from evoring.system.bundles.unread import candidate_in
 
 BACKUP, IS_CURRENT = "gathered", "gathered.ok"
 PATIENCE_S = 20.0
+ASKED, ANSWER_S = 8, 2.0  # of the members elsewhere, before a command trusts the gathered result
 
 
 def outdate(folder: RingFolder) -> None:
-    """Marks the gathered result as out of date. Call it before any peer starts."""
-    if backup_in(folder):
+    """Notes that the ring has gone on elsewhere, which the disks here cannot show."""
+    if (folder.path / IS_CURRENT).exists():
         (folder.path / IS_CURRENT).unlink()
         sync(folder.path)
 
 
-def is_needed(folder: RingFolder) -> bool:
+def is_needed(folder: RingFolder, client: Client) -> bool:
     """An earlier backup is added to even if the others have gone, as it may have all that is left of their results."""
-    return bool(folder.contacts().peers) or (folder.path / BACKUP).exists()
+    if folder.contacts().peers or (folder.path / BACKUP).exists():
+        return True
+    return folder.contacts_file.exists() and not set(map(id_in, folder.all_data())).issuperset(client.status().members)
 
 
-def gather(client: Client, folder: RingFolder, report: Callable[[str], None]) -> None:
+def gather(
+    client: Client, folder: RingFolder, report: Callable[[str], None], call: Callable[[], dict[str, bytes]] = dict
+) -> None:
+    """`call` reads the files that `minimize` keeps beside its ring."""
     from evoring.results.backup import taking, writer  # slow to import
 
     with writer.writing(folder.path / BACKUP, updates.latest(folder.load_run())) as backup:
         seal, lacks = taking.from_ring(client, backup, PATIENCE_S, report)
+        backup.add_call(call())
+        if seal.finish is None:  # a client has just continued the run
+            outdate(folder)
         backup.commit(seal, lacks := lacks + backup.add_snapshot())
-    (folder.path / IS_CURRENT).touch()
+    if seal.finish is not None:
+        (folder.path / IS_CURRENT).touch()
+        sync(folder.path)
     if lacks:
         report(f"the result is incomplete: {'; '.join(lacks)}. Start the other machines, and repeat this")
 
 
-def backup_in(folder: RingFolder) -> Path | None:
-    """None if the ring may have gone on since."""
-    return folder.path / BACKUP if (folder.path / IS_CURRENT).exists() else None
+def is_current(folder: RingFolder) -> bool:
+    """Whether a result was gathered, and nothing in this folder shows that the ring has gone on since."""
+    backup = _gathered(folder)
+    return backup is not None and _is_current(folder, backup)
 
 
 def is_whole(folder: RingFolder) -> bool:
-    return bool((path := backup_in(folder)) and not Backup.open(path, latest=True).notes)
+    backup = _gathered(folder)
+    return backup is not None and not backup.notes and _is_current(folder, backup)
 
 
-def backup_to_read(folder: RingFolder) -> Path | None:
-    """Instead of the disks: the gathered one, or a restored one that no peer has begun to import."""
-    if (folder.path / RESTORED).exists() and not has_disks(folder):
-        return folder.path / RESTORED
-    return backup_in(folder)
+def has_gone_on(folder: RingFolder) -> bool:
+    """Whether a member elsewhere says that the run was continued after its result was gathered."""
+    if not (backup := _gathered(folder)):
+        return False
+    run, seal = folder.load_run(), backup.seal
+
+    def says_so(address: str) -> bool:
+        with suppress(EvoringError), Client(run, address, timeout_s=ANSWER_S, patience_s=0.0) as client:
+            status = client.status_at_the_finish(1)  # unlike `status`, this asks nobody else for the best
+            is_later = status.state != "finished" or status.evaluations > seal.progress.totals.evaluations
+            return status.epoch > seal.epoch and is_later
+        return False
+
+    with ThreadPoolExecutor(ASKED) as threads:
+        if found := any(threads.map(says_so, folder.contacts().http[:ASKED])):
+            with suppress(OSError):  # the folder may be read-only, and the next command asks again
+                outdate(folder)
+    return found
 
 
 def has_disks(folder: RingFolder) -> bool:
     return any((data / DATABASE).is_file() for data in folder.all_data())
 
 
-def source_of(run: Run, folder: RingFolder) -> AbstractContextManager[Sealed]:
-    path = backup_to_read(folder)
-    return nullcontext(Backup.open(path, latest=True)) if path else Folders(run, folder.all_data())
+def backup_to_read(folder: RingFolder) -> Path | None:
+    """The gathered one, or else the one that the ring was restored from."""
+    paths = (folder.path / name for name in (BACKUP, RESTORED))
+    return next((path for path in paths if any((path / seal).exists() for seal in SEALS)), None)
+
+
+@contextmanager
+def source_of(run: Run, folder: RingFolder) -> Iterator[Sealed]:
+    """All that a ring's folder holds. Every reader of a stopped folder goes through this."""
+    path, backup = backup_to_read(folder), _gathered(folder)
+    is_latest = backup is not None and _is_current(folder, backup)
+    if path and (not has_disks(folder) or (backup and is_latest and not backup.notes)):
+        yield backup or Backup.open(path)
+        return
+    with Folders(run, folder.all_data()) as disks:
+        if backup:
+            yield Together(backup, disks) if is_latest else Together(disks, backup)
+        else:
+            yield Together(disks, Backup.open(path)) if path and disks.seal.is_half_imported else disks
+
+
+def _gathered(folder: RingFolder) -> Backup | None:
+    return Backup.open(path, latest=True) if (path := folder.path / BACKUP) == backup_to_read(folder) else None
+
+
+def _is_current(folder: RingFolder, backup: Backup) -> bool:
+    if not (folder.path / IS_CURRENT).exists():
+        return False
+    run, seal = folder.load_run(), backup.seal
+    if not has_disks(folder):
+        return True
+    if seal.finish is None:
+        with Folders(run, folder.all_data()) as disks:
+            made = disks.seal.progress.totals.evaluations - seal.progress.totals.evaluations
+            return is_of_the_last_finish(made, disks.seal.epoch - seal.epoch, disks.seal.finish is not None)
+    configs = [config for data in folder.all_data() if (config := agreed_on(run, data / DATABASE)[1])]
+    return bool(configs) and all(each.continuation <= seal.finish for each in configs)
 
 
 def history_in(run: Run, folder: RingFolder) -> History:
@@ -88,13 +153,12 @@ def history_in(run: Run, folder: RingFolder) -> History:
 
 def candidates_in(folder: RingFolder, results: Iterable[tuple[str, float]]) -> Iterator[Candidate | None]:
     """Of each id with its fitness. None if the folder lacks it."""
-    if not (path := backup_to_read(folder)):
-        yield from held.candidates_of(folder.all_data(), results)
-        return
-    backup = Backup.open(path, latest=True)
-    for key, fitness in ((bytes.fromhex(id), fitness) for id, fitness in results):
-        records = backup.records([ref for ref in backup.seal.results if ref.startswith(key)])
-        yield next((candidate_in(each, backup.folders) for each in records if each.fitness == fitness), None)
+    backup, results = Backup.open(path, latest=True) if (path := backup_to_read(folder)) else None, list(results)
+    for (id, fitness), found in zip(results, held.candidates_of(folder.all_data(), results), strict=True):
+        if backup and not found:
+            records = backup.records([ref for ref in backup.seal.results if ref.startswith(bytes.fromhex(id))])
+            found = next((candidate_in(each, backup.folders) for each in records if each.fitness == fitness), None)
+        yield found
 
 
 class GatheredRing(FinishedRing):

@@ -1,13 +1,13 @@
 """Single results on the disks of a ring that has stopped."""
 
-import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 from evoring.host.folder import DATABASE, id_in
-from evoring.host.stopped import agreed_on, untouched
+from evoring.host.stopped import agreed_on, noting_errors, untouched
 from evoring.model.candidate import Candidate
+from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer.membership.config import Config
@@ -42,21 +42,24 @@ def _awaited(run: Run, folders: Sequence[Path]) -> list[Path]:
 
 
 def candidates_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) -> Iterator[Candidate | None]:
-    """Of each id with its fitness. None if no disk has it."""
-    databases, connections = [folder / DATABASE for folder in folders], []
+    """Of each id with its fitness. None if no disk has it. Raises Unsure if one that cannot be read may."""
+    databases, connections = [folder / DATABASE for folder in folders], {}
+    errors: list[Unsure] = []
     unsent = [*held_records(folders), *(each for path in databases for each in saved_records(path, "outbox"))]
     spooled = (each.outcome for folder in folders for each in trusted_outcomes(folder))
     unsent += [each for each in spooled if isinstance(each, Record)]
     with ExitStack() as held:
         for database in databases:
-            with suppress(OSError, sqlite3.Error):
-                connections.append(held.enter_context(untouched(database)))
+            with noting_errors(database, errors):
+                connections[database] = held.enter_context(untouched(database))
         for id, fitness in results:
             copies: list[Record | None] = [each for each in unsent if each.id.hex() == id]
-            for connection in connections:
-                with suppress(sqlite3.Error):
+            for database, connection in connections.items():
+                with noting_errors(database, errors):
                     copies.append(archive.get(connection, bytes.fromhex(id)))
             found = max((each for each in copies if each and each.fitness == fitness), key=_size, default=None)
+            if errors and not found:
+                raise errors[0]
             candidate = candidate_in(found, folders) if found else None
             yield None if candidate and (files := copies_of(candidate)) and not files.exist() else candidate
 

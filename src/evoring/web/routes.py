@@ -89,6 +89,7 @@ class Routes:
             "/v1/peers/*/history": {"GET": self._history_files},
             "/v1/peers/*/inventory": {"GET": self._holdings},
             "/v1/peers/*/records": {"POST": self._holdings},
+            "/v1/peers/*/call": {"POST": self._files_of_the_call},  # the dashboard's key may make any GET
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
             "/v1/project": {"POST": self._project},
@@ -224,6 +225,12 @@ class Routes:
         self._budget.charge(limits.LOOKUP_PRICE_S if refs else limits.FULL_PAGE_PRICE_S)
         async with self._downloads.of(lambda: self._api.holdings(peer, refs)) as content:
             self._budget.charge(len(refs or ()) * limits.RECORD_PRICE_S + len(content) * limits.BYTE_PRICE_S)
+            return await send(request, answer(content, "application/octet-stream"))
+
+    async def _files_of_the_call(self, request: web.BaseRequest) -> web.StreamResponse:
+        peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)
+        async with self._downloads.of(lambda: self._api.files_of_the_call(peer)) as content:
+            self._budget.charge(limits.LOOKUP_PRICE_S + len(content) * limits.BYTE_PRICE_S)
             return await send(request, answer(content, "application/octet-stream"))
 
     async def _submit(self, request: web.BaseRequest) -> web.StreamResponse:

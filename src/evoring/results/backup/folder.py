@@ -4,10 +4,9 @@
     seal, seal.copy        the last whole backup: a SHA-256, then its `Contents` as MessagePack
     incomplete, ...copy    likewise, a later one that lacks something
     packs/SHA256           records, one after another
-    files/SHA256           a file of the history
+    files/SHA256           a file of the history, or one that `minimize` keeps beside its ring
     bundles/NAME           large weights, as in a peer's folder
     evoring-snapshots/     the project's snapshots, as beside a run file
-    function.json          what a search by `minimize` compares before it resumes
 
 A pack or a file is synced before any seal names it, never changes, and is deleted only when no seal names it any more.
 A seal is replaced by a rename. So a backup that is killed, or finds the disk full, leaves the last one as it was.
@@ -26,6 +25,8 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from evoring.host.folder import FUNCTION
+from evoring.migrate.backups import files_outside_the_seal
 from evoring.model.errors import Conflict, InvalidInput, NotFound, cannot_read
 from evoring.model.files import load_run_as_written
 from evoring.model.history import SEGMENT, Store
@@ -39,6 +40,7 @@ from evoring.system.terminal import warn
 T = TypeVar("T")
 
 COPY, FILES = ".copy", "files"
+SEALS = [name + suffix for name in (WHOLE, INCOMPLETE) for suffix in ("", COPY)]
 THREADS = 8
 TAKE_WHAT_IS_LEFT = "`evoring restore --partial` goes on from what is left"
 _DIGEST_BYTES = 32
@@ -52,6 +54,7 @@ class Place(NamedTuple):
 
 class _Bundles(msgspec.Struct, frozen=True, kw_only=True):
     bundles: dict[bytes, Bundle] = {}  # by the ref of the record that names each
+    call: dict[str, str] = {}  # the hash of each file that `minimize` keeps beside its ring, by name
 
 
 class _Files(_Bundles, frozen=True):
@@ -59,7 +62,8 @@ class _Files(_Bundles, frozen=True):
     history: dict[str, str]  # the hash of each file, by name
 
     def paths(self) -> set[str]:
-        hashed = {*(f"{PACKS}/{each}" for each in self.packs), *(f"{FILES}/{each}" for each in self.history.values())}
+        files = (*self.history.values(), *self.call.values())
+        hashed = {*(f"{PACKS}/{each}" for each in self.packs), *(f"{FILES}/{each}" for each in files)}
         return hashed.union(map(place_of, self.bundles.values()))
 
 
@@ -142,6 +146,16 @@ class Backup:
             if hashlib.sha256(content := path.read_bytes()).hexdigest() == digest or may_be_damaged:
                 return content
         raise NotFound(_damage(path))
+
+    def files_of_the_call(self) -> dict[str, bytes]:
+        """Those that are intact."""
+        found = {}
+        with _unless_missing(self.path / FUNCTION):
+            found = {} if self.contents.call else files_outside_the_seal(self.path)
+        for name, digest in self.contents.call.items():
+            with suppress(NotFound):
+                found[name] = self.file(digest)
+        return found
 
     def _history_file(self, name: str) -> bytes:
         """Each block of a segment has a checksum of its own, so damage costs only that block."""

@@ -9,24 +9,30 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import astuple, replace
 
 from evoring.evaluate.snapshot import STORE, store
+from evoring.host.beside import OF_A_CALL
+from evoring.host.folder import FUNCTION, GIVEN
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private, write_run
 from evoring.model.history import catalogue, order_of
-from evoring.model.search import Fork, Restored, Run, configured
+from evoring.model.search import Contacts, Fork, Restored, Run, configured
 from evoring.model.syncing import sync_content
 from evoring.results.backup.folder import TAKE_WHAT_IS_LEFT, Backup, locked
-from evoring.results.backup.mark import FUNCTION, RESTORED, is_backup
+from evoring.results.backup.mark import RESTORED, is_backup
 from evoring.results.backup.writer import writing
+from evoring.results.fork import given
 from evoring.results.fork.folders import REMEMBERED
+from evoring.results.history import history_of
 from evoring.results.seal.seal import Seal
 
 NAMED = 10
-_HARMLESS = {RESTORED, REMEMBERED, STORE, FUNCTION, "lost+found"}  # left by a killed restore, or by the file system
+_CHANGED = "went missing or changed while they were copied; try again"
+_HARMLESS = {RESTORED, REMEMBERED, STORE, GIVEN, *OF_A_CALL}  # left by a restore that was killed
 
 
 def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) -> tuple[Backup, list[str]]:
@@ -34,7 +40,8 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
     if not is_backup(path):
         raise InvalidInput(f"{path} is not a folder that `evoring backup` has written")
     try:
-        if folder.path.exists() and set(os.listdir(folder.path)) - _HARMLESS:
+        harmless = _HARMLESS if (folder.path / RESTORED).is_dir() else ()
+        if folder.path.exists() and set(os.listdir(folder.path)) - {*harmless, "lost+found"}:
             raise InvalidInput(f"{folder.path} is not empty, and a restore never replaces anything; give a new --dir")
         with locked(path, to_write=False):
             backup = Backup.open(path, latest=partial)
@@ -43,8 +50,7 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
             run = _going_on(old, backup.seal, peers)
             folder.create()
             backup.seal = _copy(backup, old, folder.path / RESTORED, partial)
-            if (path / FUNCTION).exists():
-                write_private(folder.path / FUNCTION, (path / FUNCTION).read_bytes(), overwrite=True)
+            _copy_the_call(backup, old, folder, partial)
             with suppress(*(InvalidInput,) * partial):  # the peers then name the files that they lack
                 store(run, folder.path)
         if (folder.path / STORE).exists():
@@ -65,10 +71,26 @@ def _copy(backup: Backup, run: Run, path: Path, partial: bool) -> Seal:
         if writer.unread:
             raise InvalidInput(writer.unread[0])
         if not partial and (unread_files or not all(ref in writer for ref in backup.seal.results)):
-            raise InvalidInput(f"files of {backup.path} went missing or changed while they were copied; try again")
-        return writer.commit(
-            _without_the_lost(backup.seal, [ref for ref in backup.seal.entries() if ref in writer]), []
-        ).seal
+            raise InvalidInput(f"files of {backup.path} {_CHANGED}")
+        seal = replace(backup.seal, board=backup.seal.board_for(writer), is_half_imported=False)
+        return writer.commit(seal, []).seal
+
+
+def _copy_the_call(backup: Backup, run: Run, folder: RingFolder, partial: bool) -> None:
+    """Restores the files that `minimize` keeps beside its ring."""
+    files = backup.files_of_the_call()
+    if not partial and backup.contents.call.keys() - files.keys():
+        raise InvalidInput(f"files of {backup.path} {_CHANGED}")
+    if GIVEN in files:
+        batches = msgspec.json.decode(files[GIVEN], type=given.Batches)
+        ids = {*backup.seal.scores(backup.seal.results), *(bytes.fromhex(row.id) for row in history_of(run, backup))}
+        files[GIVEN] = msgspec.json.encode(given.without_the_taken(batches, ids))
+    for name in (GIVEN, *OF_A_CALL):
+        (folder.path / name).unlink(missing_ok=True)
+        if name in files:
+            write_private(folder.path / name, files[name], overwrite=True)
+    if FUNCTION in files:  # a call trusts inputs that are older than this file
+        os.utime(folder.path / FUNCTION, (0, 0))
 
 
 def faults_of(backup: Backup) -> list[str]:
@@ -90,21 +112,15 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
     return replace(
         configured(old, seal.settings),
         stop=old.stop if seal.stop is None else seal.stop,
+        contacts=Contacts(),
         fork=Fork(
             old.run_id,
             sign=old.problem.sign,
             restores=restores,
+            has_read_undeclared=seal.has_read_undeclared is not False,
             objectives=old.problem.objectives,
             niches=old.problem.niches,
             steps=old.problem.steps,
         ),
         **{name: getattr(fresh, name) for name in ("run_id", "secret", "api_token", "certificate", "peers")},
     )
-
-
-def _without_the_lost(seal: Seal, held: list[bytes]) -> Seal:
-    """The restored ring calls no rank exact at or below a leader that is lost."""
-    lost = [each[:2] for each in seal.unheld(seal.scores(held)) if each >= seal.board.floor]
-    lacks_elites = seal.board.lacks_elites or not set(held).issuperset(seal.elites()[1].values())
-    board = replace(seal.board, gap=max([seal.board.gap, *lost]), lacks_elites=lacks_elites)
-    return replace(seal, board=board, is_half_imported=False)

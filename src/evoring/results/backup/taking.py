@@ -21,13 +21,14 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import msgspec
 from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.model import views
+from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import EvoringError, OtherVersion, Unsure
 from evoring.model.gaps import Count
 from evoring.model.history import Store, catalogue
@@ -35,10 +36,11 @@ from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.peer.inventory import BATCH_BYTES, Inventory
 from evoring.peer.membership.totals import Totals
-from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Rank
 from evoring.results.backup.cut import Cut
+from evoring.results.backup.folder import Backup
 from evoring.results.backup.writer import Writer
+from evoring.results.seal.lacks import lacks_of
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.seal import Progress, Seal, Sealed
 from evoring.system.bundles.copies import Copies
@@ -51,21 +53,66 @@ ANSWER_S = 5.0  # for a frozen peer; one that answers on the side gets eight tim
 PAUSE_S = 1.0
 MORE_ROUNDS = 3
 STALE_COUNTS_S = 60.0  # a killed peer's saved counts may be a third of this old
-NAMED = 12
+KEEP_EVERY_S = 3.0
 
 
 def from_stopped(source: Sealed, writer: Writer) -> tuple[Seal, list[str]]:
-    seal = _with_earlier(source.seal, writer)
+    """A whole backup owes only what it lists, as its seal may also name what came while it was being taken."""
+    seal = source.seal.with_entries_of(writer.earlier)
     writer.add_from(source, seal.results)
     files = writer.add_history(found := catalogue(source.history()))
-    return seal, list(_lacks(seal, writer, None, [*files, *found.silent]))
+    seal = replace(seal, unread_history=[*seal.unread_history, *files, *found.silent])
+    is_whole = isinstance(source, Backup) and not source.contents.lacks
+    due = {name for ref in seal.results for name in (ref, ref[:ID_BYTES])} if is_whole else None
+    return seal, list(_lacks(seal, writer, due))
 
 
 def from_ring(
     client: Client, writer: Writer, patience_s: float, report: Callable[[str], None]
 ) -> tuple[Seal, list[str]]:
     """It tries for `patience_s` to get what it lacks. Raises Unsure if no peer answers at first."""
-    ring, merge, deadline, told = _Ring(client), Merge(client.run), None, list[str]()
+    with _keeping_up(ring := _Ring(client)):
+        return _in_rounds(ring, Merge(client.run), writer, patience_s, report)
+
+
+def files_of_the_call(client: Client) -> list[dict[str, bytes]]:
+    """What each peer finds of a search by `minimize`, if it runs in the call's own folder."""
+
+    def ask(peer: _Peer) -> dict[str, bytes]:
+        with peer:
+            return peer.files_of_the_call()
+
+    with ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
+        return list(filter(None, threads.map(ask, _Ring(client).peers())))
+
+
+@contextmanager
+def _keeping_up(ring: "_Ring") -> Iterator[None]:
+    """Peers that are to exit at the finish stay while they are asked for records, so all are asked for none."""
+
+    def ask(peer: _Peer) -> None:
+        with peer:
+            peer.records([])
+
+    def keep_asking() -> None:
+        while not has_ended.wait(KEEP_EVERY_S):
+            for peer in ring.peers():
+                if not (peer.id in asking and asking[peer.id].is_alive()):
+                    asking[peer.id] = threading.Thread(target=ask, args=[peer], daemon=True)
+                    asking[peer.id].start()
+
+    has_ended, asking = threading.Event(), dict[int, threading.Thread]()
+    threading.Thread(target=keep_asking, daemon=True).start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+
+
+def _in_rounds(
+    ring: "_Ring", merge: Merge, writer: Writer, patience_s: float, report: Callable[[str], None]
+) -> tuple[Seal, list[str]]:
+    deadline, told = None, list[str]()
     listed, heard, cut = set[bytes](), set[int](), None
     for turn in itertools.count():
         with ExitStack() as held, ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
@@ -82,7 +129,9 @@ def from_ring(
                     unsaved += inventory.unsaved
             merge.pass_over(heard - (answering := {peer.id for peer in offers}), writer)
             heard |= answering
-            seal = _with_earlier(merge.seal(), writer)
+            seal = merge.seal().with_entries_of(writer.earlier)
+            if not turn:
+                finish = seal.finish
             list(threads.map(_Fetch(seal, writer).all_from, offers, offers.values()))
             ring.look(offers)
         if is_cutting:
@@ -90,11 +139,8 @@ def from_ring(
             cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())], list(seal.elites()[1]))
         if cut:
             unread = set(seal.members).difference(answering).union(seal.unread)
-            seal = replace(seal, progress=cut.progress)
-            lacks = list(_lacks(seal, writer, listed, cut.unread_files))
-            kept = (each for ref, each in seal.results.items() if ref not in merge.held and ref in writer)
-            if (lost := ring.lost_entries - sum(each.retention != Retention.LEADER for each in kept)) > 0:
-                lacks.append(f"the ring has lost every copy of {lost:,} acknowledged entries")
+            seal = replace(seal, progress=cut.progress, unread_history=cut.unread_files, finish=finish)
+            lacks = list(_lacks(seal, writer, listed))
             deadline = deadline or time.monotonic() + patience_s
             if not lacks:
                 whole = cut.without_the_unfetched(seal, writer)
@@ -152,6 +198,12 @@ class _Peer(_Reader):
             return list(filter(Record.is_intact, msgspec.msgpack.decode(self._call(request), type=list[Record])))
         return None
 
+    def files_of_the_call(self) -> dict[str, bytes]:
+        with suppress(EvoringError, msgspec.DecodeError):
+            answer = self._call(Request("POST", f"/v1/peers/{self.id}/call", b"{}"))
+            return msgspec.msgpack.decode(answer, type=dict[str, bytes])
+        return {}
+
     def copies_of(self, record: Record, bundle: Bundle) -> Copies:
         return self._patient._copies_of(record, bundle, f"&peer={self.id}")
 
@@ -184,7 +236,6 @@ class _Ring:
     def _ask(self, client: Client) -> None:
         status, ring = client.status(member=True), client.ring(member=True)
         self._address, self._members, self.progress = client.address, ring.members, _progress(status, ring)
-        self.lost_entries = status.lost_entries
 
 
 class _Fetch:
@@ -234,39 +285,7 @@ def _exact_to(seal: Seal) -> int:
     return seal.exact_to({each.id: each.score for each in seal.ranking()})
 
 
-def _with_earlier(seal: Seal, writer: Writer) -> Seal:
-    """An entry that an earlier backup has stays in the folder, even if the run has lost it since."""
-    results, (kept, _) = dict(seal.results), seal.elites()
-    for earlier in writer.earlier:
-        for ref in earlier.entries():
-            before, now = earlier.results[ref], results.get(ref)
-            is_kept = before.retention != Retention.LEADER or before.label(ref, seal.sign).leads(seal.board.floor, kept)
-            if is_kept and not (now and (now.retention or 0) >= (before.retention or 0)):
-                results[ref] = before
-    return replace(seal, results=results)
-
-
-def _lacks(seal: Seal, writer: Writer, due: set[bytes] | None, files: list[str]) -> Iterator[str]:
-    """`due` are the ids of leaders and the refs of members that it must have, beside the archive. None: all."""
-    entries = seal.unheld(seal.scores(ref for ref in seal.entries() if ref in writer))
-    if entries := [each for each in entries if due is None or each.id in due or each.retention > Retention.LEADER]:
-        best = entries[-1].score * seal.sign + 0.0
-        yield f"{len(entries):,} entries have no intact copy in reach; the best has the fitness {best!r}"
-    if seal.may_lack_entries:
-        doubt = "and may hold every copy of some entries (start or retire them)"
-        yield f"the disks of peers {_some(seal.unread)} were not read whole, {doubt}"
-    if absent := sorted(set(seal.unread) - {each.owner for each in seal.islands}):
-        yield f"no copy of the islands of peers {_some(absent)} was found"
-    members = seal.members_of_islands() - seal.only_borrowed()
-    if count := sum(ref not in writer and (due is None or ref in due) for ref in members):
-        yield f"{count:,} members of islands have no intact copy in reach"
-    if files:
-        yield f"some of the history could not be read: {_some(files)}"
-    if any(seal.progress.elapsed_s < each.progress.elapsed_s - STALE_COUNTS_S for each in writer.earlier):
+def _lacks(seal: Seal, writer: Writer, due: set[bytes] | None) -> Iterator[str]:
+    yield from lacks_of(seal, writer, due)
+    if seal.progress.elapsed_s < writer.elapsed_s - STALE_COUNTS_S:
         yield "the run has gone back to before the last backup, as on old disks; if that is meant, give a new --out"
-    if seal.is_half_imported:
-        yield "the run has yet to import some results of the run before it"
-
-
-def _some(names: list[int] | list[str]) -> str:
-    return ", ".join(map(str, names[:NAMED])) + f" and {len(names) - NAMED:,} more" * (len(names) > NAMED)

@@ -8,7 +8,7 @@ import tempfile
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -27,6 +27,7 @@ from evoring.model.syncing import sync, sync_content
 from evoring.results.backup.folder import (
     COPY,
     FILES,
+    SEALS,
     THREADS,
     Backup,
     Contents,
@@ -88,6 +89,8 @@ class Writer:
         self.earlier: list[Seal] = []  # of this run
         self.damaged: dict[str, str] = {}  # of the files that were here
         self.unread: list[str] = []  # why weights were left out that may be intact
+        self.elapsed_s = 0.0  # how long the run had been running at its last backup
+        self.call: dict[str, str] = {}  # the hash of each file that `minimize` keeps beside its ring
         self._serial = 0
         self._path, self._run, self._began = path, run, time.time()
         self._places: dict[bytes, tuple[str, int, int]] = {}
@@ -137,6 +140,10 @@ class Writer:
             list(threads.map(copy, due))
         return [name for name in due if found.sizes[name] > self._size_of(name)]
 
+    def add_call(self, files: Mapping[str, bytes]) -> None:
+        """With none, the backup keeps those of the one before."""
+        self.call = {name: self._put(FILES, [content]) for name, content in files.items()} or self.call
+
     def add_snapshot(self) -> list[str]:
         """From beside the run file, or from the project. Gives what it lacks, in words."""
         try:
@@ -153,6 +160,7 @@ class Writer:
         """The stored seal lists only what is here, and its board names the entries that are not."""
         held = [ref for ref in seal.results if ref in self]
         unheld = seal.unheld(seal.scores(ref for ref in seal.entries() if ref in self))
+        unheld += [each for each, ref in seal.elites(self)[1].items() if not ref]
         seal = replace(
             seal,
             results={ref: replace(seal.results[ref], snapshot=self._snapshots[ref]) for ref in held},
@@ -169,7 +177,7 @@ class Writer:
         about = FORMAT, self._run.run_id, _without_keys(self._run), self._began
         bundles = {ref: self._bundles[ref] for ref in held if ref in self._bundles}
         contents = Contents(list(packs), history, *about, seal, places, lacks, self._project, bundles=bundles)
-        contents = replace(contents, serial=self._serial + 1)
+        contents = replace(contents, serial=self._serial + 1, call=self.call)
         for folder in (PACKS, FILES, BUNDLES):
             sync(self._path / folder)
         _write_seal(self._path, contents)
@@ -189,6 +197,9 @@ class Writer:
         self._bundles |= contents.bundles
         self.add_from(backup, contents.places)
         self.earlier.append(contents.seal)
+        self.call = {name: digest for name, digest in contents.call.items() if f"{FILES}/{digest}" not in damaged}
+        if _is_of(self._run, contents):
+            self.elapsed_s = max(self.elapsed_s, contents.seal.progress.elapsed_s)
         for name, digest in contents.history.items():
             if f"{FILES}/{digest}" not in damaged and contents.seal.history[name] > self._size_of(name):
                 self.history[name] = contents.seal.history[name], digest
@@ -258,9 +269,13 @@ def _backups_of(run: Run, path: Path) -> list[Backup]:
     """
     whole, other = (read_contents(path / name) or read_contents(path / (name + COPY)) for name in (WHOLE, INCOMPLETE))
     found = [each for each in (whole, other if not whole or has_a_later_one(path) else None) if each]
-    if found and not any(each.run_id in (run.run_id, run.fork.restores and run.fork.run_id) for each in found):
+    if found and not any(_is_of(run, each) for each in found):
         raise InvalidInput(f"{path} holds a backup of another run, {found[0].run_id}; give another --out")
     return [Backup(path, each) for each in found]
+
+
+def _is_of(run: Run, contents: Contents) -> bool:
+    return contents.run_id in (run.run_id, run.fork.restores and run.fork.run_id)
 
 
 def _mended(segment: bytes, earlier: Path) -> bytes:
@@ -274,7 +289,7 @@ def _mended(segment: bytes, earlier: Path) -> bytes:
 def _sweep(path: Path) -> None:
     """Deletes the files that no seal names. If a seal is damaged, nobody can tell which those are."""
     named: set[str] = set()
-    for seal in (path / (name + suffix) for name in (WHOLE, INCOMPLETE) for suffix in ("", COPY)):
+    for seal in (path / name for name in SEALS):
         if (paths := paths_in(seal)) is None and seal.exists():
             return
         named |= paths or set()

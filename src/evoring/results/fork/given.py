@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import dataclasses
 import heapq
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 import msgspec
@@ -17,7 +17,6 @@ from evoring.model.candidate import WEIGHTS_NOT_KEPT, Metrics, Result, Structure
 from evoring.model.errors import Unsure
 from evoring.model.files import write_private
 from evoring.model.record import Bundle, Record, Traits, seal
-from evoring.peer.node import Node
 from evoring.peer.ports import Ports
 from evoring.results.fork.intake import RETRY_S, Intake
 
@@ -31,6 +30,7 @@ class Given(msgspec.Struct, frozen=True, omit_defaults=True):
     weights: bytes = b""
     traits: Traits | None = None
     bundle: Bundle | None = None
+    is_taken: bool = False  # by the run that this one was restored from
 
     def without_weights(self) -> "Given":
         """Marked, so that no reader takes its weights for empty."""
@@ -63,21 +63,31 @@ def worth_evaluating(results: list[Given], sign: float) -> list[int]:
     return [at for _, _, at in heapq.nlargest(WORTH_EVALUATING, ranks)]
 
 
+def without_the_taken(batches: Batches, ids: Container[bytes]) -> Batches:
+    """For a restored run that has these ids. Their structures stay, so that no later call takes them for new."""
+
+    def marked(each: Given) -> Given:
+        return (
+            msgspec.structs.replace(each, weights=b"", is_taken=True) if structure_id(each.structure) in ids else each
+        )
+
+    return {name: msgspec.structs.replace(each, given=list(map(marked, each.given))) for name, each in batches.items()}
+
+
 def taking(batches: Batches) -> Callable[[Ports], Ports]:
     """Adapts the ports of a peer."""
+    return lambda ports: dataclasses.replace(ports, on_evolving=lambda node: begin(batches, Intake(node)))
 
-    def begin(node: Node) -> None:
-        intake = Intake(node)
-        left = [(name, _left(intake, name, batch), batch) for name, batch in batches.items()]
+
+def begin(batches: Batches, intake: Intake) -> None:
+    if left := [(name, _left(intake, name, batch), batch) for name, batch in batches.items()]:
         intake.reserve(sum(given.fitness is None for _, share, _ in left for given in share))
-        intake.begin(lambda: asyncio.wait([intake.spawn(_take(intake, *each)) for each in left]))
-
-    return lambda ports: dataclasses.replace(ports, on_evolving=begin)
+        intake.begin(lambda: asyncio.wait([intake.spawn(_take(intake, *each)) for each in left]), "given")
 
 
 def _left(intake: Intake, name: str, batch: Batch) -> list[Given]:
     """Of this peer's share."""
-    share = batch.given[intake.peer :: intake.run.peers]
+    share = [each for each in batch.given if not each.is_taken][intake.peer :: intake.run.peers]
     left, _ = intake.progress.setdefault(name, (len(share), b""))
     return share[len(share) - left :]
 

@@ -6,6 +6,7 @@ does not matter which folders are stale, damaged or missing, or in which order t
 """
 
 import asyncio
+import re
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, asynccontextmanager, suppress
@@ -26,11 +27,17 @@ MEETING_S = 5.0  # for the other peers to be ready to score and to inherit
 SAMPLES_S = 20.0  # for the next of the others' samples, beyond three times what its own took
 LOOK_AGAIN_S = (1.0, 30.0)  # at first, and at the most
 UNBEGUN = (1, b"")
+_PART = re.compile(r"[0-9]{1,10}")  # the batches of `given.py` have other names
 
 
-def begin_importing(source: Source, evaluation_works: Callable[[], Awaitable[bool]], node: Node) -> None:
-    """Starts a node's part of the import. `Ports.on_evolving` calls this."""
-    intake = Intake(node)
+def begin_importing(
+    source: Source,
+    evaluation_works: Callable[[], Awaitable[bool]],
+    node: Node,
+    beside: Callable[[Intake], None] = lambda _: None,
+) -> None:
+    """Starts a node's part of the import, and any other job `beside` it. `Ports.on_evolving` calls this."""
+    beside(intake := Intake(node))
     importer = _Importer(source, intake, Scoring(intake, evaluation_works))
     node.import_obstacle = importer.sharing.obstacle
     intake.reserve_exactly(reservation(intake, 0.0))
@@ -95,7 +102,8 @@ class _Importer:
         self._look_at, self._look_every_s = now() + self._look_every_s, min(2 * self._look_every_s, LOOK_AGAIN_S[1])
 
     def _with_progress(self, done: bool) -> PeerSet:
-        return peerset.of(int(name) for name, (left, _) in self._intake.progress.items() if done == (not left))
+        names = (name for name, (left, _) in self._intake.progress.items() if done == (not left))
+        return peerset.of(map(int, filter(_PART.fullmatch, names)))
 
     def _unnoted(self) -> PeerSet:
         """The parts that this peer has imported, and that the ring still owes or knows nothing of."""

@@ -15,6 +15,7 @@ from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
+from evoring.peer.archive.store import label_of
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
@@ -71,6 +72,8 @@ class Intake:
         heads = (each.head for owner in node.snapshots.manifests for each in node.snapshots.of(owner))
         self.earlier_progress = {part for head in heads for part in head.imports.items()}
         self._node = node
+        self._jobs: dict[str, bool] = {}  # whether each is at work
+        self._reserved_exactly = 0
         self._changed = asyncio.Event()
         self._results_before = self._results()
         self._submitted: dict[bytes, None] = {}
@@ -81,19 +84,20 @@ class Intake:
         node.ctx.rpc.serve(HasMember, lambda request, _: request.id in node.state.islands)
         node.ctx.rpc.serve(InheritHistory, self._on_inherit_history)
 
-    def begin(self, work: Callable[[], Awaitable[object]]) -> None:
-        """The peer is not done, and does not leave, until the work has ended."""
+    def begin(self, work: Callable[[], Awaitable[object]], job: str = "import") -> None:
+        """The peer is not done, and does not leave, until the work of every job has ended."""
 
         async def run() -> None:
             await work()
-            self.set_importing(False)
+            self.set_importing(False, job)
 
-        self._node.state.is_importing = True
+        self._jobs[job] = self._node.state.is_importing = True
         self.spawn(run())
 
-    def set_importing(self, is_importing: bool) -> None:
-        if self._node.state.is_importing != is_importing:
-            self._node.state.is_importing = is_importing
+    def set_importing(self, is_importing: bool, job: str = "import") -> None:
+        self._jobs[job] = is_importing
+        if self._node.state.is_importing != any(self._jobs.values()):
+            self._node.state.is_importing = any(self._jobs.values())
             self._node.termination.look()
 
     @property
@@ -146,7 +150,9 @@ class Intake:
             return archive_bytes / len(ctx.config.spans) / budget_of(ctx).segment_bytes
 
         if self.run.fork.restores:
-            index.coverage = index.coverage.merge(Coverage(most_segments=len(seal.members)))
+            index.coverage = index.coverage.merge(
+                Coverage(most_segments=max(len(seal.members), seal.board.most_segments))
+            )
         elif budgets() > OLD_ARCHIVE_SHARE:
             self.needs_disk_mb = needs_mb = math.ceil(2 * budgets() * ctx.run.archive.disk_mb)  # as much for the new
             self.log("import_waits", error=f"the old archive needs `evoring configure archive.disk_mb={needs_mb}`")
@@ -200,8 +206,10 @@ class Intake:
         self._node.state.reserved += evaluations
 
     def reserve_exactly(self, evaluations: int) -> None:
-        if self._node.state.reserved != evaluations:
-            self._node.state.reserved = evaluations
+        """Beside what `reserve` keeps."""
+        if self._reserved_exactly != evaluations:
+            self.reserve(evaluations - self._reserved_exactly)
+            self._reserved_exactly = evaluations
             self._node.termination.look()
 
     async def evaluate(
@@ -235,6 +243,8 @@ class Intake:
         await self.await_a_turn()
         found = await node.lookup.find_nearby(old.id) if not homes or rescore else None
         is_as_good = found and (rescore or found.summary.fitness * self.ctx.sign >= old.fitness * self.ctx.sign)
+        if old.traits and not rescore and (label := label_of(old, self.ctx.sign)).traits:
+            is_as_good = is_as_good and not node.index.lacks_the_elite(label)  # it may be due as a repeat
         if found and is_as_good and not homes and (found.archived or not archived):
             return "known"
         if rescore:  # another peer may have scored it, or this one before a crash
@@ -335,7 +345,7 @@ class Intake:
 
     def _hold_the_finish(self) -> None:
         if self._node.state.old_leaders and not self.is_open:
-            self._node.state.is_importing = True
+            self._jobs["import"] = self._node.state.is_importing = True
 
     def _on_old_leaders(self) -> None:
         self._hold_the_finish()

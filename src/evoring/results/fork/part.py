@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol, TypeVar
 
 from evoring.model.candidate import ID_BYTES
+from evoring.model.elites import repeat_of
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Fork
@@ -31,6 +32,7 @@ class Item(NamedTuple):
     homes: tuple[tuple[int, int], ...] = ()  # each old peer that had it as a member, and on which island
     archived: bool = False
     is_only_a_member: bool = False
+    is_outdone: bool = False  # an elite whose id names a better result, so that it is due as a repeat
 
     @property
     def id(self) -> bytes:
@@ -98,10 +100,10 @@ class Part:
         found = (each for ref in item.refs for each in self.source.records([ref]) if not (is_entry and each.violation))
         if (record := next(found, None)) is None and not self.has_copies:
             raise InvalidInput("; ".join(self.source.notes))
-        return record
+        return repeat_of(record, self.seal.sign) if record and item.is_outdone else record
 
     def is_doubted(self, record: Record) -> bool:
-        return self.seal.results[record.ref].is_doubted
+        return record.ref in self.seal.results and self.seal.results[record.ref].is_doubted
 
     def is_dropped(self, record: Record) -> bool:
         origin = record.open().origin
@@ -150,7 +152,8 @@ def _items(seal: Seal, first: int) -> list[Item]:
     Each part begins the entries at another place, so that their holders seldom import one at the same moment.
     """
     refs: dict[bytes, list[bytes]] = {}
-    for ref in sorted(seal.results, key=lambda ref: (seal.results[ref].is_doubted, -seal.score(ref), ref)):
+    standing = {ref: (not each.is_doubted, seal.score(ref), each.traits) for ref, each in seal.results.items()}
+    for ref in sorted(sorted(seal.results), key=standing.__getitem__, reverse=True):
         refs.setdefault(ref[:ID_BYTES], []).append(ref)
     homes: dict[bytes, dict[int, int]] = {}
     for islands in seal.islands:
@@ -169,4 +172,6 @@ def _items(seal: Seal, first: int) -> list[Item]:
             return 0, b""
         return 1 + each.is_only_a_member, hashlib.blake2b(each.id + first.to_bytes(4), digest_size=4).digest()
 
-    return sorted(map(item, refs), key=turn)
+    elites = (ref for ref in seal.elites()[1].values() if ref)
+    outdone = [Item((ref,), is_outdone=True) for ref in elites if standing[ref] < standing[refs[ref[:ID_BYTES]][0]]]
+    return sorted([*map(item, refs), *outdone], key=turn)

@@ -39,6 +39,8 @@ class Reader:
 
     async def sample(self, part: Part) -> None:
         """Scores a few of a part's results again, once."""
+        if self.needs_samples and part.seal.has_read_undeclared is not False:  # no few samples can vouch for those
+            self._intake.note(Imports(differs=True))
         if part.id not in self._codes and self.needs_samples:
             self._codes[part.id] = await self._probe(part)
 
@@ -50,11 +52,14 @@ class Reader:
         intake.progress[name], self._counts = (left + 1, digest), Counter()
         intake.note(Imports(keeps=bool(left) and self._may_keep(part)))
         if self._keeps_the_ranking(part):
-            board = part.seal.board  # the old ring dropped what was below its floor, though this one may have room
-            lacks_elites = board.lacks_elites or self._run.fork.steps != self._run.problem.steps  # it thinned by those
+            board = part.seal.board if part.has_copies else part.seal.board_for(part.seal.results)
+            # The old ring dropped what was below its floor, though this one may have room, and thinned by its own rule.
+            has_the_same_rule = self._run.fork.objectives == self._run.problem.objectives
+            lacks_elites = (
+                board.lacks_elites or self._run.fork.steps != self._run.problem.steps or not has_the_same_rule
+            )
             intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])), lacks_elites)
             intake.expected.update(each[:2] for each in part.seal.ranking() if part.has_copies)
-            has_the_same_rule = self._run.fork.objectives == self._run.problem.objectives
             elites = part.seal.elites()[1] if part.has_copies and has_the_same_rule else ()
             intake.expected.update((each.score, each.id + each.traits) for each in elites)
         intake.log("importing", folder=where, results=left, rescoring=not self._may_keep(part))

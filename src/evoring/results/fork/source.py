@@ -15,7 +15,7 @@ from evoring.model.search import Run
 from evoring.peer.ports import Ports
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import is_backup
-from evoring.results.fork import folders
+from evoring.results.fork import folders, given
 from evoring.results.fork.importer import begin_importing
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.folders import Folders
@@ -31,9 +31,11 @@ def importing(run: Run, old: Path | None, data: Path) -> Callable[[Ports], Ports
     if old is not None and not (run.fork.run_id and (data / DATABASE).exists()):
         folders.check(run, old, data)
     source = _OldRun(run, old.absolute() if old else folders.remembered(RingFolder(data.absolute().parent)), data)
+    take_the_given = functools.partial(given.begin, given.read(data.parent))  # a restored `minimize` may have some
 
     def adapt(ports: Ports) -> Ports:
-        return dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, ports.evaluator.works))
+        begin = functools.partial(begin_importing, source, ports.evaluator.works, beside=take_the_given)
+        return dataclasses.replace(ports, on_evolving=begin)
 
     return adapt
 

@@ -9,6 +9,7 @@ from typing import Self, TypeVar
 
 from msgspec.structs import replace
 
+from evoring.host.beside import has_read_undeclared
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.history.folder import HISTORY, find, sizes
 from evoring.host.stopped import untouched
@@ -25,6 +26,7 @@ from evoring.peer.storage.salvage import salvage
 from evoring.peer.termination import progress
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.progress import progress_of
+from evoring.results.seal.seal import Seal
 from evoring.results.seal.spools import held_records, with_unsaved
 
 T = TypeVar("T")
@@ -44,6 +46,12 @@ class Folders:
         self._refs: dict[Path, set[bytes]] = {}  # by database
         self._open: dict[Path, tuple[ExitStack, sqlite3.Connection]] = {}
         self._damaged: set[Path] = set()
+        with ExitStack() as unless_it_works:
+            unless_it_works.push(self)
+            self.seal = self._seal(run, folders)
+            unless_it_works.pop_all()
+
+    def _seal(self, run: Run, folders: Sequence[Path]) -> Seal:
         tables = [table for database in databases_in(run, folders) for table in self._reading(database, self._add)]
         self._spooled = {record.ref: record for record in held_records(folders)}
         for record in self._spooled.values():
@@ -54,12 +62,13 @@ class Folders:
             self._spooled |= {each.outcome.ref: each.outcome for each in unsaved if isinstance(each.outcome, Record)}
             heads.append((owner, counting(head, unsaved)))
         made = progress_of(self.merge.config, tables, heads, run.problem.sign)
-        self.seal = seal = replace(self.merge.seal(), progress=made, history=catalogue(self.history()).sizes)
+        seal = replace(self.merge.seal(), progress=made, history=catalogue(self.history()).sizes)
         if seal.read < (peers := len(seal.members)):
             self.notes.append(f"the disks of {seal.read} of {peers} peers were read; what only others hold is missing")
             for folder in map(Path, self.merge.abandoned()):
                 why = "since that id had moved to another"
                 self.notes.append(f"{folder} does not count as peer {id_in(folder)}'s disk, {why}")
+        return seal
 
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
         wanted = set(refs)
@@ -91,6 +100,8 @@ class Folders:
         disk = inventory.take(connection, id_in(database.parent))
         table = meta.get(connection, progress.KEY, progress.ProgressSnapshot)
         self._refs[database] = {each.ref for each in disk.held}
+        self.merge.acknowledged.update(inventory.acknowledged(connection))
+        disk = replace(disk, has_read_undeclared=has_read_undeclared(self._run, database.parent))
         self.merge.add(str(database.parent), replace(disk, is_sound=database not in self._damaged))
         yield from filter(None, [table])
 

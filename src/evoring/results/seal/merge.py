@@ -14,10 +14,12 @@ from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
 from evoring.model.search import Run, configured
+from evoring.peer.archive.catalogue import Verdict
+from evoring.peer.archive.keyset import key_of
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.inventory import Inventory
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import KEYS, Config, Version
+from evoring.peer.membership.config import KEYS, Config, Phase, Version
 from evoring.peer.orders import Spooled
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
@@ -31,6 +33,7 @@ class Merge:
     def __init__(self, run: Run) -> None:
         self.held: dict[bytes, Listed] = {}  # by ref; with the displaced, and with parents that are kept for a child
         self.latest: dict[int, Trace] = {}  # of each peer, the latest start that another peer's disk knows of
+        self.acknowledged: set[int] = set()  # keys, beside those that the ring has found to be lost
         self._run = run
         self._disks: dict[str, Inventory] = {}  # by name, without their results
         self._passed_over: set[tuple[str, int, Session]] = set()  # versions, with their disk and their owner
@@ -136,13 +139,20 @@ class Merge:
         labels = [*self._leaders, *(each.label(ref, run.problem.sign) for ref, each in held)]
         kept, _ = elites_among(labels, run.problem.signs, run.problem.step_sizes)
         leaders = sorted(each for each in self._leaders if _leads(each, floor, kept) or each.is_archived)
+        results, coverage = self._results(islands, leaders, floor, kept, unsent), self._coverage
+        ranks = {each.label(ref, run.problem.sign)[:2] for ref, each in results.items() if each.retention}
+        # An index may still name a result by its structure's id, when the holders have made a repeat of it.
+        stale = {
+            each for each in leaders if not (each.is_archived or each[:2] in ranks or each.leads(floor.rank, kept))
+        }
+        leaders = sorted({each.as_repeat() if each in stale else each for each in leaders})
+        verdict = max((disk.verdict for disk in self._disks.values()), default=Verdict())
+        board = Board(leaders, floor.rank, floor.indexed, coverage.gap, run.archive.size, coverage.lacks_elites)
         seal = Seal(
             run.problem.sign,
-            self._results(islands, leaders, floor, kept, unsent),
+            results,
             islands,
-            Board(
-                leaders, floor.rank, floor.indexed, self._coverage.gap, run.archive.size, self._coverage.lacks_elites
-            ),
+            replace(board, most_segments=coverage.most_segments),
             config.epoch,
             members,
             config.stop,
@@ -155,6 +165,10 @@ class Merge:
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
             signs=run.problem.signs,
             steps=run.problem.step_sizes,
+            lost=sorted(self.acknowledged.union(verdict.lost) - {key_of(id) for _, id in ranks}),
+            finish=config.continuation if config.phase == Phase.FINISHED else None,
+            has_read_undeclared=run.fork.has_read_undeclared
+            or any(d.has_read_undeclared for d in self._disks.values()),
         )
         dropped = (each for each in self._losers if each[0] > floor.rank[0])
         gap = max([self._coverage.settled(seal.ranking()).gap, *dropped])

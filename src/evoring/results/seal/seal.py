@@ -5,12 +5,13 @@ as its source. Backups store seals, so nothing here depends on the peers' own st
 """
 
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter
 from pathlib import Path
 from typing import Any, Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.model.candidate import ID_BYTES
 from evoring.model.elites import Elites
@@ -26,6 +27,7 @@ from evoring.peer.membership.totals import Totals
 from evoring.peer.storage.archive import Retention
 
 NOT_IMPORTED = "incomplete: this fork has yet to import results of the old run, so keep that run's folders"
+HIGHEST: Rank = (math.inf, b"")
 
 
 class Listed(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -66,6 +68,7 @@ class Board(msgspec.Struct, frozen=True):
     gap: Rank  # leaders up to this rank may be unknown
     size: int
     lacks_elites: bool = False  # some are unknown
+    most_segments: int = 0  # that the ring has had, which set its room for leaders
 
 
 class Seal(msgspec.Struct, frozen=True):
@@ -87,6 +90,10 @@ class Seal(msgspec.Struct, frozen=True):
     history: dict[str, int] = {}  # the size of each file
     signs: tuple[float, ...] = ()  # of the objectives, if there are several
     steps: tuple[float, ...] = ()  # likewise
+    lost: list[int] = []  # the keys of acknowledged entries that none of the disks lists
+    unread_history: list[str] = []  # the files and the peers that a backup could not read
+    finish: int | None = None  # if the run had finished before it was read: how often it had been continued
+    has_read_undeclared: bool | None = None  # files that its `init` did not see; None in a backup that does not say
 
     def score(self, ref: bytes) -> float:
         return self.results[ref].fitness * self.sign + 0.0
@@ -112,12 +119,18 @@ class Seal(msgspec.Struct, frozen=True):
             kept.update(set[bytes]().union(*each.members).difference(each.borrowed), each.lineage_bests)
         return borrowed - kept
 
-    def elites(self) -> tuple[Elites, dict[Label, bytes]]:
-        """The elites, and each one's label with its ref, which is empty if no disk holds it."""
-        held = {each.label(ref, self.sign): ref for ref, each in self.results.items() if each.traits and each.retention}
-        kept, labels = elites_among([*held, *self.board.leaders], self.signs, self.steps)
-        refs = {label.as_repeat().id: ref for label, ref in held.items()}  # a result and its repeat are alike
-        return kept, {label: refs.get(label.as_repeat().id, b"") for label in labels}
+    def elites(self, held: Container[bytes] | None = None) -> tuple[Elites, dict[Label, bytes]]:
+        """The elites, and each one's label with its ref, which is empty if no disk has it or it is not in `held`."""
+        if not any(each.traits for each in self.results.values()) and not any(
+            each.traits for each in self.board.leaders
+        ):
+            return Elites(self.signs, self.steps), {}
+        labels = {ref: self.results[ref].label(ref, self.sign) for ref in self.entries()}
+        kept, members = elites_among([*labels.values(), *self.board.leaders], self.signs, self.steps)
+        labels = {ref: each for ref, each in labels.items() if held is None or ref in held}
+        refs = {each.as_repeat().id: ref for ref, each in labels.items() if each.traits}  # a result is like its repeat
+        of_islands = {each[:2]: ref for ref, each in labels.items() if not each.traits}
+        return kept, {each: refs.get(each.as_repeat().id) or of_islands.get(each[:2], b"") for each in members}
 
     def ranking(self) -> list[Label]:
         """Worst first, with each structure once, and with the leaders that no disk holds."""
@@ -139,12 +152,45 @@ class Seal(msgspec.Struct, frozen=True):
 
     def exact_to(self, held: Mapping[bytes, float]) -> int:
         """How many ranks are exact for a reader with these scores, by a live ring's rule (peer/archive/poll.py)."""
-        board = self.board
-        above = [each for each in self.ranking() if each >= board.floor]
-        if self.may_lack_leaders or len(above) < board.indexed:
-            return 0
-        unsure = max([board.gap, *(each[:2] for each in self.unheld(held) if each >= board.floor)])
-        return exact_ranks(above, above[-1][:2], board.floor, unsure, board.size) if above else board.size
+        board, above, unsure = self.board, self._leaders(), self._unsure_up_to(held)
+        if not above:
+            return board.size * (unsure < HIGHEST)
+        return exact_ranks(above, above[-1][:2], board.floor, unsure, board.size)
+
+    def lacks_elites(self, held: Container[bytes]) -> bool:
+        """Whether a reader with these refs may lack members of the front or the niches."""
+        may_lack = self.may_lack_leaders or self.is_half_imported or self.board.lacks_elites
+        return may_lack or not all(self.elites(held)[1].values())
+
+    def board_for(self, held: Container[bytes]) -> Board:
+        """The board of a ring that begins with only these refs. That ring is never surer than a reader of them."""
+        gap = self._unsure_up_to(self.scores(ref for ref in self.entries() if ref in held))
+        return replace(self.board, gap=gap, lacks_elites=self.lacks_elites(held))
+
+    def with_entries_of(self, others: Iterable["Seal"]) -> "Seal":
+        """Adds those entries of earlier seals that the run would still keep, though it may have lost them since."""
+        results, (kept, _), has_read = dict(self.results), self.elites(), self.has_read_undeclared
+        for earlier in others:
+            has_read = earlier.has_read_undeclared or has_read
+            for ref in earlier.entries():
+                before, now = earlier.results[ref], results.get(ref)
+                leads = before.label(ref, self.sign).leads(self.board.floor, kept)
+                is_listed = now and (now.retention or 0) >= (before.retention or 0)
+                if (leads or before.retention != Retention.LEADER) and not is_listed:
+                    results[ref] = before
+        return replace(self, results=results, has_read_undeclared=has_read)
+
+    def _leaders(self) -> list[Label]:
+        return [each for each in self.ranking() if each >= self.board.floor]
+
+    def _unsure_up_to(self, held: Mapping[bytes, float]) -> Rank:
+        """The best rank at which a reader with these scores may lack a leader."""
+        board, above = self.board, self._leaders()
+        if self.may_lack_leaders or self.is_half_imported:
+            return HIGHEST
+        if len(above) < board.indexed:  # the register has the best, but any other may have been forgotten
+            return max(board.gap, above[-1][:2]) if above else HIGHEST
+        return max([board.gap, *(each[:2] for each in above if held.get(each.id, -math.inf) < each.score)])
 
 
 def elites_among(labels: Iterable[Label], signs: Sequence[float], steps: Sequence[float]) -> tuple[Elites, list[Label]]:

@@ -1,0 +1,74 @@
+"""A gathered result stands for the disks only while it is of the last finish, and adds to them after that."""
+
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.launch.folder import RingFolder
+from evoring.model.search import Contacts
+from evoring.peer.membership.config import Config, Phase
+from evoring.peer.quorum import stored
+from evoring.peer.quorum.run_state import RunState
+from evoring.results import gathered
+from evoring.results.backup import taking
+from evoring.results.collect import from_seal
+from evoring.results.seal.folders import Folders
+from tests.results.test_export import hill_ring, put
+from tests.results.test_incomplete import ENTRIES, disk
+from tests.ring.harness import ask
+
+
+def finish(tmp_path, continuation, entries):
+    config = replace(Config.of_roster(1), epoch=2 + 2 * continuation, phase=Phase.FINISHED, continuation=continuation)
+    with disk(tmp_path) as connection:
+        stored.write(connection, RunState(), config)
+        connection.execute("DELETE FROM archive")
+        put(connection, entries)
+
+
+@pytest.fixture
+def gather(tmp_path, monkeypatch):
+    """Gathers from the one disk, which stands in for the live ring."""
+    run, folder = hill_ring(tmp_path, [[]]), RingFolder(tmp_path / "ring")
+
+    def gather(unread=()):
+        def from_ring(client, writer, *_):
+            with Folders(run, folder.all_data()) as source:
+                source.seal = replace(source.seal, unread=list(unread), may_lack_entries=bool(unread))
+                return taking.from_stopped(source, writer)
+
+        monkeypatch.setattr(taking, "from_ring", from_ring)
+        gathered.gather(None, folder, print)
+        return folder
+
+    finish(tmp_path, 0, ENTRIES[1:])
+    return gather
+
+
+def test_a_later_finish_is_read_together_with_it(tmp_path, gather):
+    folder = gather()
+    assert gathered.is_whole(folder)
+    finish(tmp_path, 1, ENTRIES[:2])
+    assert not gathered.is_whole(folder)
+    assert ask("backup", "--dir", folder.path, "--out", tmp_path / "safe")["entries"] == 5
+    gathered.outdate(folder)
+    with gathered.source_of(run := folder.load_run(), folder) as source:
+        assert from_seal(run, source, 5).candidates == ENTRIES
+    assert list(gathered.candidates_in(folder, [(each.id, each.fitness) for each in ENTRIES])) == ENTRIES
+
+
+def test_the_backup_of_an_incomplete_one_is_incomplete_and_of_the_last_finish(tmp_path, gather):
+    gather()
+    finish(tmp_path, 1, ENTRIES[:1])
+    said = ask("backup", "--dir", gather(unread=[1, 2, 3]).path, "--out", tmp_path / "safe", code=1)
+    assert said["entries"] == 5 and "peers 1, 2, 3" in said["lacks"][0]
+
+
+@pytest.mark.parametrize("state", ["finished", "running"])
+def test_members_elsewhere_are_asked_whether_the_run_has_gone_on(gather, monkeypatch, state):
+    (folder := gather()).note_contacts(Contacts(peers=("far:1",), http=("far:2",)))
+    member = SimpleNamespace(status_at_the_finish=lambda _: SimpleNamespace(state=state, epoch=3, evaluations=0))
+    monkeypatch.setattr(gathered, "Client", lambda *_, **__: nullcontext(member))
+    assert gathered.has_gone_on(folder) == (state == "running") != gathered.is_whole(folder)
