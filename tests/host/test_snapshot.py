@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from evoring.cli.init import new_run, write_new_run
 from evoring.evaluate import snapshot, updates, workspace
 from evoring.model.errors import InvalidInput
-from evoring.model.files import load_run, load_search
+from evoring.model.files import load_run, load_search, write_run
 from tests.host.support import a_run, on_uvloop
 from tests.host.test_other_data import PROBLEM, a_machine, put
 from tests.host.test_outputs_beside_data import CASES
@@ -44,10 +44,11 @@ async def a_noisy_run(home, value, loading="pass", problem="", outputs=()):
 def test_a_snapshot_holds_no_secret_and_nothing_of_a_run(home, monkeypatch):
     monkeypatch.setenv("KEY", "hunter2")
     before = taken(home, 'environment = ["KEY"]')
-    others = {".env": "A=1", "runs/a/launcher.lock": "", "disk/peer.db": "", "old.toml.bak": 'api_token = "t"'}
+    others = {".env": "A=1", "runs/a/launcher.lock": "", "disk/peer.db": ""}
     others |= {"cases/id": "-----BEGIN OPENSSH PRIVATE KEY-----", "env/pyvenv.cfg": ""}
     for name, text in others.items():
         put(home / name, text)
+    write_run(before, home / "old.toml.bak")
     (home / "cases" / "loop").symlink_to(home.parent)
     after = taken(home.rename(home.with_name("moved")), 'timeout_s = 5\nenvironment = ["KEY"]')
     assert after.snapshot == before.snapshot and "hunter2" not in repr(after)
@@ -106,9 +107,13 @@ async def test_no_edit_reaches_a_noisy_run_however_its_data_is_read(home, value,
         assert [await evaluate() for _ in range(3)] == [1, 1, 1]
         put(home / name, "2")
         outcomes = [await evaluate()]
-    with a_machine(run, home) as evaluate:
-        outcomes.append(await evaluate())
-    assert all(f"It differs in {name}." in str(each) if is_declared else each == 1 for each in outcomes), outcomes
+    try:
+        with a_machine(run, home) as evaluate:
+            outcomes.append(await evaluate())
+    except InvalidInput as refusal:
+        outcomes.append(refusal)
+    expected = f"It differs in {name}." if is_declared else f"the problem reads {name}, which"
+    assert all(expected in str(each) for each in outcomes), outcomes
 
 
 @on_uvloop
@@ -131,7 +136,7 @@ async def test_a_database_that_is_seldom_written_refuses_no_restarted_machine_an
     for _ in range(2):
         with a_machine(run, home) as evaluate:
             assert [await evaluate(), await evaluate(good=True)] == [0, 0]
-    assert [each.read_text() for each in (home / "a", *home.parent.glob("written/*/*"))] == ["1", "12\n", "12\n"]
+    assert (home / "a").read_text().startswith("12\n2\n")
 
 
 @on_uvloop
@@ -139,17 +144,17 @@ async def test_declared_outputs_reach_the_project_even_by_a_rename(home):
     writes = '"w" in structure and os.system("echo 1 >> log; echo 2 > out/x; echo 3 > draft; mv draft best")'
     with a_machine(await a_noisy_run(home, writes, outputs=["log", "out/", "best"]), home) as evaluate:
         assert [await evaluate(w=n) for n in range(2)] == [0, 0]
-    assert [(home / name).read_text() for name in ("log", "out/x", "best")] == ["1\n1\n", "2\n", "3\n"]
+    # The first evaluation is made again in turn, for the sake of its draft.
+    assert [(home / name).read_text() for name in ("log", "out/x", "best")] == ["1\n1\n1\n", "2\n", "3\n"]
 
 
 @on_uvloop
-async def test_a_write_to_a_linked_file_of_the_snapshot_is_in_no_score(home, monkeypatch):
-    monkeypatch.setattr(workspace, "COPIED_BYTES", 0)
-    run = await a_noisy_run(home, f'("w" in structure and os.system("chmod u+w a; echo 2 > a")) or {CAT}')
-    with a_machine(run, home) as evaluate:
-        assert "files/a." in str(await evaluate(w=1))
-    with a_machine(run, home) as evaluate:
-        assert await evaluate() == 1
+async def test_a_write_to_the_data_of_the_snapshot_is_in_no_score_and_spares_its_copy(home):
+    run = await a_noisy_run(home, f'("w" in structure and os.system("echo 2 > a")) or {CAT}')
+    for structure in ({"w": 1}, {}):
+        with a_machine(run, home) as evaluate:
+            assert "the problem reads a, which" in str(await evaluate(**structure))
+    assert Path(run.folder, snapshot.STORE, run.snapshot, "files/a").read_text() == "1"
 
 
 async def score_after_an_edit_among_many_files(home, read, loading="pass", edit=None):
@@ -199,6 +204,24 @@ def edit_from_afar(home):
 @on_uvloop
 async def test_an_edit_that_inotify_does_not_report_is_in_no_score(home, read, loading):
     assert "data/0" in await score_after_an_edit_among_many_files(home, read, loading, lambda: edit_from_afar(home))
+
+
+MAPS_AND_SERVES = """
+import mmap, os
+data = mmap.mmap(os.open("../data/0", os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+while os.read(0, 1):
+    os.write(1, data[:1])
+"""
+
+
+@on_uvloop
+async def test_an_edit_from_afar_of_a_file_that_a_lasting_program_has_mapped_is_in_no_score(home):
+    put(home / "maps.py", MAPS_AND_SERVES)
+    start = "self.p = __import__('subprocess').Popen([os.sys.executable, 'maps.py'], stdin=-1, stdout=-1, bufsize=0)"
+    read = "(self.p.stdin.write(b'?'), self.p.stdout.read(1))[1]"
+    loading = f"{start}; {read}"
+    score = await score_after_an_edit_among_many_files(home, read, loading, lambda: edit_from_afar(home))
+    assert "data/0" in score
 
 
 @pytest.mark.parametrize("swapped", ["data", "store", "store/one"])

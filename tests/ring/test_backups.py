@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.model.record import REF_BYTES
+from evoring.peer.archive.catalogue import Verdict
 from evoring.results.backup import taking
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.writer import writing
@@ -103,8 +104,8 @@ def test_it_has_the_history_and_says_when_too_many_peers_are_down(ring, tmp_path
 
 
 def test_it_says_so_if_the_ring_has_lost_an_entry_that_it_does_not_have(ring, tmp_path, monkeypatch):
-    status = Client.status
-    monkeypatch.setattr(Client, "status", lambda client, member: replace(status(client, member=member), lost_entries=2))
+    inventory = taking._Peer.inventory
+    monkeypatch.setattr(taking._Peer, "inventory", lambda peer: replace(inventory(peer), verdict=Verdict(1, (1, 2))))
     with writing(tmp_path / "backup", ring.run) as writer:
         assert (
             "the ring has lost every copy of 2 acknowledged entries"

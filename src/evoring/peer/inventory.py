@@ -7,7 +7,7 @@ Results are named by their refs. A ref names the content, so any disk that lists
 import asyncio
 import math
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -126,7 +126,15 @@ Ask = AskInventory | AskRecords | AskCall
 class Inventories:
     """Serves backups. A client may reach only some of the peers, so each also fetches for it from the others."""
 
-    def __init__(self, ctx: Context, register: Register, state: State, replicator: Replicator) -> None:
+    def __init__(
+        self,
+        ctx: Context,
+        register: Register,
+        state: State,
+        replicator: Replicator,
+        verdict: Callable[[], catalogue.Verdict],
+    ) -> None:
+        self._verdict = verdict
         self._ctx = ctx
         self._register = register
         self._state = state
@@ -152,10 +160,13 @@ class Inventories:
         """The disk's thread encodes the answer too, so the peer's loop only passes bytes on."""
         me, is_sound, self._asked_at = self._ctx.me, self._register.caught_up, now()
         unsaved = await self._commit() if isinstance(request, AskInventory) else []
+        verdict = self._verdict()  # the disk may not have it yet
 
         def work(connection: sqlite3.Connection) -> bytes:
             if isinstance(request, AskInventory):
-                inventory = msgspec.structs.replace(take(connection, me), is_sound=is_sound, unsaved=unsaved)
+                inventory = msgspec.structs.replace(
+                    take(connection, me), is_sound=is_sound, unsaved=unsaved, verdict=verdict
+                )
                 has_read = True
                 with suppress(OSError):
                     has_read = self._ctx.has_read_undeclared()
