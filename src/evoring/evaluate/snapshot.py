@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.contents import Digests, digest, file_digest, some_of, variable_digest, walk
+from evoring.evaluate.contents import Digests, digest, file_digest, is_an_idle_journal, some_of, variable_digest, walk
 from evoring.evaluate.credentials import Credentials
 from evoring.evaluate.selection import ABSENT, Selection
 from evoring.evaluate.selection import MOST_BYTES as MOST_BYTES
@@ -57,15 +57,16 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None, old: Run | 
 
 def edited_files(run: Run) -> list[str]:
     home, files = Path(run.problem.directory), run.project.files
-    return [name for name in files if files[name] and (home / name).exists() and not _holds(home / name, files[name])]
+    return [name for name in files if files[name] and (home / name).exists() and not holds(home / name, files[name])]
 
 
 def edits_in_words(run: Run) -> str:
     """Tells a user who resumes a run after an edit that the edit has no effect. Empty if there is none."""
     edited = edited_files(run)
     return bool(edited) * (
-        f"the run keeps its snapshot of {some_of(edited)}, which you have changed since. `evoring update` takes up "
-        "an edit that changes no score; for any other, fork the run"
+        f"the run keeps its snapshot of {some_of(edited)}, which you have changed since. Evaluations wait if they read "
+        "such a file other than by an import. `evoring update` takes up an edit that changes no score; for any other, "
+        "fork the run"
     )
 
 
@@ -78,7 +79,10 @@ def name_of(snapshot: Snapshot) -> str:
 def input_paths(settings: ProblemSettings, name: str) -> Iterator[str]:
     """Of files and folders."""
     outputs = set(map(settings.path_of, settings.outputs))
-    return walk(settings.path_of(name), lambda path: path in outputs or path.endswith("/__pycache__"))
+    return walk(
+        settings.path_of(name),
+        lambda path: path in outputs or path.endswith("/__pycache__") or is_an_idle_journal(path),
+    )
 
 
 def input_files(settings: ProblemSettings, name: str) -> list[str]:
@@ -120,7 +124,7 @@ def store(run: Run, folder: Path, downloads: Downloads = lambda name: ()) -> Pat
     What it writes is synced, since after an edit of the project it is the only copy. Raises OSError if the disk fails.
     """
     target = folder.absolute() / STORE / run.snapshot / "files"
-    if not all(_holds(target / name, entry) for name, entry in run.project.files.items() if entry):
+    if not all(holds(target / name, entry) for name, entry in run.project.files.items() if entry):
         target.parent.mkdir(0o700, parents=True, exist_ok=True)
         with (target.parent / "manifest.json").open("wb") as manifest:
             fcntl.flock(manifest, fcntl.LOCK_EX)  # the peers of one launcher start together
@@ -135,9 +139,14 @@ def store(run: Run, folder: Path, downloads: Downloads = lambda name: ()) -> Pat
     return target
 
 
+def is_a_draft(run: Run) -> bool:
+    """Whether this process has just taken the snapshot."""
+    return os.path.basename(run.folder).startswith(_DRAFT)
+
+
 def remove_draft(run: Run) -> None:
     """The copies that `with_snapshot` has made. A launcher lives for weeks, and may be killed in the end."""
-    if os.path.basename(run.folder).startswith(_DRAFT):
+    if is_a_draft(run):
         shutil.rmtree(run.folder, ignore_errors=True)
 
 
@@ -146,22 +155,22 @@ def _fill(run: Run, target: Path, downloads: Downloads) -> Iterator[str]:
     stores = (Path(each, STORE, run.snapshot, "files") for each in (run.folder, *run.copied_from) if each)
     sources, draft = (*stores, Path(run.problem.directory)), target.with_name("draft")
     for name, entry in run.project.files.items():
-        if entry and not _holds(path := target / name, entry):
+        if entry and not holds(path := target / name, entry):
             copies = itertools.chain((each / name for each in sources), downloads(name))
             errors: list[OSError] = []
-            if source := next((each for each in copies if _holds(each, entry, errors.append)), None):
+            if source := next((each for each in copies if holds(each, entry, errors.append)), None):
                 path.parent.mkdir(parents=True, exist_ok=True)
                 draft.unlink(missing_ok=True)
                 shutil.copy2(source, draft)
                 draft.chmod(0o555 if entry.endswith(EXECUTABLE) else 0o444)
                 draft.replace(path)
-            if not _holds(path, entry, errors.append):
+            if not holds(path, entry, errors.append):
                 if errors:  # a copy that cannot be read just now may well be the run's
                     raise errors[0]
                 yield name
 
 
-def _holds(path: Path, entry: str, on_error: Callable[[OSError], None] = lambda error: None) -> bool:
+def holds(path: Path, entry: str, on_error: Callable[[OSError], None] = lambda error: None) -> bool:
     try:
         return file_digest(str(path)) == entry.removesuffix(EXECUTABLE)
     except OSError as error:

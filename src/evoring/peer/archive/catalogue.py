@@ -92,6 +92,10 @@ class Catalogue:
     def edition(self) -> Edition:
         return Edition(self.published.fingerprint, (self._verdict.number, self.lost.fingerprint))
 
+    @property
+    def verdict(self) -> Verdict:
+        return self._verdict
+
     def acknowledge(self, ids: list[bytes], holders: Collection[int]) -> list[asyncio.Future[bool | None]]:
         """Entries of one segment. The witnesses leave a trace even if all holders fail before the next census.
 
