@@ -19,3 +19,11 @@ In every state a row names its file, so the collector spares it. A named file th
 None of the other options was built.
 
 **The simulator** has the same states. `unreadable_disk` takes `bundles = "unreadable"` or `"absent"`, and a simulated deletion fails the run if it takes an intact file that is not had while a row names it.
+So does a row that is written before its bundle is there. From seed 10^12 on, random scenarios draw those faults, and repeats that tie. Of the first that do, with 3 to 8 peers:
+
+| Taken out | Scenarios that fail |
+|---|---|
+| The unsure state, the reading again, and the names of lost rows | 11 of 20 |
+| The traits, from the store's order of two results | 6 of 30. Before the check of each row and a higher share of repeats that lead, 0 of 20 |
+| The storing of a listed repeat | 0 of 30, so only its own test guards that |
+| The outbox's release of an outdone result | 0 of 30, likewise |

@@ -30,7 +30,7 @@ def test_a_healthy_disk_takes_every_row_however_many_come_between_two_timed_writ
     assert [row.number for row in read([tmp_path], {0: 2000})[0]] == list(range(1, 2001))
 
 
-def test_what_a_full_disk_has_refused_can_be_handed_over_and_is_not_written_later(tmp_path, monkeypatch):
+def test_what_a_full_disk_has_refused_can_be_handed_over_and_is_written_later_only_once(tmp_path, monkeypatch):
     def full(*arguments):
         raise OSError(errno.ENOSPC, "No space left on device")
 
@@ -51,4 +51,4 @@ def test_what_a_full_disk_has_refused_can_be_handed_over_and_is_not_written_late
         assert (await log.sizes())[segment] == sizes[segment]
 
     session(tmp_path, work)
-    assert [row.number for row in read([tmp_path], {0: 51})[0]] == [51]
+    assert sorted(row.number for row in read([tmp_path], {0: 51})[0]) == list(range(1, 52))

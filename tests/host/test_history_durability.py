@@ -1,11 +1,12 @@
 """Rows outlast a power cut, and a copy is given up only for copies that are intact."""
 
+import errno
 import os
 from unittest.mock import MagicMock
 
 import pytest
 
-from evoring.host.history import writer
+from evoring.host.history import folder, writer
 from evoring.host.history.log import HistoryLog
 from evoring.peer.copies.history import HistoryCopies
 from evoring.peer.copies.offers import Stored
@@ -13,6 +14,7 @@ from evoring.peer.copies.transfer import Wanted
 from tests.host.support import until
 from tests.host.test_bundles import flip
 from tests.host.test_history import add, read, session, single_rows  # noqa: F401
+from tests.host.test_unreadable_bundles import failing
 
 
 def test_rows_and_their_files_name_are_synced_though_no_more_come(tmp_path, monkeypatch):
@@ -57,3 +59,33 @@ def test_a_holder_fills_its_gaps_from_a_copy_that_is_about_to_go(tmp_path, is_le
 
     assert session(stays, work) == Stored.YES
     assert [row.number for row in read([stays], {0: 10})[0]] == list(range(1, 11))
+
+
+def test_a_file_that_cannot_be_read_holds_up_no_other_and_is_not_dropped(tmp_path, monkeypatch):
+    session(tmp_path, lambda log: add(log, range(1, 6)))
+    (old,) = os.listdir(tmp_path)
+
+    async def work(log):
+        with monkeypatch.context() as patch:
+            patch.setattr(folder, "end_of", failing(errno.EACCES))
+            add(log, range(6, 11))
+            await log.discard(old, (await log.sizes())[old])
+            assert len(os.listdir(tmp_path)) == 2
+        assert list((await log.sizes()).values()) == [5, 5]
+
+    session(tmp_path, work)
+
+
+def test_rows_that_a_full_disk_refuses_are_offered_at_each_look_and_written_later(tmp_path, monkeypatch):
+    async def work(log):
+        copies = HistoryCopies(MagicMock(history=log), int, MagicMock(), MagicMock())
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "write", failing(errno.ENOSPC))
+            for rows in (5, 10):
+                add(log, range(rows - 4, rows + 1))
+                await copies._list()
+                assert list(copies._sizes.values()) == [rows]
+        await copies._list()
+        assert [row.number for row in read([tmp_path], {0: 10})[0]] == list(range(1, 11))
+
+    session(tmp_path, work)

@@ -90,7 +90,7 @@ def test_a_tied_leader_that_is_no_elite_gets_its_copies_before_it_is_listed():
 
 def test_lineages_that_have_arrived_at_one_structure_share_a_row():
     bests = [LineageBest(3.0, ID, "a"), LineageBest(2.0, ID, "b"), LineageBest(1.0, b"c", "c")]
-    query = AskLineages(2, (9.0, b""))
+    query = AskLineages(2)
     relayed = query.combine([Bests([each], set()) for each in bests])
     answer = query.combine([relayed, Bests([LineageBest(1.5, b"an earlier best", "b")], set())])
     assert best_of_each(answer.bests) == [bests[0], bests[2]]
@@ -103,3 +103,21 @@ def test_a_client_fills_in_no_metrics_of_another_result():
     client.full_pages = lambda partial: ()
     client.get = lambda id: better(1.0, (), (4,), {"n": 1}, {"niche": 4})
     assert client.niches().candidates == [replace(elite, structure={"n": 1})]
+
+
+def test_a_worse_result_does_not_take_the_row_of_one_whose_file_has_just_come_back():
+    async def script(stage, machines):
+        node, files = (await rest(machines, 3))[0], machines[0].medium.files
+        better = await made(machines[0], -4.0, 999)
+        node.ctx.spawn(node.archive.put([better], {ID: Retention.ARCHIVED}))
+        await asyncio.sleep(0.05)
+        stage.harmed.add(name := better.bundle.name)
+        file = files.pop(name)
+        await node.ctx.bundles.port.verify(better.bundle)
+        worse = await made(machines[0], -5.0, 999)
+        files[name] = file
+        node.ctx.spawn(node.archive.put([worse], {ID: Retention.PINNED}))
+        await asyncio.sleep(10)
+        return node.archive.label(ID).score, name in files
+
+    assert with_niches(script) == (-4.0, True)

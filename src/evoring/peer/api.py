@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -248,7 +247,7 @@ class PeerApi:
     @_in_the_node
     async def lineages(self, k: int) -> views.Lineages:
         check_k(k, self.node.ctx.run)
-        register, replies = self._restored().register, await self.node.lineages.top(k, (math.inf, b""))
+        register, replies = self._restored().register, await self.node.lineages.top(k)
         unreachable = self.node.listing.unreachable(replies.silent)
         if (bests := replies.answer.bests) and not unreachable and register.run_state.best_rank < bests[0][:2]:
             # A peer keeps one result for each lineage, so leaving that out would leave out the lineage.

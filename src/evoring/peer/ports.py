@@ -185,7 +185,7 @@ class History:
         """Deletes a file, unless it has grown beyond this size."""
 
     async def set_aside(self) -> None:
-        """What the disk has not taken so far becomes files in memory, so that it can be handed over."""
+        """What the disk has not taken so far becomes files in memory, so that it can be copied. It goes on trying."""
 
 
 class Bundles:

@@ -14,6 +14,7 @@ from evoring.model.syncing import sync
 
 SEGMENT_BYTES = 2_000_000
 IDLE_S = 15.0  # a copy that has not grown for so long is packed
+ASIDE_BYTES = 64_000_000
 UNWANTED = 2**62  # the size that a full folder claims of a segment which it would delete at once
 
 
@@ -24,6 +25,7 @@ class Files:
         self.path = path
         self.segment_bytes = min(SEGMENT_BYTES, limit_bytes / 4)
         self.being_written = ""
+        self.unread: dict[str, Path] = {}  # the files whose sizes are not known
         self._is_named = False  # the folder's own name is synced
         self._room_bytes = limit_bytes - self.segment_bytes
         self._aside: dict[str, bytes] = {}  # files that are only in memory
@@ -32,12 +34,24 @@ class Files:
 
     @functools.cached_property
     def sizes(self) -> dict[str, int]:
-        paths = folder.paths(self.path, "*")
-        ends = {name: folder.end_of(path) for name, path in paths.items() if name.endswith(SEGMENT)}
-        self._on_disk = {name: path.stat().st_size for name, path in paths.items() if name.endswith(WITH_ROWS)}
-        self._loose = {name: time.monotonic() for name, (_, is_loose) in ends.items() if is_loose}
-        on_disk = {name: ends[name][0] if name in ends else folder.size_of(path) for name, path in paths.items()}
+        paths, self._on_disk, self._loose, self.unread = folder.paths(self.path, "*"), {}, {}, {}
+        on_disk = {name: self._size(name, path) for name, path in paths.items()}
         return {name: size_of(name, content) for name, content in self._aside.items()} | on_disk
+
+    def _size(self, name: str, path: Path) -> int:
+        """A file that cannot be read holds up no other, and is listed with the least size."""
+        try:
+            size, is_loose = folder.end_of(path) if name.endswith(SEGMENT) else (folder.size_of(path), False)
+            self._on_disk |= {name: path.stat().st_size} if name.endswith(WITH_ROWS) else {}
+        except OSError:
+            self.unread[name] = path
+            return 1
+        self._loose |= {name: time.monotonic()} if is_loose else {}
+        self.unread.pop(name, None)
+        return size
+
+    def read_again(self) -> None:
+        self.sizes.update({name: self._size(name, path) for name, path in list(self.unread.items())})
 
     def list_again(self) -> None:
         vars(self).pop("sizes", None)
@@ -52,10 +66,32 @@ class Files:
         for name in [name for name in found if not found[name] and name != self.being_written]:
             if offset < self.sizes.get(name, 0):  # its end is damaged, and a larger copy can now mend that
                 self.sizes[name] = folder.intact_end_of(self.path / name)
-        return found | {name: content for name, content in self._aside.items() if folder.matches(name, pattern)}
+        for name, content in self._aside.items():
+            if folder.matches(name, pattern):
+                is_cut = offset and name.endswith(SEGMENT)
+                found[name] = (
+                    segments.joined(segments.in_order(segments.frames_in(content), offset)) if is_cut else content
+                )
+        return found
+
+    def latest_aside(self, peer: int, suffix: str) -> tuple[str, bytes]:
+        """A file in memory that may still grow, or else a new one."""
+        for name, content in reversed(self._aside.items()):
+            if folder.matches(name, f"{peer}-*{suffix}") and len(content) < self.segment_bytes:
+                return name, content
+        return self.new_name(peer, suffix), b""
 
     def set_aside(self, name: str, content: bytes) -> None:
+        """The oldest make room, which have had the most time to get their copies."""
         self._aside[name], self.sizes[name] = content, size_of(name, content)
+        while len(self._aside) > 1 and sum(map(len, self._aside.values())) > ASIDE_BYTES:
+            oldest = next(iter(self._aside))
+            del self._aside[oldest], self.sizes[oldest]
+
+    def write_aside(self) -> None:
+        for name, content in list(self._aside.items()):
+            self.put(name, content)
+            del self._aside[name]
 
     def add_descent(self, peer: int, content: bytes) -> None:
         """If the disk refuses it, its copies are made from memory."""
@@ -78,6 +114,8 @@ class Files:
     def keep(self, name: str, offset: int, content: bytes) -> int:
         """As `History.keep`."""
         held = self.sizes.get(name, 0)
+        if name in self.unread:
+            raise OSError(f"{name} cannot be read")
         if not held and self._would_rotate(name):
             self._note_rotated(name)
             return UNWANTED
@@ -106,7 +144,7 @@ class Files:
         if self.sizes.get(name) == size and name != self.being_written:
             for form in folder.forms_of(name):
                 (self.path / form).unlink(missing_ok=True)
-            for by_name in (self.sizes, self._aside, self._on_disk, self._loose):
+            for by_name in (self.sizes, self.unread, self._aside, self._on_disk, self._loose):
                 by_name.pop(name, None)
 
     def note_growth(self, name: str, frames: list[segments.Frame]) -> None:

@@ -1,8 +1,8 @@
 """The History port.
 
-Rows gather in memory, and one thread does all that touches the disk. So a disk that hangs or is full costs rows of the
-history, whose numbers then show the gap, and never time or a result. A healthy disk costs none: a full block wakes the
-thread, and it stops compressing if it falls behind.
+Rows gather in memory, and one thread does all that touches the disk. So a disk that hangs costs rows of the
+history, whose numbers then show the gap, and never time or a result. What a full one refuses is copied from memory.
+A healthy disk costs none: a full block wakes the thread, and it stops compressing if it falls behind.
 """
 
 import asyncio
@@ -89,7 +89,11 @@ class HistoryLog(History):
         self._write_soon(peer)
 
     async def sizes(self) -> dict[str, int]:
-        return await self._on_the_thread(lambda: dict(self._files.sizes))
+        def work() -> dict[str, int]:
+            self._files.read_again()
+            return dict(self._files.sizes)
+
+        return await self._on_the_thread(work)
 
     async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
         return await self._on_the_thread(lambda: self._files.find(pattern, offset))
@@ -99,6 +103,9 @@ class HistoryLog(History):
             if self._was_refused:  # or they have only just come
                 self._writer.set_aside(self._peer)
                 self._tables.set_aside(self._peer)
+            else:
+                with suppress(OSError):
+                    self._files.write_aside()
 
         await self._on_the_thread(work)
 
@@ -123,7 +130,7 @@ class HistoryLog(History):
         return await self._on_the_thread(work)
 
     async def discard(self, name: str, size: int) -> None:
-        await self._on_the_thread(lambda: self._files.discard(name, size))
+        await self._on_the_thread(lambda: None if name in self._files.unread else self._files.discard(name, size))
 
     def close(self) -> None:
         """Writes what is waiting, unless the disk hangs."""
@@ -189,6 +196,7 @@ class HistoryLog(History):
         self._flush()
         with suppress(OSError):
             self._writer.close()
+            self._files.write_aside()
 
     def _next_chore(self) -> Callable[[], None] | None:
         """An empty one if a sync is due first."""

@@ -50,8 +50,9 @@ class Tables:
             raise
 
     def set_aside(self, peer: int) -> None:
+        name, content = self._files.latest_aside(peer, FAILURES)
         if failures := self._take():
-            self._files.set_aside(self._files.new_name(peer, FAILURES), msgspec.json.encode(_bounded(failures)))
+            self._files.set_aside(name, msgspec.json.encode(_bounded(causes.decode_table(content) + failures)))
 
     def count_apart(self, peer: int) -> None:
         """An empty table keeps the next process from going back to an earlier one."""
@@ -67,7 +68,10 @@ class Tables:
     def _count(self, peer: int, failures: list[Failure]) -> None:
         files = self._files
         if peer not in self._tables:
-            earlier = folder.find(files.path, f"{peer}-*{FAILURES}")
+            try:
+                earlier = folder.find(files.path, f"{peer}-*{FAILURES}")
+            except OSError:  # they stay as they are, and readers add up the tables
+                earlier = {}
             name = max(earlier, default=files.new_name(peer, FAILURES))
             self._tables[peer] = name, causes.decode_table(earlier.get(name, b""))
         name, table = self._tables[peer]

@@ -95,13 +95,15 @@ class Writer:
                 os.close(descriptor)
 
     def set_aside(self, peer: int) -> None:
-        """Makes a segment in memory of the backlog."""
-        frames: list[segments.Frame] = []
+        """Adds the backlog to a segment in memory."""
+        name, content = self._files.latest_aside(peer, SEGMENT)
+        frames, rows = list[segments.Frame](), self._files.sizes.get(name, 0)
         for _ in range(len(self._backlog.blocks)):
             block = self._backlog.take()
-            frames.append(segments.frame_of(block.content, frames[-1].end if frames else 0, block.rows, segments.QUICK))
+            frames.append(segments.frame_of(block.content, rows, block.rows, segments.QUICK))
+            rows += block.rows
         if frames:
-            self._files.set_aside(self._files.new_name(peer, SEGMENT), segments.joined(frames))
+            self._files.set_aside(name, content + segments.joined(frames))
 
     def _sync(self, descriptor: int) -> None:
         os.fsync(descriptor)

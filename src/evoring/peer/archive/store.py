@@ -297,6 +297,9 @@ class ArchiveStore:
 
         with self.expecting(ids), self._ctx.bundles.holding(record.bundle for record in bundled):
             for record in bundled:
+                if record.id in self._lost and self.bundles[record.id] != record.bundle:  # it may have just come back
+                    await self._ctx.bundles.verify(self.bundles[record.id])
+                    self._review([record.id])
                 if await self.obtain(record, retentions[record.id], sender) != Got.HERE:
                     return False
             lost = {record.id: self.bundles[record.id] for record in bundled if self._mends(record)}

@@ -110,8 +110,6 @@ class HistoryCopies(Keeper[str, int]):
 
     async def flush(self) -> None:
         """For a peer that exits and stays a member. Its disk may not come back with it."""
-        with contextlib.suppress(Unsure):
-            await self._ctx.history.set_aside()
         for _ in range(2):  # the first look skips holders that are still busy with an earlier offer
             await self._look()
             while self._offering:
@@ -232,8 +230,7 @@ class HistoryCopies(Keeper[str, int]):
 
     async def _list(self) -> None:
         ctx, listed, is_leaving = self._ctx, (self._rows(), now()), not self._ctx.members.stays(self._ctx.me)
-        if is_leaving:
-            await ctx.history.set_aside()
+        await ctx.history.set_aside()
         sizes = await ctx.history.sizes()
         for name in [name for name in sizes if name.endswith(ROTATED) and ctx.config.is_former(order_of(name)[1])]:
             await ctx.history.discard(name, sizes.pop(name))  # readers say why rows are missing only of members

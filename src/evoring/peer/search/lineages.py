@@ -14,7 +14,7 @@ from evoring.peer.archive.store import Rank
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Message
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
-from evoring.peer.search.islands import Islands
+from evoring.peer.search.state import State
 
 
 class LineageBest(NamedTuple):
@@ -31,13 +31,16 @@ class LineageBest(NamedTuple):
 
 
 def best_of_each(found: Iterable[LineageBest], head: Rank = (math.inf, b"")) -> list[LineageBest]:
-    """Best first. Lineages that have arrived at one structure share one row (P3)."""
-    return sorted({each.id: each for each in reversed(_by_lineage(found, head))}.values(), reverse=True)
+    """Best first. Lineages that have arrived at one structure share one row (P3).
+
+    What is above the head does not have its copies yet, and naming it would break P4.
+    """
+    bests = _by_lineage(each for each in found if each[:2] <= head)
+    return sorted({each.id: each for each in reversed(bests)}.values(), reverse=True)
 
 
-def _by_lineage(found: Iterable[LineageBest], head: Rank) -> list[LineageBest]:
-    """Best first. What is above the head does not have its copies yet, and naming it would break P4."""
-    return sorted({each.lineage: each for each in sorted(found) if each[:2] <= head}.values(), reverse=True)
+def _by_lineage(found: Iterable[LineageBest]) -> list[LineageBest]:
+    return sorted({each.lineage: each for each in sorted(found)}.values(), reverse=True)
 
 
 class Bests(Message, frozen=True):
@@ -47,29 +50,31 @@ class Bests(Message, frozen=True):
 
 class AskLineages(Query[Bests], frozen=True):
     count: int
-    head: Rank
 
     def combine(self, answers: list[Bests]) -> Bests:
         """A lineage that shares a row is passed on too, or a worse result might be taken for its best."""
-        bests = _by_lineage(itertools.chain.from_iterable(each.bests for each in answers), self.head)
+        bests = _by_lineage(itertools.chain.from_iterable(each.bests for each in answers))
         ids = {each.id for each in best_of_each(bests)[: self.count]}
         alive = {lineage for each in answers for lineage in each.alive}
         return Bests([each for each in bests if each.id in ids], alive)
 
 
 class Lineages:
-    def __init__(self, ctx: Context, islands: Islands, scatter: ScatterGather) -> None:
+    def __init__(self, ctx: Context, state: State, scatter: ScatterGather) -> None:
         self._ctx = ctx
-        self._islands = islands
+        self._state = state
+        self._islands = state.islands
         self._scatter = scatter
         ctx.rpc.serve(AskLineages, self._on_ask)
 
-    async def top(self, count: int, head: Rank) -> Replies[Bests]:
-        return await self._scatter.search(AskLineages(count, head), lambda _: False)
+    async def top(self, count: int) -> Replies[Bests]:
+        return await self._scatter.search(AskLineages(count), lambda _: False)
 
     def kept(self, id: bytes) -> list[Record]:
         return [record for record in self._islands.bests.values() if record.id == id]
 
-    def _on_ask(self, query: AskLineages, sender: int) -> Bests:
+    def _on_ask(self, query: AskLineages, sender: int) -> Bests | None:
+        if not self._state.is_restored:  # it then counts as unreachable
+            return None
         bests = [LineageBest.of(record, self._ctx.sign) for record in self._islands.bests.values()]
         return query.combine([Bests(bests, {record.lineage for record in self._islands.heads()})])
