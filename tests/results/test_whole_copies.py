@@ -23,7 +23,7 @@ from evoring.peer.archive import catalogue as keys
 from evoring.peer.archive.keyset import key_of
 from evoring.peer.archive.store import label_of
 from evoring.peer.inventory import Held, Inventory
-from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.storage import leaders, meta
 from evoring.peer.storage.archive import Retention
 from evoring.results.backup import taking
@@ -31,6 +31,7 @@ from evoring.results.backup.folder import Backup
 from evoring.results.backup.restoring import restore
 from evoring.results.backup.writer import writing
 from evoring.results.collect import top_of
+from evoring.results.finished import FinishedRing
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.merge import Merge
@@ -221,3 +222,12 @@ def test_rows_without_a_session_count_beside_those_of_a_later_ring():
     coverage.add_rows(NO_SESSION, [1, 2, 3], [0, 0, 0])
     coverage.add_rows(7, [1, 2, 3, 4], [1, 2, 3, 4])
     assert coverage.covered(count := coverage.last_count()) + coverage.covered_beside(count) == 7
+
+
+def test_a_finished_ring_takes_no_unread_disk_for_an_empty_one(tmp_path):
+    run, folders = hill_ring(tmp_path, [ENTRIES[:1], ENTRIES]), {id: tmp_path / f"ring/peer-{id}" for id in (0, 1)}
+    ring = FinishedRing(run, folders, Best(ENTRIES[0].fitness, bytes.fromhex(ENTRIES[0].id), b"1"))
+    with failing_once(0, folders[1] / "peer.db"):
+        assert ring.lineages(3).unreachable
+    with failing_once(0, folders[1] / "peer.db"), pytest.raises(Unsure):
+        ring.get(ENTRIES[1].id)

@@ -105,7 +105,7 @@ def test_it_has_the_history_and_says_when_too_many_peers_are_down(ring, tmp_path
 
 def test_it_says_so_if_the_ring_has_lost_an_entry_that_it_does_not_have(ring, tmp_path, monkeypatch):
     inventory = taking._Peer.inventory
-    monkeypatch.setattr(taking._Peer, "inventory", lambda peer: replace(inventory(peer), verdict=Verdict(1, (1, 2))))
+    monkeypatch.setattr(taking._Peer, "inventory", lambda *args: replace(inventory(*args), verdict=Verdict(1, (1, 2))))
     with writing(tmp_path / "backup", ring.run) as writer:
         assert (
             "the ring has lost every copy of 2 acknowledged entries"
@@ -122,3 +122,17 @@ def test_a_peer_that_has_lost_its_disk_does_not_make_up_for_two_that_are_down(ri
     ring.kill(1, 2)
     said = evoring("backup", *ring.at, "--out", tmp_path / "backup", "--wait", 0, code=1).stderr
     assert "may hold every copy of some entries" in said
+
+
+def test_it_does_not_wait_for_the_ring_to_notice_a_loss(ring, tmp_path, monkeypatch):
+    id, inventory = bytes.fromhex(ring.anyone.submit({"x": 1e6}).id), taking._Peer.inventory
+
+    def without_it(*arguments):
+        disk = inventory(*arguments)
+        index = disk.index[0], [each for each in disk.index[1] if each.id != id]
+        return replace(disk, held=[each for each in disk.held if not each.ref.startswith(id)], index=index)
+
+    monkeypatch.setattr(taking._Peer, "inventory", without_it)
+    with writing(tmp_path / "backup", ring.run) as writer:
+        lacks = taking.from_ring(ring.anyone, writer, 0, print)[1]
+    assert "the ring has lost every copy of 1 acknowledged entries" in lacks

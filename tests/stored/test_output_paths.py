@@ -9,6 +9,8 @@ import pytest
 
 from evoring.model.errors import EvoringError
 from evoring.model.syncing import whole_file
+from evoring.model.views import Sample
+from evoring.results import figures
 from evoring.system.bundles.unread import save_weights
 from tests.results.test_unreadable_weights import damaged
 from tests.ring.harness import argv, ask, evoring
@@ -96,3 +98,9 @@ def test_parquet_that_finds_no_room_gives_the_reason(sample):
 
     done = evoring("history", "--dir", "backup", "--out", "all.parquet", cwd=folder, code=2, preexec_fn=leave_no_room)
     assert "cannot write all.parquet" in done.stderr and not (folder / "all.parquet").exists()
+
+
+def test_a_plot_takes_the_largest_fitness(tmp_path):
+    pytest.importorskip("matplotlib")
+    figures.save([figures.progress([Sample(0.0, 1, -1.7e308), Sample(1.0, 2, 1.7e308)])], tmp_path / "plot.svg")
+    assert "best fitness / 1e+300" in (tmp_path / "plot.svg").read_text()

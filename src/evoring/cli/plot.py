@@ -41,7 +41,9 @@ def plot(
     with stopped_source(run, target, data) as source:
         if source:
             history = list(source.seal.progress.samples)
-            for first in from_seal(run, source, 1).candidates[:1]:
+            for note in (collected := from_seal(run, source, 1)).notes:
+                warn(note)
+            for first in collected.candidates[:1]:
                 best, weights = first.fitness, first.weights if is_pitch else b""
     if not source:
         with target.connect(run_file, usual_wait_s=10.0) as client, contextlib.suppress(NotFound):

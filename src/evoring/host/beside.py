@@ -5,7 +5,8 @@ from pathlib import Path
 
 from evoring.evaluate.check import Passes
 from evoring.evaluate.contents import digest
-from evoring.evaluate.inputs import DECLARED
+from evoring.evaluate.fingerprints import fingerprint
+from evoring.evaluate.inputs import DECLARED, FOREIGN
 from evoring.evaluate.memory import recall
 from evoring.host.folder import FUNCTION
 from evoring.model.record import SETUP
@@ -17,7 +18,7 @@ OF_A_CALL = FUNCTION, "reevaluated.json", "mixed", "doubted"  # the small files 
 
 def has_read_undeclared(run: Run, data: Path) -> bool:
     """Whether this peer has seen an input that `init` did not, since only a few structures read it. Raises OSError."""
-    known = (SETUP, *map(digest, (DECLARED, *run.reference.files)))
+    known = (SETUP, fingerprint(FOREIGN, []), *map(digest, (DECLARED, *run.reference.files)))
     if not (seen := recall(data, Passes).fingerprints):
         files_in(data, PASSES)  # `recall` passes over an error
         seen = recall(data, Passes).fingerprints

@@ -7,7 +7,7 @@
     from                 for a fork: the old run's folder
     contacts.json        where members on other machines were last seen; it is there once any may have joined
     shipped.toml         for `minimize`: the run as those machines get it, whose snapshot holds the function
-    gathered/            a backup of the whole ring, taken at its finish; it is up to date while gathered.ok exists
+    gathered/            a backup of the whole ring, taken at its finish; gathered.ok goes if it goes on elsewhere
     launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
     peer-I/              the peer's own data; peer-I.N/ once it has been taken over (see takeover.py), if marked so
     peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock

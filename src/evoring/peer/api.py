@@ -392,9 +392,11 @@ class PeerApi:
 
     @_sheddable
     @_in_the_node
-    async def holdings(self, peer: int, refs: list[bytes] | None) -> bytes:
+    async def holdings(self, peer: int, refs: list[bytes] | None, with_all_keys: bool = False) -> bytes:
         """For a backup: that peer's inventory, or else those of its records, as MessagePack."""
-        return await self.member.inventories.ask(peer, AskInventory() if refs is None else AskRecords(refs))
+        return await self.member.inventories.ask(
+            peer, AskInventory(with_all_keys) if refs is None else AskRecords(refs)
+        )
 
     @_sheddable
     @_in_the_node

@@ -57,7 +57,8 @@ class Inventory(Message, frozen=True):
     healed: healing.Healed = healing.Healed()
     unsaved: Sequence[leaders.Rank] = ()  # the outbox of a live peer that could not commit it first
     verdict: catalogue.Verdict = catalogue.Verdict()  # on which acknowledged entries are lost
-    has_read_undeclared: bool = False  # this alone is not from the database, but from a file beside it
+    has_read_undeclared: bool = False  # from a file beside the database
+    acknowledged: Sequence[int] = ()  # from a live peer: the keys that are fresh, or all that it knows
 
 
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
@@ -105,6 +106,7 @@ class AskInventory(Request[bytes], frozen=True):
     """Answered with an encoded `Inventory`, which the asking peer passes on to its client as it is."""
 
     traffic = "archive"
+    with_all_keys: bool = False
 
 
 class AskRecords(Request[bytes], frozen=True):
@@ -132,9 +134,9 @@ class Inventories:
         register: Register,
         state: State,
         replicator: Replicator,
-        verdict: Callable[[], catalogue.Verdict],
+        keys: Callable[[], catalogue.Catalogue],
     ) -> None:
-        self._verdict = verdict
+        self._catalogue = keys
         self._ctx = ctx
         self._register = register
         self._state = state
@@ -160,7 +162,10 @@ class Inventories:
         """The disk's thread encodes the answer too, so the peer's loop only passes bytes on."""
         me, is_sound, self._asked_at = self._ctx.me, self._register.caught_up, now()
         unsaved = await self._commit() if isinstance(request, AskInventory) else []
-        verdict = self._verdict()  # the disk may not have it yet
+        known = self._catalogue()  # the disk may not have all of it yet
+        verdict, keys = known.verdict, list(known.fresh)
+        if isinstance(request, AskInventory) and request.with_all_keys:
+            keys += known.published.within(catalogue.EVERYWHERE)
 
         def work(connection: sqlite3.Connection) -> bytes:
             if isinstance(request, AskInventory):
@@ -170,7 +175,9 @@ class Inventories:
                 has_read = True
                 with suppress(OSError):
                     has_read = self._ctx.has_read_undeclared()
-                return msgspec.msgpack.encode(msgspec.structs.replace(inventory, has_read_undeclared=has_read))
+                return msgspec.msgpack.encode(
+                    msgspec.structs.replace(inventory, has_read_undeclared=has_read, acknowledged=keys)
+                )
             if isinstance(request, AskCall):
                 with suppress(OSError):
                     return msgspec.msgpack.encode(self._ctx.files_of_the_call())

@@ -128,7 +128,7 @@ class Node:
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
         self.stock = Stock(ctx, scatter, self._named_bundles)
-        self.inventories = Inventories(ctx, self.register, self.state, self.replicator, lambda: self.catalogue.verdict)
+        self.inventories = Inventories(ctx, self.register, self.state, self.replicator, lambda: self.catalogue)
 
         self.import_obstacle: Callable[[], Obstacle] | None = None  # of a fork's importer, once that has begun
         self.loaded = False

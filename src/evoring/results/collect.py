@@ -125,9 +125,9 @@ def one_of_seal(source: Sealed, id: str) -> Collected:
     refs = {*seal.entries(), *(ref for each in seal.islands for ref in each.lineage_bests)}
     records = source.records([ref for ref in refs if ref.startswith(key)])
     if not (held := [each for each in records if not each.violation]):
-        raise NotFound(f"no peer's disk holds {id}")
-    found = candidate_in(max(held, key=lambda each: each.fitness * seal.sign), source.folders)
-    return Collected([found], [], 0, 1, settings=seal.settings, is_chosen=True)
+        raise NotFound("; ".join([f"no peer's disk holds {id}", *source.notes]))
+    found = candidate_in(max(held, key=lambda each: label_of(each, seal.sign).precedence), source.folders)
+    return Collected([found], list(source.notes), 0, 1, settings=seal.settings, is_chosen=True)
 
 
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:

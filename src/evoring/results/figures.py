@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
 Panel: TypeAlias = Callable[["Axes"], None]
+LARGEST = 1e300  # the arithmetic of an axis overflows near the largest float
 
 
 def save(panels: Sequence[Panel], path: Path) -> None:
@@ -33,9 +34,12 @@ def save(panels: Sequence[Panel], path: Path) -> None:
 
 def progress(history: Sequence[Sample]) -> Panel:
     points = [(sample.evaluations, sample.best) for sample in history if sample.best is not None]
+    label = "best fitness"
+    if any(abs(best) > LARGEST for _, best in points):
+        points, label = [(made, best / LARGEST) for made, best in points], f"{label} / {LARGEST:g}"
 
     def draw(axes: "Axes") -> None:
-        axes.set(title="Progress of the search", xlabel="evaluations", ylabel="best fitness")
+        axes.set(title="Progress of the search", xlabel="evaluations", ylabel=label)
         if points:
             axes.step(*zip(*points, strict=True), where="post", marker=".")
         else:

@@ -14,6 +14,7 @@ from evoring.model.candidate import Candidate, parse_id, require_weights
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
+from evoring.peer.archive.store import label_of
 from evoring.peer.membership.config import Phase
 from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, best_of_each
@@ -88,8 +89,9 @@ class FinishedRing:
         head = LineageBest(best.score, best.id, origin.lineage if origin else "")
         with self._source() as source:
             kept = lineages_of(source, k)
+            unread = len(source.seal.unread) or len(source.notes)  # a disk may fail after it has been listed
         found = best_of_each([head, *(LineageBest.of(record, sign) for record in kept)], head[:2])
-        return views.Lineages([each.view(sign, alive=False) for each in found[:k]], 0)
+        return views.Lineages([each.view(sign, alive=False) for each in found[:k]], unread)
 
     def get(self, id: str, local: bool = False) -> views.Entry:
         found, archived, holders = self._find(id)
@@ -129,5 +131,5 @@ class FinishedRing:
             held.update((peer, each) for each in saved_records(data / DATABASE, "lineage_bests") if each.id == key)
         if not held:
             raise errors[0] if errors else NotFound(f"no peer's disk holds {key.hex()}")
-        best = max(held.values(), key=lambda each: each.fitness * self._run.problem.sign)
+        best = max(held.values(), key=lambda each: label_of(each, self._run.problem.sign).precedence)
         return candidate_in(best, list(self._folders.values())), archived, list(held)

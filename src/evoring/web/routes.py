@@ -229,7 +229,7 @@ class Routes:
         peer = _number("a peer's id", _subject(request), 0, model_limits.IDS - 1)
         refs = await _read_json(request, list[bytes]) if request.method == "POST" else None
         self._budget.charge(limits.LOOKUP_PRICE_S if refs else limits.FULL_PAGE_PRICE_S)
-        async with self._downloads.of(lambda: self._api.holdings(peer, refs)) as content:
+        async with self._downloads.of(lambda: self._api.holdings(peer, refs, _flag(request, "keys"))) as content:
             self._budget.charge(len(refs or ()) * limits.RECORD_PRICE_S + len(content) * limits.BYTE_PRICE_S)
             return await send(request, answer(content, "application/octet-stream"))
 

@@ -11,6 +11,8 @@ that the backup lacks from whoever listed them. The ring never waits for a backu
 The backup is whole once it has the archive, and every leader and member that the last two rounds both listed. One that
 only the last round has listed came after the backup began.
 
+In the first round a few peers also give the keys of all acknowledged entries, as the ring takes a while to find a loss.
+
 The counts and the history are read between two rounds, and `cut.py` keeps the seal true to them. If leaders were
 displaced before they were fetched, a few more rounds fetch those that took their places.
 """
@@ -122,10 +124,13 @@ def _in_rounds(
                 stores = {peer: peer.history_files() for peer in peers}
                 files = writer.add_history(found := catalogue(stores.values()))
             offers, unsaved = {}, list[Rank]()
+            for peer in () if turn else peers[:: len(peers) // PEERS_AT_ONCE + 1]:
+                peer.gives_all_keys = True
             for peer, inventory in zip(peers, threads.map(_Peer.inventory, peers), strict=True):
                 if inventory:
                     merge.add(f"peer {peer.id}", inventory)
                     offers[peer] = [each.ref for each in inventory.held if each.ref not in writer]
+                    merge.acknowledged.update(() if turn else inventory.acknowledged)
                     unsaved += inventory.unsaved
             merge.pass_over(heard - (answering := {peer.id for peer in offers}), writer)
             heard |= answering
@@ -181,12 +186,13 @@ class _Peer(_Reader):
 
     def __init__(self, run: Run, id: int, addresses: list[str]) -> None:
         super().__init__(run, addresses)
-        self.id = id
+        self.id, self.gives_all_keys = id, False
         self._patient = Client(run, addresses)  # one bundle that is out of reach does not make the peer silent
 
     def inventory(self) -> Inventory | None:
+        request = Request("GET", f"/v1/peers/{self.id}/inventory" + "?keys=1" * self.gives_all_keys)
         try:
-            return msgspec.msgpack.decode(self._call(Request("GET", f"/v1/peers/{self.id}/inventory")), type=Inventory)
+            return msgspec.msgpack.decode(self._call(request), type=Inventory)
         except OtherVersion:
             raise
         except (EvoringError, msgspec.DecodeError):

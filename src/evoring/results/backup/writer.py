@@ -77,7 +77,8 @@ def writing(path: Path, run: Run) -> Iterator["Writer"]:
                 _sweep(path)
     except OSError as error:
         kept = ". The last backup there is as it was" * (path / WHOLE).exists()
-        raise InvalidInput(f"cannot write {path}: {error.strerror}{kept}") from None
+        file = f" ({error.filename})" * bool(error.filename)  # it may be one that was being read
+        raise InvalidInput(f"cannot write {path}: {error.strerror}{file}{kept}") from None
 
 
 class Writer:

@@ -32,9 +32,9 @@ def cost_of(run: Run, old: Path) -> tuple[int, int]:
 
 
 def _verdicts(run: Run, source: Sealed, refs: list[bytes]) -> Iterator[tuple[bytes, bool]]:
-    results = source.seal.results
-    unread = [ref for ref in refs if results[ref].snapshot is None and not run.fork.rescore]
+    results, is_due = source.seal.results, run.fork.rescore or source.seal.has_read_undeclared is not False
+    unread = [ref for ref in refs if results[ref].snapshot is None and not is_due]
     snapshots = {record.ref: record.snapshot for record in source.records(unread)}
     for ref in refs:
         differs = snapshots.get(ref, results[ref].snapshot) != run.snapshot
-        yield ref[:ID_BYTES], run.fork.rescore or differs or results[ref].is_doubted
+        yield ref[:ID_BYTES], is_due or differs or results[ref].is_doubted

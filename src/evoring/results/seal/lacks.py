@@ -28,7 +28,8 @@ def lacks_of(seal: Seal, held: Container[bytes], due: Container[bytes] | None = 
         doubt = "and may hold every copy of some entries (start or retire them)"
         yield f"the disks of peers {_some(seal.unread)} were not read whole, {doubt}"
     elif lost := set(seal.lost).difference(map(key_of, (*scores, *entries))):
-        yield f"the ring has lost every copy of {len(lost):,} acknowledged entries"
+        unless = f", unless peers {_some(seal.unread)} have one" * bool(seal.unread)
+        yield f"the ring has lost every copy of {len(lost):,} acknowledged entries{unless}"
     if absent := sorted(set(seal.unread) - {each.owner for each in seal.islands}):
         yield f"no copy of the islands of peers {_some(absent)} was found"
     members = seal.members_of_islands() - seal.only_borrowed()

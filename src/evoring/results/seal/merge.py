@@ -73,7 +73,9 @@ class Merge:
         for owner, manifest in disk.states:
             if owner != disk.peer:
                 self.latest[owner] = max(trace := manifest.head.stamp.trace, self.latest.get(owner, trace))
-        self._disks[name] = replace(disk, run_state=RunState(), config=config, index=(Coverage(), []), held=())
+        self._disks[name] = replace(
+            disk, run_state=RunState(), config=config, index=(Coverage(), []), held=(), acknowledged=()
+        )
 
     def pass_over(self, silent: Container[int], fetched: Container[bytes]) -> None:
         """Leaves out the islands on these peers' disks that were not fetched whole, if another disk keeps a copy.
