@@ -74,6 +74,8 @@ def _finite(value: object, name: str) -> float:
 def _number(value: object, name: str) -> float:
     if type(value) is float:
         return value + 0.0
+    if getattr(value, "ndim", None) == 0 and hasattr(value, "item"):  # an array or a tensor of no dimensions
+        value = value.item()
     # numpy registers its scalars as Real; its arrays and booleans are not.
     if isinstance(value, bool) or not isinstance(value, numbers.Real):
         raise InvalidInput(f"{name} must be a number, not {reprlib.repr(value)}")
