@@ -46,7 +46,8 @@ class Steps:
             if not job.get("catches"):
                 raise
         gpus = os.getenv("CUDA_VISIBLE_DEVICES")
-        return evoring.Result(1.0, metrics={"began": began, "slot": trial.slot, "gpus": gpus})
+        metrics = {"began": began, "slot": trial.slot, "gpus": gpus}
+        return evoring.Result(1.0, metrics=metrics, violation=job.get("violation", 0))
 """
 
 
@@ -221,3 +222,11 @@ def test_a_plain_call_has_a_trial_of_its_own():
     assert trial.dir.is_dir()
     assert trial.dir == trial.dir != evoring.trial().dir
     assert (trial.slot, trial.stopping) == (0, False)
+
+
+@on_uvloop
+async def test_a_result_with_a_violation_prunes_no_other(tmp_path):
+    with a_pool(tmp_path, prune=True) as pool:
+        assert (await outcome(pool, steps=9, value=9, violation=1)).record.violation
+        assert not (await outcome(pool, number=2, steps=9, value=5)).record.violation
+        assert "pruned" in (await outcome(pool, number=3, steps=9, value=1)).error

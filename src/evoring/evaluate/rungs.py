@@ -8,6 +8,9 @@ structure, so once a search is seen to have folds, its rungs no longer prune. An
 fold from the second on. It ends if its mean is not in the best third, and the best whole evaluation beat it in every
 fold so far.
 
+A report says nothing of constraints, and the best scores may all break them. So once an evaluation has ended with a
+violation, the only rivals are those that have ended without one.
+
 Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
 torn or lost changes at most who is pruned. One that was made with other contents of the same files is passed over.
 Peers bring each other's lines into their own folders (`peer/search/bulletin.py`).
@@ -32,8 +35,9 @@ WINDOW = 256
 STRUCTURE_BYTES = 2000  # a larger one is left out
 FOLD = "fold-"  # with a number: holds the evaluations that have completed so many folds
 ENDS = "ends"  # holds the last reports of whole evaluations
+VIOLATIONS = "violations"  # holds those of evaluations that ended with a violation, instead
 FOLDER = "rungs"  # in that of the trials
-_NAME = re.compile(f"({FOLD})?[0-9]+|{ENDS}")
+_NAME = re.compile(f"({FOLD})?[0-9]+|{ENDS}|{VIOLATIONS}")
 
 
 Stamp = tuple[str, str]  # digests of the names of an evaluation's data files, and of their contents and the code
@@ -58,18 +62,22 @@ class Rungs:
 
     def passes(self, id: str, structure: bytes, step: float, score: float) -> bool:
         name = str(self.rung_of(step))
-        rivals = [each.score for each in self.read(name) if each.id != id]
+        rivals = self._rivals(name, id)
         self._append(name, id, structure, step, score)
         if _is_among_the_best(score, rivals) or self.has_folds():
             return True
         return step > NEARLY_DONE * max((each.step for each in self.read(ENDS)), default=math.inf)
+
+    def _rivals(self, name: str, id: str) -> list[float]:
+        feasible = {each.id for each in self.read(ENDS)} if self.read(VIOLATIONS) else None
+        return [each.score for each in self.read(name) if each.id != id and (feasible is None or each.id in feasible)]
 
     def has_folds(self) -> bool:
         return bool(self.read(f"{FOLD}1"))
 
     def passes_fold(self, id: str, structure: bytes, step: float, folds: Sequence[float]) -> bool:
         name = f"{FOLD}{len(folds)}"
-        rivals = [each.score for each in self.read(name) if each.id != id]
+        rivals = self._rivals(name, id)
         self._append(name, id, structure, step, fmean(folds), folds)
         whole = [each for each in self.read(ENDS) if len(each.folds) > len(folds)]
         if len(folds) == 1 or not whole or _is_among_the_best(fmean(folds), rivals):
@@ -80,6 +88,9 @@ class Rungs:
     def note_end(self, id: str, structure: bytes, step: float, *folds: float) -> None:
         self._append(ENDS, id, structure, step, fmean(folds), folds)
 
+    def note_violation(self, id: str) -> None:
+        self._append(VIOLATIONS, id, b"null", 0.0, 0.0)
+
     def standings(self) -> list[tuple[int, Structure]]:
         """Each structure with its place, by how far it has come and then by its last score. Equals share a place."""
         furthest: dict[str, tuple[tuple[float, float], bytes]] = {}
@@ -87,6 +98,8 @@ class Rungs:
             levels = [name for name in os.listdir(self._folder) if name.removeprefix(FOLD).isdecimal()]
             for level, name in enumerate([*sorted(levels, key=lambda name: (len(name), name)), ENDS]):
                 furthest |= {each.id: ((-level, -each.score), bytes(each.structure)) for each in self.read(name)}
+        if self.read(VIOLATIONS):  # only the islands know which way the constraints lie
+            return []
         ranking = sorted(each for each in furthest.values() if each[1] != b"null")
         keys = [key for key, _ in ranking]
         return [(bisect.bisect_left(keys, key), msgspec.json.decode(structure)) for key, structure in ranking]

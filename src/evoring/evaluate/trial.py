@@ -154,7 +154,7 @@ class Trial:
         is_late = self._shared.is_hurried or self._reported_at + SLOWER_STEP * self._slowest_s > self._shared.deadline
         return Interrupted("the machine has notice") if is_late else None
 
-    def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
+    def _close(self, error: BaseException | None, keep: bool, violates: bool = False) -> BaseException | None:
         """What the evaluation has come to. Catching what `report` raises does not make a result of a part."""
         error = self._ending or error
         if isinstance(error, Pruned) and math.isfinite(self._step):
@@ -162,7 +162,9 @@ class Trial:
         rungs, (id, structure, _), scores = self._rungs, self._subject, self._folds.scores
         if error is None and rungs and structure and math.isfinite(self._value + sum(scores)):
             may_lack_folds = self._is_resumed and rungs.has_folds()
-            if not may_lack_folds:
+            if violates:
+                rungs.note_violation(id)
+            elif not may_lack_folds:
                 rungs.note_end(id, structure, self._step, *scores)
         if self._checkpoints:
             is_put_off = isinstance(error, Interrupted)
@@ -206,9 +208,9 @@ class Trials:
         """Whether this process is a fork from an earlier evaluation."""
         return self._begun != self._begun_by_worker[0]
 
-    def finish(self, keep: bool) -> None:
+    def finish(self, keep: bool, violates: bool = False) -> None:
         """For one that has returned. Raises what it has caught."""
-        if error := self._close(None, keep):
+        if error := self._close(None, keep, violates):
             raise error
 
     def fail(self, error: BaseException, keep: bool) -> BaseException:
@@ -217,13 +219,13 @@ class Trials:
     def show_life(self) -> None:
         self.shared.reports += 1
 
-    def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
+    def _close(self, error: BaseException | None, keep: bool, violates: bool = False) -> BaseException | None:
         current, self.current = self.current, None
         if os.getpid() != self._pid:
             return error
         if not (current and current._ending) and self._was_cut_short(error):
             error = Interrupted("the machine has notice")
-        return current._close(error, keep) if current else error
+        return current._close(error, keep, violates) if current else error
 
     def _was_cut_short(self, error: BaseException | None) -> bool:
         """Slurm signals every process of a job, so the programs that an evaluation runs die of it.

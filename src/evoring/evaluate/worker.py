@@ -257,7 +257,7 @@ class Worker:
                     record = self._sealed(id, structure, parents, result, began_at)
                 inputs = self._inputs.fingerprints()
                 if trials.current or trials.was_signalled:
-                    trials.finish(keep=inputs == self._passed_inputs)
+                    trials.finish(inputs == self._passed_inputs, bool(result.traits and result.traits.violation))
             except BaseException as error:
                 inputs = inputs or self._inputs.fingerprints()
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
