@@ -234,3 +234,10 @@ def test_a_live_ring_its_folder_and_its_backup_show_the_same(page, tmp_path):
         [*evoring, "report", "--dir", "ring", "--out", "live.html"], cwd=tmp_path, capture_output=True
     )
     assert again.returncode == 2 and b"exists" in again.stderr
+
+
+def test_a_wide_choice_has_its_share_and_a_name_is_said_to_be_left_out(page, tmp_path):
+    structures = [{"net": f"n{at % 101}", "tag": f"t{at}", "rate": Random(at).random()} for at in range(808)]
+    visit(page, tmp_path, [point(at, each, at % 101 % 2 + 1.7 * each["rate"]) for at, each in enumerate(structures)])
+    assert shares(page).keys() == {"net", "rate"}
+    expect(page.locator("#importance-note")).to_contain_text("It leaves out tag")

@@ -165,6 +165,7 @@ class Explorer {
       `It was fitted to the sample's ${counted(points.length, "result")}, and explains ${percent(Math.max(0, explained))} of the variance in those held out`,
       explained < LEAST_EXPLAINED ? ", which is too little to rank the parameters. " : ". ",
       "It speaks of where the search has looked, and parameters that move together share their credit.",
+      parameters.leftOut.length ? ` It leaves out ${parameters.leftOut.slice(0, BARS).join(", ")}, whose values seldom recur.` : "",
     );
     return ranked;
   }

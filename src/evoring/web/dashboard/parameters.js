@@ -2,7 +2,7 @@
 // It is numeric, or else a choice, whose values are labels.
 
 const MOST_PARAMETERS = 2500;
-const MOST_OPTIONS = 100; // text with more values than this is a name, and no choice
+const MOST_OPTIONS = 100; // text with more values than this is a name, and no choice, unless its values recur
 
 const isTable = (value) => value !== null && typeof value === "object" && !Array.isArray(value) && !JSON.isRawJSON(value);
 const distinct = (values) => [...new Set(values)].filter((value) => value !== undefined);
@@ -30,7 +30,9 @@ function* columnsOf(path, values) {
   const fields = [...keys].slice(0, MOST_PARAMETERS);
   const levels = distinct(options).length;
   // Options that are tables mostly have a field that names them, and one choice must not count twice.
-  const isChoice = levels > 1 && levels <= MOST_OPTIONS && !fields.some((key) => determines(field(key).map(optionOf), options) && distinct(field(key).map(optionOf)).length > 1);
+  const isName = levels > Math.max(MOST_OPTIONS, options.filter((each) => each !== undefined).length / 2);
+  if (isName) yield { name, isName };
+  const isChoice = levels > 1 && !isName && !fields.some((key) => determines(field(key).map(optionOf), options) && distinct(field(key).map(optionOf)).length > 1);
   if (isChoice) yield { name, values: options, isChoice };
   if (distinct(numbers).length > 1) yield { name: isChoice ? `${name} (number)` : name, values: numbers };
   for (const key of fields) yield* columnsOf(joined(path, key), field(key));
@@ -47,7 +49,8 @@ function* columnsOf(path, values) {
 
 function parametersOf(points, hidden = []) {
   const columns = columnsOf("", points.map((each) => each.structure));
-  return columns.filter(({ name }) => !hidden.includes(name)).take(MOST_PARAMETERS).toArray();
+  const { kept = [], leftOut = [] } = Object.groupBy(columns.filter(({ name }) => !hidden.includes(name)).take(MOST_PARAMETERS), (each) => (each.isName ? "leftOut" : "kept"));
+  return Object.assign(kept, { leftOut: leftOut.map((each) => each.name) });
 }
 
 // If that brings the middle of the values nearer to the middle of the axis.
