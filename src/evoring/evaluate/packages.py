@@ -11,6 +11,7 @@ from contextlib import suppress
 from importlib import metadata
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.evaluate.fingerprints import versions
 from evoring.model.errors import InvalidInput
@@ -22,6 +23,14 @@ _distributions = functools.cache(metadata.packages_distributions)  # it reads th
 def requirements_of(packages: Mapping[str, str]) -> dict[str, str]:
     """By module, for those that pip has installed."""
     return {name: f"{each.name}=={each.version}" for name in packages if (each := _distribution(name))}
+
+
+def with_packages(run: Run, modules: list[str]) -> Run:
+    """Adds those that are installed here to the run's, though no evaluation has imported them yet."""
+    wanted = [name for name in modules if name not in run.reference.packages]
+    found = {name: each for name, each in (_versions_here(wanted) if wanted else {}).items() if name in wanted}
+    packages, pins = run.reference.packages | found, run.reference.requirements | requirements_of(found)
+    return replace(run, reference=replace(run.reference, packages=packages, requirements=pins))
 
 
 def require_packages(run: Run) -> None:
