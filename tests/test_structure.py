@@ -201,7 +201,7 @@ EARLIER_FORMAT = re.compile(
     r"formats?[ _]\d|(earlier|older|previous) (release|format)|\b0\.[1-9]\.0\b|format_at_init *(==|<|>)", re.I
 )
 # Pitch has formats of its own: networks, and the rules for logs. A function's old hash needs the live function.
-KNOW_EARLIER_FORMATS = ["migrate", "pitch", "optimize.fingerprint", "optimize.identities"]
+KNOW_EARLIER_FORMATS = ["migrate", "pitch", "optimize.labels", "optimize.identities"]
 
 
 def test_only_the_migrator_knows_an_earlier_format():

@@ -7,7 +7,7 @@ if TYPE_CHECKING:
     from evoring.client import Client
     from evoring.evaluate.trial import Trial, trial
     from evoring.model.candidate import Candidate, Infeasible, Problem, Pruned, Result, Structure
-    from evoring.model.errors import EvoringError
+    from evoring.model.errors import EvoringError, NotFound
     from evoring.optimize.api import maximize, minimize
     from evoring.optimize.outcome import SearchResult, load
     from evoring.optimize.problem import FunctionProblem
@@ -19,7 +19,7 @@ else:
             ["Candidate", "Infeasible", "Problem", "Pruned", "Result", "Structure"], "evoring.model.candidate"
         ),
         **dict.fromkeys(["Choice", "Float", "Int", "List"], "evoring.optimize.space"),
-        "EvoringError": "evoring.model.errors",
+        **dict.fromkeys(["EvoringError", "NotFound"], "evoring.model.errors"),
         "Client": "evoring.client",
         "FunctionProblem": "evoring.optimize.problem",
         "SearchResult": "evoring.optimize.outcome",
@@ -49,6 +49,7 @@ __all__ = [
     "Infeasible",
     "Int",
     "List",
+    "NotFound",
     "Problem",
     "Pruned",
     "Result",

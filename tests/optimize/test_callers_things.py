@@ -16,7 +16,7 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.labels import Labels
 from tests.host.support import wait_for
 
 
@@ -59,7 +59,7 @@ def test_an_object_that_refuses_every_question_can_be_hashed():
             raise RuntimeError("there is no request")
 
     def holding(proxy):
-        return Fingerprint(lambda x: proxy, {}, []).own
+        return Labels(lambda x: proxy).own
 
     assert holding(Unbound()) == holding(Unbound()) != holding(None)
 

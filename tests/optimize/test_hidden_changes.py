@@ -9,7 +9,7 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.labels import Labels
 from tests.optimize import test_data_wrong_for_a_moment as moment
 from tests.optimize import test_files_come_and_go as files
 from tests.optimize.test_files_come_and_go import shell
@@ -93,7 +93,7 @@ def test_a_hydra_config_counts_by_its_values_and_not_by_the_time_that_it_has_cac
     def hashed(goal, now):
         config = configs.create({"a": {"goal": "${goal}", "unset": "${nothing}"}, "goal": goal})
         configs.get_cache(config)["now"]["%H"] = now
-        return [Fingerprint(lambda x, part=part: x - part.goal, {}).own for part in (config, config.a)]
+        return [Labels(lambda x, part=part: x - part.goal).own for part in (config, config.a)]
 
     assert hashed(2, "09") == hashed(2, "10")
     assert all(one != other for one, other in zip(hashed(2, "09"), hashed(3, "09"), strict=True))

@@ -2,6 +2,7 @@
 
 import importlib
 import sys
+from unittest.mock import patch
 
 import pytest
 
@@ -62,17 +63,20 @@ def load(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("use", USES)
-def test_an_edit_changes_a_hash_and_another_start_does_not(load, use):
-    first, again, edited = (Fingerprint(load(use, value), {}, ["deep", "t"]).imported for value in (1, 1, 2))
-    assert first == again
-    assert [name for name in first if edited[name] != first[name]]
+def test_an_edit_is_never_taken_for_the_same_nor_another_start_for_a_change(load, use):
+    first, again = (Fingerprint(load(use, 1), {}, ["deep", "t"]).prints for _ in range(2))
+    assert not again.since(first).changed
+    with patch("time.time_ns", lambda: 0):
+        first, again, edited = (Fingerprint(load(use, each), {}, ["deep", "t"], True).prints for each in (1, 1, 2))
+    assert not any(again.since(first)) and any(edited.since(first))
 
 
 def test_minimize_names_the_function_that_has_changed(load):
     def search(value):
-        function = load(USES[1], value)
+        function = load(USES[1], 1)
+        exec(f"def model_deep(): return {value}", vars(sys.modules["models"]))
         return evoring.minimize(function, evoring.Choice(["deep"]), evaluations=1, workers=1, dir="search")
 
     assert search(1).best.fitness == 1
-    with pytest.raises(evoring.EvoringError, match=r"models\.model_deep.* changed"):
+    with pytest.raises(evoring.EvoringError, match=r"models\.model_deep.* it now gives 2"):
         search(2)

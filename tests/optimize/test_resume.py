@@ -61,7 +61,7 @@ def test_the_fingerprint_follows_calls_through_the_user_s_modules(make, tmp_path
         importlib.invalidate_caches()
         found = Fingerprint(make(importlib.import_module("plant")), {})
         del sys.modules["plant"], sys.modules["helper"]
-        return found.own | found.imported
+        return found.prints.sure
 
     before = after("", "")
     for old, new in [("2, 0", "4, 0"), ("+ 1", "+ 5"), ("= 3", "= 4"), ("x - T", "x + T"), ("2.0", "2.5")]:

@@ -17,7 +17,7 @@ from evoring import Choice, Float, FunctionProblem, Int, List
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.labels import Labels
 from studies.optimize.operators import search
 
 NESTED = {
@@ -159,7 +159,7 @@ def loss(p, offset=7):
 def fingerprint_of(source):
     module = {"__name__": "__main__"}
     exec(source, module)
-    return Fingerprint(module["loss"], {}).own
+    return Labels(module["loss"]).own
 
 
 @pytest.mark.parametrize(
@@ -186,13 +186,13 @@ def test_an_array_hashed_in_place_has_the_hash_that_stored_runs_hold(array, monk
     def loss():
         return array
 
-    in_place = Fingerprint(loss, {}).own
-    monkeypatch.setattr("evoring.optimize.fingerprint._of_array", lambda _: [])
-    assert Fingerprint(loss, {}).own == in_place
+    in_place = Labels(loss).own
+    monkeypatch.setattr("evoring.optimize.digests._of_array", lambda _: [])
+    assert Labels(loss).own == in_place
 
 
 def test_the_fingerprint_is_the_same_in_another_process():
-    program = f"{SOURCE}\nfrom evoring.optimize.fingerprint import *\nprint(Fingerprint(loss, {{}}).own)"
+    program = f"{SOURCE}\nfrom evoring.optimize.labels import *\nprint(Labels(loss).own)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == str(fingerprint_of(SOURCE))
 
 

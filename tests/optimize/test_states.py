@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import evoring
-from evoring.optimize import states
+from evoring.optimize import labels, states
 from evoring.optimize.fingerprint import Fingerprint
 
 SCRIPT = """
@@ -22,6 +22,7 @@ from scipy.spatial import KDTree
 from scipy.stats import norm
 from sklearn.feature_extraction.text import TfidfVectorizer
 from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.labels import Labels
 class Table(dict):
     def score(self): return {0}
 class Pair(typing.NamedTuple):
@@ -37,7 +38,9 @@ normal, draw, tree = norm({0}), (gauss, {0}), KDTree(numpy.arange(200.0).reshape
 words = TfidfVectorizer(stop_words=["the"]).fit(["aa bb", "cc{0}"])
 seeded, unseeded = random.Random({0}), numpy.random.default_rng()
 def loss(): return table, pair, lazy, proxy, view, normal, draw, tree, words, padded, seeded, Scaled, bound
-print(json.dumps(Fingerprint(loss, dict()).own | dict(noisy=Fingerprint(lambda: unseeded, dict(), noisy=True).own)))
+found = Fingerprint(loss, dict()).prints
+assert not found.unread, found.unread
+print(json.dumps(Labels(loss).own | dict(prints=repr(found)) | dict(noisy=Labels(lambda: unseeded, noisy=True).own)))
 """
 MODELS = """
 import functools, time
@@ -76,7 +79,7 @@ def test_a_tensor_counts_by_the_bytes_of_its_storage(monkeypatch):
 
     torch = types.SimpleNamespace(uint8=None, empty=lambda *_, **__: types.SimpleNamespace(set_=lambda data: data))
     monkeypatch.setitem(sys.modules, "torch", torch)
-    first, again, edited = (Fingerprint(len, {"x": each}).imported for each in [Storage(1), Storage(1), Storage(2)])
+    first, again, edited = (Fingerprint(len, {"x": each}).prints for each in [Storage(1), Storage(1), Storage(2)])
     assert first == again != edited
 
 
@@ -96,6 +99,7 @@ def test_a_tensor_counts_by_the_bytes_of_its_storage(monkeypatch):
 def test_an_edit_in_a_package_is_seen(tmp_path, monkeypatch, use, file):
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    monkeypatch.setattr("time.time_ns", lambda: 0)
     Path("lib").mkdir()
     Path("lib", file).touch()
 
@@ -104,7 +108,7 @@ def test_an_edit_in_a_package_is_seen(tmp_path, monkeypatch, use, file):
         importlib.invalidate_caches()
         function = eval(f"lambda kind: {use}", {"lib": __import__("lib.models"), "__name__": "__main__"})
         try:
-            return Fingerprint(function, {}, ["deep"] + ["started"] * ("upper" not in use)).imported
+            return Fingerprint(function, {}, ["deep"] + ["started"] * ("upper" not in use)).prints
         finally:
             del sys.modules["lib"], sys.modules["lib.models"]
 
@@ -121,12 +125,12 @@ def search(table, **options):
 @pytest.mark.parametrize("dir", [None, "search"])
 def test_a_folder_with_the_released_hashes_resumes_and_is_then_guarded(monkeypatch, capfd, dir):
     with monkeypatch.context() as released:
-        released.setattr(states, "state_of", lambda *_, **__: None)
+        released.setattr(labels, "states", types.SimpleNamespace(**vars(states) | {"state_of": lambda *_, **__: None}))
         first = search(defaultdict(lambda: 1, {False: 0}), dir=dir)
     assert search(defaultdict(lambda: 1, {False: 0}), dir=dir, evaluations=6).dir == first.dir
     search(defaultdict(lambda: 1, {False: 0}), dir="next", start_from=first.dir)
     assert "keeping 6 results" in capfd.readouterr().err
-    with pytest.raises(evoring.EvoringError, match="function's table changed"):
+    with pytest.raises(evoring.EvoringError, match="<lambda> changed"):
         search(defaultdict(lambda: 2, {False: 0}), dir=first.dir)
 
 

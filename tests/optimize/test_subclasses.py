@@ -18,7 +18,7 @@ def plain(p): return Model()
 
 def hashes(name, values):
     exec(SOURCE.format(*values), module := {"__name__": "__main__"})
-    return Fingerprint(module[name], {}).imported
+    return Fingerprint(module[name], {}).prints
 
 
 @pytest.mark.parametrize("edited", [(2, 1), (1, 2)])

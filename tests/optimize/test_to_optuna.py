@@ -100,3 +100,14 @@ def test_a_search_has_the_same_front_in_optuna(tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "optuna", None)
     with pytest.raises(EvoringError, match="pip install optuna"):
         search.to_optuna()
+
+
+def test_an_optuna_whose_trials_take_no_constraints_gets_them_as_attributes(monkeypatch):
+    create = optuna.trial.create_trial
+
+    def before_5(*, state, values, params, distributions, intermediate_values, user_attrs, system_attrs=None):
+        return create(**{name: each for name, each in locals().items() if name != "create"})
+
+    monkeypatch.setattr(optuna.trial, "create_trial", before_5)
+    study = study_of([row(0, 0.5, fitness=1.0, violation=2.0)], ProblemSettings(), Encoding(Float(0, 1)))
+    assert study.trials[0].system_attrs["constraints"] == [2.0]

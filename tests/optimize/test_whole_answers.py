@@ -20,7 +20,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.export import read_manifest
 from evoring.model.search import Reference, Search
-from evoring.optimize import sameness
+from evoring.optimize import outcome, sameness
 from evoring.optimize.reports import Request
 from tests.host.support import is_alive, wait_for
 from tests.ring import harness
@@ -122,7 +122,9 @@ def test_old_results_of_a_training_function_are_evaluated_again_if_that_is_cheap
 
     def difference(seconds):
         run = msgspec.structs.replace(folder.load_run(), reference=Reference(seconds=seconds))
-        request = Request("", False, "", Search(problem=run.problem), {}, {}, None, 1, 4)
+        request = Request(
+            "", False, "", Search(problem=run.problem), {}, outcome.saved_function(folder).prints, None, 1, 4
+        )
         return sameness.difference(folder, run, request, print)
 
     assert (difference(11), difference(3600)) == ("other scores", None)
@@ -179,8 +181,10 @@ def test_a_kill_of_every_process_leaves_the_record_of_the_data(caller):
     wait_for(lambda: not any(map(is_alive, everyone)))
     Path("price").write_text("22")
     folder = RingFolder(Path("search"))
-    request = Request("", False, "", Search(problem=folder.load_run().problem), {}, {}, None, 1, 1)
-    assert sameness.changed_inputs(folder, request) == f"the file {Path('price').absolute()} changed"
+    request = Request(
+        "", False, "", Search(problem=folder.load_run().problem), {}, outcome.saved_function(folder).prints, None, 1, 1
+    )
+    assert sameness.compare(folder, request).changed == [f"the file {Path('price').absolute()}"]
 
 
 def test_load_has_a_wild_record_whose_check_was_interrupted(caller):

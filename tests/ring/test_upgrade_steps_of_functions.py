@@ -76,3 +76,25 @@ def test_a_fork_that_names_a_trained_flight_names_another_or_adds_a_log(tmp_path
     assert split(begin(tmp_path, old, test=["280.csv"]))["test"] == {280}
     write(tmp_path, "new", flight(1, 200))
     assert 200 in split(begin(tmp_path, old, test=["new.csv"]))["test"]
+
+
+PARTS = """
+import abc, functools, random, threading, types
+settings = types.SimpleNamespace(lock=threading.Lock(), rng=random.Random(), rare={})
+class Model(abc.ABC):
+    def score(self, x): return scaled(x) + settings.rare * (x > 99)
+def by(factor): return lambda x: factor * x
+scaled = functools.cache(by(2))
+"""
+
+
+def test_a_search_that_has_no_fingerprint_yet_is_judged_by_the_hashes_that_it_has(tmp_path, release, monkeypatch):
+    helper = "import parts\ndef helper(x): return parts.Model().score(x)\ndef loss(p):\n    return helper(p['x']) + "
+    monkeypatch.setitem(globals(), "PROGRAM", PROGRAM.replace("def loss(p):\n    return ", helper))
+    (tmp_path / "parts.py").write_text(PARTS.format(1))
+    folder, before = minimize(tmp_path, release("6b307f9d"), evaluations=4)
+    (tmp_path / "parts.py").write_text(PARTS.format(22))
+    assert minimize(tmp_path, evaluations=1)[0] == f"{folder}-2"
+    (tmp_path / "parts.py").write_text(PARTS.format(1))
+    again, after = minimize(tmp_path, evaluations=6, noisy=True)  # so no evaluation could settle a doubt
+    assert again == folder and set(before) < set(after)

@@ -114,7 +114,7 @@ def _run(run: Run, options: PeerOptions, old: Path | None, narrator: Narrator) -
             )
 
             if batches := given.read(options.data.parent):
-                return run_peer(run, options, given.taking(batches), narrator)
+                return run_peer(run, options, given.taking(batches, options.data), narrator)
         return run_peer(run, options, listener=narrator)
     from evoring.results.fork.source import importing
 

@@ -22,8 +22,7 @@ from evoring.model.files import FUNCTION_ISLANDS, function_islands
 from evoring.model.search import Count, Direction, IslandSettings, ProblemSettings, Search, Seconds, StopRules
 from evoring.optimize import forking, shipping
 from evoring.optimize.encoding import Encoding
-from evoring.optimize.fingerprint import Fingerprint
-from evoring.optimize.identities import Identities
+from evoring.optimize.identities import Identities, namesakes_of
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import Progress, Request, Shipment, aims_of
 from evoring.optimize.running import Running
@@ -114,6 +113,7 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         Further evaluations of the leaders, whose means decide `best`. Default: a tenth of the search's if `noisy`.
     version
         Stands for the function when a folder is resumed, instead of hashes of its code, data and files.
+        If a call cannot tell whether the function is the same, it names a version by which you vouch for that.
     inputs
         Files and folders that the function depends on, however it reads them. A change to one is another function.
     outputs
@@ -153,13 +153,13 @@ def _optimize(
     options, encoding = _checked(options, direction), Encoding(space)
     variables = options.pop("environment", [])
     search, listening = _search(direction, options), _listening(options)
-    words = re.findall(r"\w+", repr(encoding.outline()))
-    fingerprint = Fingerprint(function, encoding.objects_by_label(), words, search.problem.noisy, _keys(defaults))
-    identities = Identities(fingerprint, encoding.description, options.get("version"), options.get("seed"))
+    identities = Identities(function, encoding, search.problem.noisy, options.get("version"), options.get("seed"))
     dir, identity = identities.choose(
         lambda each: options.get("dir") or _default_folder(function, each, direction, *aims_of(search.problem))
     )
     starts = _starts(points, options.get("start_from"), defaults, encoding, identities, search)
+    folders = [Path(each) for each in (dir, *namesakes_of(dir), options.get("start_from")) if each]
+    labels, fingerprint = identities.labels_for(folders), identities.fingerprint()
     bar = ProgressBar(search.stop.evaluations, options.get("progress", True))
     with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
         task = Task(function, space, identity, search.problem.noisy, Path(scratch))
@@ -169,7 +169,9 @@ def _optimize(
             scratch=scratch,
             search=search,
             identity=identity,
-            imported=fingerprint.imported | ({} if identity == identities.present else fingerprint.own),
+            prints=fingerprint.prints if fingerprint else None,
+            labels=labels,
+            voucher=identities.voucher,
             outline=encoding.outline(),
             peers=options.get("peers"),
             workers=options.get("workers") or _default_workers(search),
@@ -194,6 +196,7 @@ def _optimize(
     assert running.opened
     result = result_in(running.opened.dir, encoding)
     running.check_flat(result.top)
+    running.check_moved(result.best, result.dir)
     if reason := almost_all_failed(result.evaluations, result.failures):
         raise EvoringError(
             f"{reason}. `evoring failures --dir {result.dir}` says why, and evoring.load({str(result.dir)!r}) gives "
@@ -226,12 +229,6 @@ def _starts(
         "points": starts.points_in(encoding, () if points is None else points, search.stop.evaluations),
         "earlier": starts.earlier_search(dir, encoding, identities, search, defaults) if dir else None,
     }
-
-
-def _keys(defaults: object) -> list[str]:
-    """Of the new parameters."""
-    items = defaults.items() if isinstance(defaults, Mapping) else ()
-    return [name for key, value in items for name in _keys(value) or [str(key)]]
 
 
 def _search(direction: Literal["minimize", "maximize"], options: Options) -> Search:

@@ -19,6 +19,7 @@ from msgspec.msgpack import Ext
 
 from evoring.model.candidate import ID_BYTES
 from evoring.optimize.portfolio import Portfolio
+from evoring.optimize.strategy import cma_class
 
 T = TypeVar("T")
 LOG_BYTES = 1_000_000
@@ -76,9 +77,7 @@ def _unpack(code: int, content: memoryview) -> object:
     fields = msgspec.msgpack.decode(content, ext_hook=_unpack)
     if code == _ARRAY:
         return np.frombuffer(fields[1]).reshape(fields[0]).copy()
-    from cmaes import CMA
-
-    vars(cma := CMA.__new__(CMA)).update(fields)
+    vars(cma := object.__new__(cma_class())).update(fields)
     return cma
 
 

@@ -6,7 +6,9 @@ from random import Random
 
 from evoring.evaluate import generators, sharing
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
-from evoring.optimize import randomness, shipping, task
+from evoring.model.search import ProblemSettings
+from evoring.optimize import absences, randomness, shipping, task
+from evoring.optimize.additions import Additions
 from evoring.optimize.doubts import Doubts
 from evoring.optimize.problem import FunctionProblem
 
@@ -17,6 +19,7 @@ class CallersProblem(FunctionProblem):
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)
+        self._additions: Additions | None = None
         # The caller's server has the data already, and serves peers and trials whose settings and variables differ.
         sharing.forbid()
         self._children = given.children or self._children
@@ -31,6 +34,24 @@ class CallersProblem(FunctionProblem):
                 generators.reseed(generator)
             else:
                 self._untried.append((index, generators.state_of(generator)))
+
+    def use_settings(self, settings: ProblemSettings) -> None:
+        super().use_settings(settings)
+        if "version" not in self.identity and not self._task.has_joined:
+            absences.announce()
+            if settings.noisy:
+                self._additions = Additions(
+                    self._task.scratch, self._task.began_ns, (*settings.inputs, *settings.outputs)
+                )
+
+    def _call(self, structure: Structure) -> Result:
+        if not self._additions:
+            return super()._call(structure)
+        self._additions.begin()
+        try:
+            return super()._call(structure)
+        finally:
+            self._additions.end()
 
     def random(self, rng: Random) -> Structure:
         seed = None if self._task.has_joined else self.identity.get("seed")

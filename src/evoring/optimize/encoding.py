@@ -6,6 +6,7 @@ a list. An axis that a structure does not use is NaN.
 
 import dataclasses
 import math
+import re
 from argparse import Namespace
 from collections.abc import Iterator, Mapping, Sequence
 from decimal import Decimal
@@ -87,6 +88,13 @@ class Encoding:
     def outline(self) -> Any:
         """JSON, from which `space_of` makes the space again."""
         return self.root.outline()
+
+    def words(self) -> list[str]:
+        return re.findall(r"[^\W\d]\w*", repr(self.outline()))
+
+    def keys(self) -> set[Any]:
+        """Of all its dicts."""
+        return {key for _, part in self._parts if isinstance(part, Table) for key in part.keys}
 
     def objects_by_label(self) -> dict[str, object]:
         """Under names that hold wherever an option stands among the others. Namesakes share one."""
@@ -207,6 +215,21 @@ def space_of(outline: Any) -> Space:
         case "dict":
             return {constants.restored(*key).value: space_of(part) for key, part in parts}
     return constants.restored(*parts)
+
+
+def types_in(outline: Any, path: str = "space") -> Iterator[tuple[str, str]]:
+    """Of each part, by its path. A description shows neither these nor an empty part, as JSON takes 1.0 for 1."""
+    kind, *parts = outline
+    yield path, f"{type(constants.restored(*parts).value).__name__} {parts[2]}" if kind == "constant" else kind
+    if kind == "dict":
+        for key, part in parts:
+            yield from types_in(["constant", *key], f"the key of {path}.{key[0]}")
+            yield from types_in(part, f"{path}.{key[0]}")
+    elif kind == "List":
+        yield from types_in(parts[0], f"{path}.item")
+    elif kind in ("Choice", "list", "tuple"):
+        for at, part in enumerate(parts):
+            yield from types_in(part, f"{path}{'.options' * (kind == 'Choice')}[{at}]")
 
 
 def _plain_key(key: Any) -> object:

@@ -1,42 +1,40 @@
-"""Says whether a function is still the one that a folder's results came from.
+"""Hashes all that a function can reach, to tell whether it is still the one that a folder's results came from.
 
-It covers the function's code, its defaults, and the globals and closed-over values that it names, data included. It
-follows calls through all the user's modules; installed packages count by name alone. Comments, layout and line numbers
-do not count, and nor does the process: a serialisation would differ from one to the next.
-
-Code that looks names up as it runs may mean what a string in it or in the space names, and anything whose name is put
-together from the space's words, numbers and such strings.
+It follows code and values through all the user's modules; installed packages count by their names and versions.
+Comments, layout and line numbers do not count. Nothing is guessed. Code that looks names up as it runs could mean any
+member of that module, so all of them are hashed, as *doubtful*. A value whose state cannot be read is listed as such.
 """
 
-import copyreg
-import dis
 import enum
 import functools
-import hashlib
-import itertools
+import gc
 import operator
 import os
 import re
 import sys
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import PosixPath
-from types import CodeType, FunctionType, ModuleType
-from typing import Any, NamedTuple
+from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from typing import Any
 
 from evoring.evaluate.audit import is_installed
 from evoring.optimize import states
+from evoring.optimize.digests import Digester, is_opaque, reduced
+from evoring.optimize.prints import Hashes, Prints
+from evoring.optimize.references import closure_of, defaults_of, global_names, globals_of, is_imported, modules_of
 
-_DIGITS = 16
-_HELD = 1000  # of a table's items may be names; a longer one is data
-_CHANGES_CASE = {"upper", "lower", "title", "capitalize", "casefold"}
-_LOOKS_INTO_A_MODULE = {"getattr", "vars", "__dict__", "attrgetter", "methodcaller", "getmembers", "import_module"}
-_TAKES_ALL_FIELDS = {"vars", "__dict__", "asdict"}
+Settings = dict[tuple[str, str], object]  # by module and dotted name
+
+CACHED = type(functools.cache(len))
+_FIELDS, _LEVELS = 100, 3  # of a value that holds something live, whose other fields get hashes of their own
+_IMPORTS_BY_NAME = {"import_module", "__import__", "locate", "resolve_name"}
+# A value has a mark if any of its parts has. A live one, such as a lock or a generator, may differ at each start.
+_LIVE, _UNREAD, _NAMES_A_NEW_PARAMETER = 1, 2, 4
 
 
-class Fingerprint:
-    """A hash for each name, so that a refusal can say which has changed."""
-
+class Fingerprint(Digester):
     def __init__(
         self,
         function: Callable[..., Any],
@@ -50,48 +48,288 @@ class Fingerprint:
 
         The module of a function that `is_shipped` is imported afresh, and so counts as any other.
         """
-        modules = {"__main__"} if is_shipped else {"__main__", getattr(function, "__module__", "")}
-        hasher = _Hasher(modules, set(words), functools.partial(states.state_of, noisy=noisy), set(new))
-        hasher.home = os.getcwd() if is_shipped else ""
-        parts: dict[str, object] = {"function": function}
-        if isinstance(function, FunctionType):
-            hasher.meets(function)
-            parts = {"function": _body(function), **{f"function's {name}": value for name, value in _names(function)}}
-        # The first is in the run's identity. The second is not, as it grows with the modules that are loaded.
-        self.own = {"python": "{}.{}".format(*sys.version_info), **hasher.each(parts)}
-        self._to_hash_as_released = (modules, parts) if hasher.has_used_a_state else None
-        self.imported = hasher.each(objects)
-        self.settings: dict[tuple[str, str], object] = {}  # what it names in other modules, by module and name
-        found = self._follow(hasher, by_name=False)  # first, as a hash within a cycle depends on the order
-        found |= self._follow(hasher, by_name=True)
-        lasting = _Hasher(modules, set(), functools.partial(states.state_of, noisy=True), set(new), False)
-        lasting.home = hasher.home
-        for name in [name for name, value in found.items() if id(value) in hasher.live]:
-            del self.imported[name]
-            parts = dict(hasher.parts_of_live(name, found[name], set()))
-            self.imported |= {
-                key: hash for key, hash in lasting.each(parts).items() if id(parts[key]) not in lasting.live
-            }
-        self.settings |= hasher.values_in_definitions()
-        self.strings = hasher._strings | hasher._held  # any may name a variable
-        self.using = hasher.using | lasting.using  # the parts whose code names a new parameter
+        super().__init__()
+        self.prints = Prints()
+        self.steady: Hashes = {}  # those that a new import must give again
+        self.using: set[str] = set()  # the parts whose code names a new parameter
+        self.names: set[str] = set()  # of globals, attributes and imports, in the code
+        self.strings: set[str] = set()  # in the code
+        self.imports: set[str] = set()  # the modules that the code imports as it runs
+        self.settings: Settings = {}  # what it names in the user's other modules
+        self.within_reach: Settings = {}  # what else it could look up there
+        home = str(getattr(function, "__module__", ""))
+        self._own = {"__main__"} | (
+            set() if is_shipped or home.partition(".")[0] in sys.stdlib_module_names else {home}
+        )
+        self._function = None if is_shipped else function
+        self._folder = os.getcwd() if is_shipped else ""  # a path into it counts by the rest
+        self._words, self._noisy, self._new = set(words), noisy, set(new)
+        self._users = set(filter(is_imported, list(sys.modules)))
+        self._reached: set[str] = set()  # modules
+        self._open: dict[int, dict[str, object]] = {}  # the globals in which the code could look up any name
+        self._classes: list[type] = []
+        self._marks: dict[int, int] = {}
+        self._counts, self._members = Counter[str](), set[tuple[int, str]]()
+        self._queue, self._records, self._caches = (deque[tuple[str, object]]() for _ in range(3))
 
-    @functools.cached_property
-    def as_released(self) -> dict[str, str]:
-        """What `own` is in a folder of format 2, whose hashes knew nothing of `states`."""
-        modules, parts = self._to_hash_as_released or (set(), {})
-        return self.own | _Hasher(modules, set(), lambda _: None, set()).each(parts)
+        self._queue.extend([("the function", function), *objects.items()])
+        self._follow(self.prints.sure)
+        self.settings, self.within_reach = self.within_reach | self._values_in_definitions(), {}
+        self._follow(self.prints.doubtful, self._records)
+        self._follow(self.prints.loaded, self._records, self._caches)
+        self._note_modules()
+        self.seen.clear()
 
-    def _follow(self, hasher: "_Hasher", by_name: bool) -> dict[str, object]:
+    def _follow(self, hashes: Hashes, *further: deque[tuple[str, object]]) -> None:
+        """Until nothing new is reached. What is `further` has been put off, as it is not sure to matter."""
         while True:
-            settings = dict(hasher.attributes())
-            found = {".".join(key): value for key, value in settings.items()} | hasher.definitions
-            found |= hasher.attributes_of_functions()
-            found |= hasher.by_name() | hasher.subclasses() if by_name else {}
-            if not (new := {name: value for name, value in found.items() if name not in self.imported}):
-                return found
-            self.imported |= hasher.each(new)
-            self.settings = settings
+            self._add_members(is_sure=not further)
+            if not (queue := next(filter(None, (self._queue, *further)), None)):
+                return
+            while queue:
+                name, value = queue.popleft()
+                self._put(name, value, hashes, _LEVELS)
+                if self._marks.get(id(value), 0) & _UNREAD and hashes is self.prints.loaded:
+                    hashes[name] = os.urandom(8).hex()  # it is like no later one
+                elif self._marks.get(id(value), 0) & _UNREAD:
+                    self.prints.unread.append(name)
+
+    def _put(self, name: str, value: Any, hashes: Hashes, levels: int) -> None:
+        hash, marks = self.hash(value), self._marks.get(id(value), 0)
+        if marks & _NAMES_A_NEW_PARAMETER:
+            self.using.add(name)
+        if hashes is self.prints.loaded:
+            hashes[name] = hash
+        elif not marks & _LIVE:
+            hashes[name] = self.steady[name] = hash
+        else:
+            self.prints.doubtful[name] = hash
+            for key, part in self._fields(value).items() if levels and not is_opaque(value) else ():
+                self._put(f"{name}.{key}", part, hashes, levels - 1)
+
+    def _fields(self, value: Any) -> Mapping[Any, object]:
+        if isinstance(value, dict | list | tuple) and len(value) <= _FIELDS:
+            items = value.items() if isinstance(value, dict) else enumerate(value)
+            return {key: each for key, each in items if isinstance(key, str | int)}
+        if type(value).__module__ in ("types", "argparse") or self._is_users(type(value)):
+            names = (*getattr(value, "__dict__", ()), *getattr(value, "__slots__", ()))
+            return {name: getattr(value, name, None) for name in names if name in self.names}
+        return {}
+
+    def _add_members(self, is_sure: bool) -> None:
+        if self._imports_by_name():
+            for module in self._users:
+                if {module, module.rpartition(".")[2]} & (self.strings | self._words):
+                    self._open_module(module)
+        modules = [vars(sys.modules[each]) for each in sorted((self._reached | self.names) & self._users)]
+        for members in (*modules, *sorted(self._open.values(), key=lambda each: str(each.get("__name__")))):
+            is_open = id(members) in self._open
+            wanted = members.keys() if is_open and not is_sure else self.names
+            for name in sorted(members.keys() & ({*wanted, *self.strings, *self._words} if is_open else wanted)):
+                if not states.is_bookkeeping(name, members):
+                    self._add_global(members, name, is_open)
+        for kind in self._classes if "__subclasses__" in self.names else ():
+            if self._is_first(kind, "__subclasses__"):
+                self._queue.append((self._unique(f"the subclasses of {_name_of(kind)}"), type.__subclasses__(kind)))
+
+    def _add_global(self, members: dict[str, object], name: str, is_open: bool = False) -> None:
+        value, path = members[name], f"{members.get('__name__')}.{name}"
+        if is_open and value is sys.modules.get(path):
+            self._open_module(path)
+        if self._is_first(members, name):
+            self._queue.append((self._unique(path), self._named(value)))
+            if (module := str(members.get("__name__"))) in self._users:
+                self.within_reach[module, name] = value
+
+    def _named(self, value: object) -> object:
+        """A module that code names is only reached. One that is met among values is open."""
+        if not issubclass(type(value), ModuleType):
+            return value
+        self._reached.add(name := vars(value).get("__name__", ""))
+        return f"the module {name}" if sys.modules.get(name) is value and name != "__main__" else value
+
+    def _is_first(self, owner: object, name: str) -> bool:
+        is_first = (id(owner), name) not in self._members
+        self._members.add((id(owner), name))
+        return is_first
+
+    def _unique(self, name: str) -> str:
+        """Lambdas and closures share their names."""
+        self._counts[name] += 1
+        return name if self._counts[name] == 1 else f"{name} #{self._counts[name]}"
+
+    def _open_module(self, name: str) -> None:
+        if name in self._users:
+            self._open.setdefault(id(members := vars(sys.modules[name])), members)
+
+    def _imports_by_name(self) -> bool:
+        return bool(self.names & _IMPORTS_BY_NAME) or {"sys", "modules"} <= self.names
+
+    def _note_modules(self) -> None:
+        for module in sorted(self._users):
+            path = vars(sys.modules[module]).get("__file__") or ""
+            if path and (self._imports_by_name() or (module in self._reached and not path.endswith(".py"))):
+                self.prints.loaded[f"the file of {module}"] = states.digest_of(path)
+        for package in sorted({each.partition(".")[0] for each in self._reached} - self._users - {"evoring"}):
+            version = getattr(sys.modules.get(package), "__dict__", {}).get("__version__")
+            if isinstance(version, str) and package not in ("__main__", *sys.stdlib_module_names):
+                self.prints.packages[f"the version of {package}"] = str(version)
+
+    def _values_in_definitions(self) -> Settings:
+        """The data that the code names in classes and functions of the user's other modules."""
+        met: list[Any] = [each for each, _ in self.seen.values() if issubclass(type(each), type | FunctionType)]
+        return {
+            (owner.__module__, f"{owner.__qualname__}.{name}"): value
+            for owner in met
+            if owner.__module__ in self._users and not isinstance(owner, enum.EnumType) and _has_its_name(owner)
+            for name, value in vars(owner).items()
+            if name in self.names and not (name.startswith("__") or hasattr(type(value), "__get__"))
+        }
+
+    def cycle(self, depth: int) -> bytes:
+        return b"a cycle to %d" % depth
+
+    def plain(self, value: object) -> object:
+        if type(value) is str and value.replace(":", ".").partition(".")[0] in self._users:  # a library may import it
+            path = re.split("[.:]", value)
+            self._reached.update(".".join(path[:end]) for end in range(1, len(path)))
+            self.names.update(path[1:])
+            self._words.add(value)
+        return f".{name}" if self._folder and (name := name_in(self._folder, value)) is not None else value
+
+    def note_unread(self, value: object) -> None:
+        self._mark(value, _LIVE | _UNREAD)
+
+    def note_whole(self, value: object, parts: list[object]) -> None:
+        for each in self._marks.keys() & map(id, parts) if self._marks else ():
+            self._mark(value, self._marks[each])
+
+    def _mark(self, value: object, marks: int) -> None:
+        if marks:
+            self._marks[id(value)] = self._marks.get(id(value), 0) | marks
+
+    def parts(self, value: Any) -> list[object] | None:
+        try:
+            return self._parts(value)
+        except Exception:  # any object may refuse any question, with any error
+            return None
+
+    def _parts(self, value: Any) -> list[object] | None:
+        match value:
+            case CodeType():
+                return self._of_code(value)
+            case ModuleType():
+                members = vars(value)
+                self._reached.add(name := members.get("__name__", ""))
+                if name in ("__main__", *self._users) or not is_installed(members.get("__file__") or os.__file__):
+                    self._open[id(members)] = members
+                return [f"the module {name}"]
+            case FunctionType() if (cases := states.cases_of(value)) is not None:
+                return list(cases.items())
+            case FunctionType() | type() if self._is_users(value):
+                name = self._add_function(value) if isinstance(value, FunctionType) else self._add_class(value)
+                return [f"the definition of {name}"]
+            case FunctionType() | type():
+                return self._of_a_library(value)
+            case property():
+                return [value.fget, value.fset, value.fdel]
+            case functools.cached_property():
+                return [value.func]
+        if not self._is_users(type(value)):
+            return self._of_an_object(value)
+        parts = states.state_of(value, self._noisy) or reduced(value)
+        if parts is None:
+            self.note_unread(value)
+        hooks = (getattr(type(value), name) for name in ("__getstate__", "__reduce__", "__reduce_ex__"))
+        is_partial = parts is None or any(isinstance(each, FunctionType) and self._is_users(each) for each in hooks)
+        return [type(value), parts, getattr(value, "__dict__", None) if is_partial else None]
+
+    def _of_an_object(self, value: Any) -> list[object] | None:
+        if isinstance(value, CACHED) and value.cache_info().currsize:
+            kept = [each for each in gc.get_referents(value) if each is not vars(value)]
+            self._caches.append((self._unique(f"the cache of {getattr(value, '__qualname__', 'a function')}"), kept))
+        if (parts := states.of_a_resource(value)) is not None or states.is_generator(value):
+            self._mark(value, _LIVE)
+        if parts is None:
+            parts = states.state_of(value, self._noisy)
+        if parts is None and type(value) not in (dict, list, tuple) and "__wrapped__" in dir(value):
+            parts = [type(value), value.__wrapped__]  # a static method, a cache or a compiled function
+        return reduced(value) if parts is None else parts
+
+    def _of_a_library(self, value: FunctionType | type) -> list[object]:
+        """A function that a library has made, as its decorators do, also counts by what it was made from."""
+        self._reached.add(module := str(value.__module__))
+        if isinstance(value, type) or (_has_its_name(value) and module not in self._users | self._own):
+            return [_name_of(value)]
+        self._mark(value, _LIVE)
+        return [_name_of(value), closure_of(value), defaults_of(value), getattr(value, "__wrapped__", None)]
+
+    def _of_code(self, code: CodeType) -> list[object]:
+        constants = (part for each in code.co_consts for part in (each if isinstance(each, tuple) else [each]))
+        strings = {each for each in constants if isinstance(each, str)}
+        arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+        self.names.update(code.co_names)
+        self.strings |= strings
+        self._mark(code, _NAMES_A_NEW_PARAMETER * bool(self._new & {*strings, *arguments, *code.co_names}))
+        return [
+            code.co_code,
+            code.co_consts,
+            repr((code.co_names, arguments)),
+            code.co_exceptiontable,
+            code.co_argcount,
+        ]
+
+    def _add_function(self, function: FunctionType) -> str:
+        """Each of its parts gets a hash of its own, since a new parameter may excuse its code. Gives its name."""
+        members, is_the_function = function.__globals__, function is self._function
+        name = "function" if is_the_function else f"{members.get('__name__')}.{function.__code__.co_qualname}"
+        name = self._unique(f"def {name}").removeprefix("def ")  # apart from the global that holds it
+        self._queue.append((name if is_the_function else f"the code of {name}", function.__code__))
+        attributes = {key: each for key, each in vars(function).items() if not key.startswith("__")}
+        closure = {key: self._named(each) for key, each in closure_of(function).items()}
+        for key, each in (*defaults_of(function).items(), *closure.items(), *attributes.items()):
+            self._queue.append((self._unique(f"{name}'s {key}"), each))
+        for key in (*globals_of(function), *sorted(members.keys() & _names_in_formulas(function.__code__))):
+            if not states.is_dunder(key):
+                self._add_global(members, key)
+        imported, loose = modules_of(function)
+        self.imports |= imported
+        self._reached |= imported
+        for module in loose:
+            self._open_module(module)
+        names = global_names(function)
+        if names & {"globals", "eval", "exec"} or {"sys", "modules", "__name__"} <= {*function.__code__.co_names}:
+            self._open[id(members)] = members
+        return name
+
+    def _add_class(self, kind: type) -> str:
+        """Libraries keep fields and their defaults in records of their own, which may also hold addresses."""
+        name, members = self._unique(f"the class {_name_of(kind)}"), dict(vars(kind))
+        for meta in type(kind).__mro__[:-2]:
+            slots = (
+                key for key, each in vars(meta).items() if type(each) in (GetSetDescriptorType, MemberDescriptorType)
+            )
+            members |= {key: getattr(kind, key, None) for key in slots}
+        members = {key: each for key, each in members.items() if not states.is_derived(key, each)}
+        records = {key: each for key, each in members.items() if states.is_dunder(key) and not callable(each)}
+        body = {key: members[key] for key in members if key not in records} | {
+            "__bases__": (type(kind), kind.__bases__)
+        }
+        for queue, label, parts in (self._queue, name, body), (self._records, f"the fields of {name}", records):
+            queue.append((label, parts))
+            self._mark(parts, _NAMES_A_NEW_PARAMETER * bool(self._new & {*body, *records.get("__annotations__", ())}))
+        self._classes.append(kind)
+        return name
+
+    def _is_users(self, value: FunctionType | type) -> bool:
+        """Code that `exec` or a loader has made belongs to no imported module."""
+        if isinstance(value, type):
+            module = value.__module__
+            is_loose = module not in sys.modules and any(type(each) is FunctionType for each in vars(value).values())
+        else:
+            module = value.__globals__.get("__name__", "")
+            is_loose = module not in sys.modules and not is_installed(value.__code__.co_filename)
+        return is_loose or module in self._own or module in self._users
 
 
 def name_in(home: str, value: object) -> str | None:
@@ -100,294 +338,20 @@ def name_in(home: str, value: object) -> str | None:
     return str(value).removeprefix(home) if is_inside else None
 
 
+def _name_of(value: FunctionType | type) -> str:
+    return f"{value.__module__}.{value.__qualname__}"
+
+
 def _has_its_name(owner: type | FunctionType) -> bool:
     with suppress(AttributeError, KeyError):
         return operator.attrgetter(owner.__qualname__)(sys.modules[owner.__module__]) is owner
     return False
 
 
-class _Hasher:
-    def __init__(
-        self,
-        own_modules: set[str],
-        words: set[str],
-        state_of: Callable[[object], list[object] | None],
-        new: set[str],
-        minds_generators: bool = True,
-    ) -> None:
-        self.own = own_modules
-        self.home = ""  # if set, a path into this folder counts by the rest
-        self._state_of, self.has_used_a_state = state_of, False
-        self._new, self._users = new, set[int]()  # parameters, and the ids of what holds code that names one
-        self.using: set[str] = set()  # the names of those
-        self._minds_generators = minds_generators  # or else they are not live
-        self._words = words  # the space's
-        self._strings: set[str] = set()  # of all the code so far, and its globals, but for sentences
-        self._held: set[str] = set()  # the strings in its tables, which stand only for whole names
-        self._functions: list[FunctionType] = []  # the user's
-        self._homes: set[str] = set()  # the modules whose functions may look into their own globals
-        self._seen: dict[int, tuple[object, bytes]] = {}  # the object is held so that its id is not used again
-        self.live: set[int] = set()  # ids of what holds a lock, a connection or a generator, and differs at each start
-        self._names: set[str] = set()  # of globals, attributes and imports, in all the code so far
-        self._modules: set[str] = set()
-        self.definitions: dict[str, object] = {}  # of the functions and classes met in the user's other modules
-
-    def each(self, parts: Mapping[str, object]) -> dict[str, str]:
-        hashes = {name: self.digest(value).hex()[:_DIGITS] for name, value in parts.items()}
-        self.using.update(name for name, value in parts.items() if id(value) in self._users)
-        return hashes
-
-    def attributes(self) -> Iterator[tuple[tuple[str, str], object]]:
-        """Of the user's other modules, all that the code so far could mean."""
-        for module in sorted(filter(self._is_imported, self._modules | self._names)):
-            members = vars(sys.modules[module])
-            names = sorted(name for name in self._names & members.keys() if not name.startswith("__"))
-            yield from (((module, name), members[name]) for name in names)
-
-    def attributes_of_functions(self) -> dict[str, object]:
-        return {
-            f"{function.__module__}.{function.__qualname__}.{name}": value
-            for function in self._functions
-            for name, value in vars(function).items()
-            if name in self._names and not name.startswith("__")
-        }
-
-    def values_in_definitions(self) -> dict[tuple[str, str], object]:
-        """The data that the code names in classes and functions of the user's other modules, by dotted name."""
-        met = [each for each, _ in self._seen.values() if issubclass(type(each), type | FunctionType)]
-        return {
-            (str(owner.__module__), f"{owner.__qualname__}.{name}"): value
-            for owner in met
-            if isinstance(owner, type | FunctionType) and self._is_imported(owner.__module__)
-            if not isinstance(owner, enum.EnumType) and _has_its_name(owner)
-            for name, value in vars(owner).items()
-            if name in self._names and not (name.startswith("__") or hasattr(type(value), "__get__"))
-        }
-
-    def subclasses(self) -> dict[str, object]:
-        """Of the user's classes, if the code so far asks for any."""
-        met = (each for each, _ in self._seen.values() if isinstance(each, type) and self._is_users(each.__module__))
-        wanted: Iterable[type] = (
-            itertools.chain(*map(type.__subclasses__, met)) if "__subclasses__" in self._names else ()
-        )
-        return {f"the subclass {each.__module__}.{each.__qualname__}": each for each in wanted}
-
-    def by_name(self) -> dict[str, object]:
-        """What the code so far could look up as it runs."""
-        modules, found = set(self._homes), dict[str, object]()
-        if self._names & _LOOKS_INTO_A_MODULE:
-            modules.update(filter(self._is_imported, self._modules | self._names | self._strings | self._words))
-            for module in filter(self._is_imported, list(sys.modules)) if "import_module" in self._names else ():
-                self._modules.update([module] if self._is_meant(module.rpartition(".")[2], sys.modules[module]) else [])
-        for module in sorted(modules):
-            found |= {
-                f"{module}.{name}": each
-                for name, each in vars(sys.modules[module]).items()
-                if self._is_meant(name, each)
-            }
-        return found
-
-    def _note_strings(self, values: Iterable[object]) -> None:
-        texts = (each for each in values if isinstance(each, str) and " " not in each)
-        self._strings.update(word for text in texts for word in re.findall(r"\w+", text.replace("%s", " ")))
-
-    def _is_meant(self, name: str, value: object) -> bool:
-        """A value may be the time of the start, so the case of its name counts unless the code changes cases."""
-        if name.startswith("__") or name in self._words or name in self._strings or name in self._held:
-            return not name.startswith("__")
-        fold = str.lower if callable(value) or isinstance(value, ModuleType) or self._names & _CHANGES_CASE else str
-        words, strings = _pieces(map(fold, self._words)), _pieces(map(fold, self._strings))
-        pieces, spelt, reached = words | strings | {*"0123456789"}, fold(name).replace("_", ""), {0}
-        for end in range(1, len(spelt) + 1):
-            reached |= {end} if any(spelt[begin:end] in pieces for begin in reached) else set()
-        varies = spelt[-1:].isdigit() or any(word in spelt for word in words)
-        return len(spelt) in reached and varies
-
-    def parts_of_live(self, name: str, value: object, seen: set[int]) -> Iterator[tuple[str, object]]:
-        """Settings may also hold a lock or the time of the start. So they count by the fields that the code names."""
-        home = type(value).__module__
-        is_settings = home in ("types", "argparse", *self.own) or self._is_imported(home)
-        if id(value) not in self.live or not (is_settings or isinstance(value, dict | list | tuple)):
-            yield name, value
-        elif id(value) not in seen:
-            seen.add(id(value))
-            fields: dict[Any, object]
-            if isinstance(value, dict | list | tuple):
-                fields = value if isinstance(value, dict) else dict(enumerate(value))
-            else:
-                names = (*getattr(value, "__dict__", ()), *getattr(value, "__slots__", ()))
-                wanted = (each for each in names if each in self._names or self._names & _TAKES_ALL_FIELDS)
-                fields = {each: getattr(value, each, None) for each in wanted}
-            for key, part in fields.items():
-                yield from self.parts_of_live(f"{name}.{key}", part, seen) if isinstance(key, str | int) else ()
-
-    def digest(self, value: object) -> bytes:
-        if self.home and (name := name_in(self.home, value)) is not None:
-            value = f".{name}"
-        if value is None or type(value) in (bool, int, float, complex, str):
-            return hashlib.sha256(ascii(value).encode()).digest()
-        if _is_opaque(value):
-            self.live.add(id(value))
-            return self._seen.setdefault(id(value), (value, self.digest(type(value).__name__)))[1]
-        if isinstance(value, bytes | bytearray | _Bytes):
-            return hashlib.sha256(value.view if isinstance(value, _Bytes) else value).digest()
-        if id(value) not in self._seen:
-            self._seen[id(value)] = value, b"a cycle"
-            state = self._state_of(value)
-            self.has_used_a_state |= state is not None
-            parts = self._parts(value) if state is None else state
-            digests = [self.digest(part) for part in parts]
-            if (self._minds_generators and states.is_generator(value)) or not self.live.isdisjoint(map(id, parts)):
-                self.live.add(id(value))
-            if self._new and (_mentions(value, self._new) or not self._users.isdisjoint(map(id, parts))):
-                self._users.add(id(value))
-            whole = b"".join(sorted(digests) if isinstance(value, set | frozenset) else digests)
-            self._seen[id(value)] = value, hashlib.sha256(type(value).__name__.encode() + whole).digest()
-        return self._seen[id(value)][1]
-
-    def _parts(self, value: Any) -> list[object]:
-        if isinstance(value, FunctionType) and hasattr(value, "dispatch") and hasattr(value, "registry"):
-            cases = value.registry.items()  # of `functools.singledispatch`
-            self.definitions |= {
-                f"{value.__qualname__} for {kind.__qualname__}": _body(case)
-                for kind, case in cases
-                if isinstance(case, FunctionType)
-            }
-        match value:
-            case list() | tuple() | set() | frozenset():
-                return list(value)
-            case dict():
-                return list(value.items())
-            case CodeType():
-                self._names.update(value.co_names)
-                self._note_strings(value.co_consts)
-                return [value.co_code, value.co_consts, value.co_names, value.co_exceptiontable]
-            case ModuleType():
-                self._modules.add(value.__name__)
-                return [value.__name__]
-            case FunctionType() | type() if self.meets(value) in self.own:
-                if isinstance(value, FunctionType):  # by itself too, since a new parameter may excuse its caller
-                    self._define(value)
-                return _definition(value)
-            case FunctionType() | type():
-                if self._is_imported(value.__module__):
-                    self._modules.add(value.__module__)
-                    self._define(value)
-                return [value.__module__, value.__qualname__]
-            case property():
-                return [value.fget]
-            case _ if "__wrapped__" in dir(value):  # a static method, a cache, a compiled function
-                return [value.__wrapped__]
-            case _ if parts := _of_array(value):
-                return parts
-        with suppress(Exception):  # what has no state to give, such as a lock, counts by its type
-            reducer = copyreg.dispatch_table.get(type(value))
-            reduced = reducer(value) if reducer else value.__reduce_ex__(4)
-            return [list(part) if isinstance(part, Iterator) else part for part in reduced]
-        self.live.add(id(value))
-        return []
-
-    def _define(self, value: FunctionType | type) -> None:
-        name = f"the definition of {value.__module__}.{value.__qualname__}"
-        while name in self.definitions:  # lambdas and closures share their names
-            name += "'"
-        self.definitions[name] = _body(value) if isinstance(value, FunctionType) else _definition(value)
-        for variable, held in _closure(value) if isinstance(value, FunctionType) else ():
-            self.definitions[f"{variable} in {name}"] = held
-
-    def meets(self, definition: FunctionType | type) -> str:
-        """Gives its module."""
-        module = definition.__module__
-        if isinstance(definition, FunctionType) and self._is_users(module):
-            self._functions.append(definition)
-            self._note_strings(values := [value for _, value in _names(definition) if not _is_opaque(value)])
-            for table in (each for each in values if type(each) in (dict, list, tuple)):
-                self._held.update(_strings_in(table))
-        is_users = module in sys.modules and self._is_users(module)
-        if is_users and isinstance(definition, FunctionType) and _looks_into_its_module(definition):
-            self._homes.add(module)
-        return module
-
-    def _is_users(self, module: str) -> bool:
-        return module in self.own or self._is_imported(module)
-
-    def _is_imported(self, module: str) -> bool:
-        path = getattr(sys.modules.get(module), "__file__", None)
-        if path is None:  # a folder without `__init__.py`
-            spec = getattr(sys.modules.get(module), "__spec__", None)
-            path = next(iter(getattr(spec, "submodule_search_locations", None) or ()), None)
-        return module != "__main__" and isinstance(path, str) and not is_installed(path)
-
-
-class _Bytes(NamedTuple):
-    view: memoryview
-
-
-def _is_opaque(value: object) -> bool:
-    """Whether it is a proxy that raises even when asked for its class, as `isinstance` does."""
-    with suppress(Exception):
-        return not isinstance(value.__class__, type)
-    return True
-
-
-def _of_array(value: Any) -> list[object]:
-    """What a numpy array reduces to, but without a copy of its data."""
-    numpy = sys.modules.get("numpy")
-    if not (numpy and type(value) is numpy.ndarray and value.dtype.kind in "biufc" and value.flags.forc and value.size):
-        return []
-    make, arguments, _ = numpy.empty(0).__reduce__()
-    data = _Bytes(value.ravel(order="K").data)
-    return [make, arguments, (1, value.shape, value.dtype, value.flags.fnc, data)]
-
-
-def _definition(value: FunctionType | type) -> list[object]:
-    if isinstance(value, FunctionType):
-        return [_body(value), *_names(value)]
-    return [value.__bases__, *(each for each in vars(value).items() if callable(each[1]) or each[0][:2] != "__")]
-
-
-def _mentions(code: object, names: set[str]) -> bool:
-    """A call's keywords and a dict's keys are in a constant tuple."""
-    if not isinstance(code, CodeType):
-        return False
-    constants = (part for each in code.co_consts for part in (each if isinstance(each, tuple) else [each]))
-    arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-    return any(isinstance(each, str) and each in names for each in (*constants, *arguments, *code.co_names))
-
-
-def _strings_in(table: Any) -> Iterator[str]:
-    items = table.values() if isinstance(table, dict) else table
-    return (each for each in itertools.islice(items, _HELD) if isinstance(each, str))
-
-
-def _pieces(words: Iterable[str]) -> set[str]:
-    return set(re.findall(r"[^\W_]+", " ".join(words)))
-
-
-def _looks_into_its_module(function: FunctionType) -> bool:
-    """A method that is called `eval` does not."""
-    names = set(_globals(function.__code__))
-    return bool(names & {"globals", "eval", "exec"}) or {"getattr", "__name__"} <= names
-
-
-def _body(function: FunctionType) -> object:
-    return function.__code__, function.__defaults__, function.__kwdefaults__
-
-
-def _names(function: FunctionType) -> Iterator[tuple[str, object]]:
-    for name in sorted(set(_globals(function.__code__)) & function.__globals__.keys()):
-        yield name, function.__globals__[name]
-    yield from _closure(function)
-
-
-def _closure(function: FunctionType) -> Iterator[tuple[str, object]]:
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        with suppress(ValueError):  # not assigned yet
-            yield name, cell.cell_contents
-
-
-def _globals(code: CodeType) -> Iterator[str]:
-    yield from (each.argval for each in dis.get_instructions(code) if each.opname in ("LOAD_GLOBAL", "LOAD_NAME"))
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _globals(constant)
+def _names_in_formulas(code: CodeType) -> Iterator[str]:
+    """Libraries look those up in their caller's frame, as in `query("x < @LIMIT")` and `ols("y ~ f(x)")`."""
+    for each in code.co_consts:
+        if isinstance(each, CodeType):
+            yield from _names_in_formulas(each)
+        elif isinstance(each, str):
+            yield from re.findall(r"\w+" if "~" in each[1:] else r"(?<=@)\w+", each)

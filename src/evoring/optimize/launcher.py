@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from evoring.client import Client, dashboard_link
 from evoring.evaluate.check import ADVICE
 from evoring.evaluate.clashes import CLASH, IF_NOISY, REMEDY
-from evoring.evaluate.contents import file_clock_ns
+from evoring.evaluate.contents import file_clock_ns, some_of
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import EVENTS
@@ -32,16 +32,18 @@ from evoring.launch.local import LocalRing
 from evoring.launch.supervisor import STOP_SIGNALS, Plan, Supervisor
 from evoring.model.candidate import structure_id
 from evoring.model.causes import cause_of
-from evoring.model.errors import Conflict, EvoringError, InvalidInput, NoRoom, Unsure
+from evoring.model.errors import Conflict, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
 from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.model.vitals import ALL_FAIL
-from evoring.optimize import giving, inputs, opening, outcome, randomness, sameness, shipping
+from evoring.optimize import additions, audits, giving, inputs, opening, outcome, randomness, sameness, shipping
+from evoring.optimize.identities import namesakes_of, voucher_for
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried, aims_of
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
 from evoring.results.finished import FinishedRing
+from evoring.results.fork import given
 from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
@@ -118,23 +120,71 @@ def _try(request: Request, trial: Trial) -> None:
 
 def _open_and_search(request: Request) -> None:
     """Unless the user named the folder, a changed function gets the next of NAME, NAME-2 and so on."""
-    reason = ""
-    for number in itertools.count(1):
-        folder = RingFolder(Path(request.dir if number == 1 else f"{request.dir}-{number}"))
+    reason = doubt = ""
+    for folder in _folders_for(request):
+        if doubt and not folder.run_file.exists():
+            break
         folder.create()
         with _claimed(folder):
             try:
                 run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request, reason)
+                with _recording_function(folder, request):
+                    before, _ = outcome.counts(folder)
+                    with _giving(folder, run, request):
+                        _search(folder, run, request)
+                    audits.audit(folder, run, request, before, _note)
+                    _reevaluate(folder, run, request)
+                return
             except _Changed as change:
                 reason, advice = change.args
                 if request.is_named:
                     raise InvalidInput(f"{reason}. {advice}") from None
-                continue
-            with _recording_function(folder, request):
-                giving.give(folder, run, request, _note)
-                _search(folder, run, request)
-                _reevaluate(folder, run, request)
-            return
+            except sameness.Undecided as why:
+                doubt = (
+                    f"evoring cannot tell whether {folder.path} holds the search of this function, as {why}. If that "
+                    f'changes no score, pass version="{voucher_for(folder.load_run())}" to go on with it. Otherwise, '
+                    "give a new dir"
+                )
+    raise InvalidInput(doubt)
+
+
+def _folders_for(request: Request) -> Iterator[RingFolder]:
+    """A search that has been given the request's points is its own, and so comes before one that has not."""
+    if request.is_named:
+        yield RingFolder(Path(request.dir))
+        return
+    held = list(map(RingFolder, namesakes_of(request.dir)))
+    is_given = request.points or request.earlier
+    yield from sorted(held, key=lambda each: giving.news(each, each.load_run(), request)) if is_given else held
+    paths = (request.dir if number == 1 else f"{request.dir}-{number}" for number in itertools.count(1))
+    yield from (folder for path in paths if (folder := RingFolder(Path(path))) not in held)
+
+
+@contextmanager
+def _giving(folder: RingFolder, run: Run, request: Request) -> Iterator[None]:
+    """Only the ring knows whether other stop rules let it go on. If they do not, what it was given is taken back."""
+    batches, has_news = given.read(folder.path), giving.news(folder, run, request)
+    giving.give(folder, run, request, _note, bool(request.earlier) and _is_spent(folder, run, request))
+    before = _state_of(folder) if resume.told(folder) and given.read(folder.path) != batches else None
+    yield
+    _let_caller_interrupt()
+    if before and before == _state_of(folder):
+        given.write(folder.path, batches)
+        if has_news:
+            raise _finished_without_them(folder)
+        _note("the search has finished, and so has not taken those results in. To do that, let it go on for longer")
+
+
+def _state_of(folder: RingFolder) -> tuple[int, list[str]]:
+    with suppress(InvalidInput, NotFound):  # no peer has run, or nothing has succeeded
+        result = outcome.stored(folder)
+        return result.evaluations, [each.id for each in result.top]
+    return outcome.counts(folder)[0], []
+
+
+def _finished_without_them(folder: RingFolder) -> "_Changed":
+    reason = f"the search in {folder.path} has finished without this start_from or these points"
+    return _Changed(reason, "Raise the limit that ended it, or give a new dir")
 
 
 @contextmanager
@@ -226,15 +276,16 @@ def _require_unchanged(read: dict[str, str]) -> None:
 @contextmanager
 def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
     known, began_ns = outcome.saved_function(folder), file_clock_ns()
-    imported = known.imported | request.imported
-    outcome.save_function(folder, outcome.Function(request.outline, imported, known.read, os.getcwd()))
+    prints = request.prints.after(known.prints) if request.prints else None
+    outcome.save_function(folder, outcome.Function(request.outline, {}, known.read, os.getcwd(), prints=prints))
     try:
         yield
     finally:
         with suppress(OSError):  # a full disk must not hide what the peers make of it
             function = outcome.saved_function(folder)
             read = inputs.without_passing_files(function.read, known.read, began_ns)
-            outcome.save_function(folder, replace(function, read=read))
+            listings = additions.listings(Path(request.scratch), known.listings)
+            outcome.save_function(folder, replace(function, read=read, listings=listings))
 
 
 def _created(folder: RingFolder, request: Request, reason: str) -> Run:
@@ -244,6 +295,10 @@ def _created(folder: RingFolder, request: Request, reason: str) -> Run:
         _note(f"{reason}. Beginning anew in {folder.path}")
     elif not (request.is_named or request.earlier) and (other := sameness.last_relative(folder, request)):
         _note(f"{other}. Beginning anew in {folder.path}{_VERSION_ADVICE}")
+    if request.prints and (unread := request.prints.unread):
+        _note(f"{some_of(unread)} cannot be compared, so a later call evaluates all again, or asks you to vouch for it")
+    if request.voucher and not request.earlier:
+        _note(f'version="{request.voucher}" has no effect, as this is a new search')
     run = with_snapshot(create_run(request.search, request.peers or 1, request.identity))
     write_run(run := opening.with_shipment(folder, run, request, _note), folder.run_file)
     return run
@@ -271,9 +326,8 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
     peers = saved.peers or request.peers or 1  # a restored run has none until it first runs
     run = with_snapshot(replace(saved, problem=request.search.problem, peers=peers))
     run = replace(run, reference=Reference(seconds=sameness.training_s(folder, run)))
-    if giving.has_news(folder, run, request) and _is_spent(folder, run, request):
-        reason = f"the search in {folder.path} has finished without this start_from or these points"
-        raise _Changed(reason, "Raise its budget, or give a new dir")
+    if giving.news(folder, run, request) and _is_spent(folder, run, request):
+        raise _finished_without_them(folder)
     if mixture := outcome.mixture(folder):
         raise _Changed(f"in {folder.path}, {mixture}", "Give a new dir")
     if difference := sameness.difference(folder, run, request, _note):

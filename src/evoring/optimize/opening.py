@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.contents import some_of, variable_digest
+from evoring.evaluate.packages import with_packages
 from evoring.evaluate.spawn import FORK_SERVER
 from evoring.host.network.terms import differences, terms_of
 from evoring.launch.folder import RingFolder
@@ -71,6 +72,7 @@ def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], 
     shipped = snapshot.with_snapshot(with_directory(run, os.getcwd()), added)
     with _in_new_processes():
         shipped = _with_variables(with_reference(shipped), request.shipment, note)
+    shipped = with_packages(shipped, request.shipment.imports)
     if reference := shipped.reference.record():
         sample = reference.without_weights().structure, reference.fitness
         if difference := sameness.other_scores(run, request, [sample]):

@@ -22,6 +22,7 @@ from evoring.model.rows import Evaluation
 from evoring.model.search import Run, configured
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import with_noted
+from evoring.optimize.prints import Prints
 from evoring.optimize.ranks import completed
 from evoring.results import gathered
 from evoring.results.backup.mark import FUNCTION
@@ -119,10 +120,12 @@ class Function(msgspec.Struct):
     """What a folder knows of its function, beside the run's identity."""
 
     outline: Any = None  # of the space
-    imported: dict[str, str] = {}
+    imported: dict[str, str] = {}  # labels, if it has no `prints` yet
     read: dict[str, str] = {}  # digests of files and variables; see `inputs`
     home: str = ""  # the working folder of its last call
     mixture: str = ""  # why its scores are of two functions, if they are
+    prints: Prints | None = None
+    listings: dict[str, list[str]] = {}  # at the end of the last call; see `additions`
 
 
 def saved_function(folder: RingFolder) -> Function:

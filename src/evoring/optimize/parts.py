@@ -25,6 +25,14 @@ Spare = Sequence[float] | None
 Cells = Iterator[tuple[str, Any]]
 
 
+class WithDefaults(dict[Any, Any]):
+    """A dict with further items, which count only where the space has their keys."""
+
+    def __init__(self, given: Mapping[Any, Any], defaults: Mapping[Any, Any]) -> None:
+        super().__init__({**defaults, **given})
+        self.given = given.keys()
+
+
 class Part(ABC):
     @abstractmethod
     def encode(self, structure: Structure, point: list[float] | dict[int, float]) -> None: ...
@@ -102,6 +110,10 @@ class Stepped(Part):
 
     def decode(self, point: Sequence[float]) -> Structure:
         return self.at(self.index.decode(point))
+
+    def structure(self, value: Any, spare: Spare) -> Structure:
+        self.encode(number := super().structure(value, spare), {})
+        return type(self.space.low)(number)
 
     def outline(self) -> list[Any]:
         return [type(self.space).__name__, *astuple(self.space)]
@@ -293,7 +305,8 @@ class Table(Part):
         return {key: field.value(named[name]) for key, (name, field) in zip(self.keys, fields, strict=True)}
 
     def structure(self, value: Any, spare: Spare) -> Structure:
-        if not isinstance(value, Mapping) or not (spare or value.keys() == set(self.keys)):
+        given = value.given if isinstance(value, WithDefaults) else value
+        if not isinstance(value, Mapping) or not (spare or set(given) <= set(self.keys) <= set(value)):
             raise _outside(value, self.path, f"a dict with the keys {reprlib.repr(self.keys)}")
         named = {
             name: field.structure(value[key], spare) if key in value else field.decode(spare or ())

@@ -63,7 +63,9 @@ class FunctionProblem:
         self._signs, self._sign = settings.signs, settings.sign
         is_plain = not (settings.objectives or settings.niches)
         if is_plain and self._continuous.sum() in AXES and (root := os.environ.get(TRIALS)):
-            self._blackboard = Blackboard(Path(root, f"portfolio-{structure_id([os.uname(), self.identity]).hex()}"))
+            # A later call of `minimize` takes the folder of the trials as the sign that the function uses them.
+            home = Path(root).parent if settings.is_a_call else Path(root)
+            self._blackboard = Blackboard(home / f"portfolio-{structure_id([os.uname(), self.identity]).hex()}")
 
     @np.errstate(all="ignore")  # the caller may have made an underflow an error
     def random(self, rng: Random) -> Structure:

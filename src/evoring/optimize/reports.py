@@ -8,6 +8,7 @@ from evoring.launch.hosting import CLOSED, Listening
 from evoring.model.candidate import Metrics
 from evoring.model.record import Traits
 from evoring.model.search import ProblemSettings, Search
+from evoring.optimize.prints import Prints
 
 EXIT_SAVED = 130  # of a launcher that was interrupted, and whose peers have all saved
 
@@ -30,10 +31,14 @@ class Earlier(msgspec.Struct, frozen=True):
     results: list[tuple[Any, float, Metrics]]  # the structure, fitness and metrics of those that lie in it
     leaders: list[Any]  # with a random value for each parameter that they lack
     changed: list[str]  # of the function's parts in the run's identity
-    excused: list[str]  # the rest of the fingerprint's parts that use a parameter with a default
+    excused: list[str]  # the fingerprint's parts that may differ, since a parameter is new
     ids: list[str]  # that `results` had there
     traits: list[Traits | None] = []  # of `results`
     elites: int = 0  # so many of the first `results` hold all that were on its front or best in a niche
+    cost_s: float = 0.0  # of one evaluation there, on average
+    retyped: list[Any] = []  # leaders that lie in it only with a value of another type, such as 1.0 for 1
+    left_out: int = 0  # results that do not lie in it
+    has_idle_defaults: bool = False  # no result lacked their parameters
 
 
 class Shipment(msgspec.Struct, frozen=True):
@@ -42,6 +47,7 @@ class Shipment(msgspec.Struct, frozen=True):
     files: dict[str, str] = {}  # paths by name
     variables: set[str] = set()  # that must have the same value there
     assigned: set[str] = set()  # variables that the calling program has set. So must these, if the function reads them
+    imports: list[str] = []  # the packages that its code imports as it runs, perhaps only for some structures
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -50,7 +56,7 @@ class Request(msgspec.Struct, frozen=True):
     scratch: str
     search: Search  # its islands count only for a new run
     identity: dict[str, str]
-    imported: dict[str, str]  # the rest of the fingerprint
+    prints: Prints | None  # None if a version stands for the function
     outline: Any  # of the space
     peers: int | None  # counts only for a new run
     workers: int
@@ -60,6 +66,8 @@ class Request(msgspec.Struct, frozen=True):
     trial: Trial | None = None  # instead of the search
     listening: Listening = CLOSED
     shipment: Shipment = msgspec.field(default_factory=Shipment)
+    labels: dict[str, list[str]] = {}  # the hashes that each name may have in a folder without a fingerprint
+    voucher: str = ""  # see `identities.voucher_for`
 
 
 class Opened(msgspec.Struct, frozen=True, tag=True):

@@ -8,6 +8,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -16,7 +17,8 @@ from evoring.evaluate.surroundings import Surroundings
 from evoring.model import errors
 from evoring.model.candidate import Candidate, fitness_of
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
-from evoring.optimize import forking, shipping
+from evoring.model.files import write_private
+from evoring.optimize import additions, forking, shipping
 from evoring.optimize.doubts import LOOK_S, Doubt, Doubts
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.progress import ProgressBar
@@ -35,7 +37,7 @@ class Running:
         self.opened: Opened | None = None
         self._task, self._request, self._bar = task, request, bar
         self._doubts = Doubts(task.scratch)
-        self._is_whole = True
+        self._is_whole, self._has_moved = True, False
         self._plain: float | None = None  # what a plain call gave for the structure in doubt
 
     def run(self) -> None:
@@ -61,6 +63,21 @@ class Running:
                     continue
                 if self._run_shipped(doubt):
                     return
+
+    def check_moved(self, best: Candidate, dir: Path) -> None:
+        """New processes lack what this program has set in libraries, which may matter for only some structures."""
+        problem = self._request.search.problem
+        plain = self._plain_call(best.structure) if self._has_moved and not problem.noisy else None
+        if plain is not None and not math.isclose(
+            plain, best.fitness, rel_tol=problem.tolerance, abs_tol=problem.tolerance
+        ):
+            from evoring.optimize.outcome import DOUBT
+
+            found = (
+                f"the best scored {best.fitness:.6g} in a new process, but scores {plain:.6g} in the calling program"
+            )
+            write_private(dir / DOUBT, found.encode(), overwrite=True)
+            raise InvalidInput(f"{found}. Make the settings of libraries inside the function, or raise `tolerance`")
 
     def check_flat(self, top: Sequence[Candidate]) -> None:
         """A function that catches its errors and returns a penalty hides them from `doubts`, but then is constant."""
@@ -95,7 +112,9 @@ class Running:
                     return False
                 raise InvalidInput(f"{trouble}, and cannot be sent to a new process: {error}. {_ADVICE}") from None
             way = {shipping.DESCRIPTOR: str(file.fileno())}, file.fileno()
-            tried = self._try(doubt, *way)
+            tried = self._try(doubt, way[0] | {shipping.ON_TRIAL: "1"}, way[1])
+            if shipping.NOT_AS_IMPORTED in tried.error and doubt.kind != "crashes":
+                raise InvalidInput(f"{trouble}, and a new process would run other code: {tried.error}")
             plain = self._call(doubt) if tried.fitnesses and self._plain is None else self._plain
             if plain is None:
                 return False
@@ -104,6 +123,7 @@ class Running:
                 raise InvalidInput(f"{trouble}. In a new process it gives {found}, and here {plain:.6g}. {_ADVICE}")
             self._bar.note(f"{trouble}. It gives the right value in a new process, so the search goes on in those")
             self._launch(self._request, *way)
+            self._has_moved = True
         return True
 
     def _call(self, doubt: Doubt) -> float | None:
@@ -138,13 +158,17 @@ class Running:
         with forking.NO_FORK:
             import evoring.optimize.outcome  # noqa: F401  (slow, and nobody would watch the ring meanwhile)
 
+        def look() -> None:
+            additions.refuse_any(self._task.scratch)
+            watch()
+
         tried = None
         with _launcher(environment, descriptor) as launcher:
             assert launcher.stdin
             launcher.stdin.write(msgspec.json.encode(request) + b"\n")
             launcher.stdin.flush()
 
-            for report in _reports(launcher, watch):
+            for report in _reports(launcher, look):
                 match report:
                     case Progress():
                         self._bar.show(report)

@@ -2,6 +2,8 @@
 
 Hashes see a change anywhere in the space, but only in what Python shows. Evaluating some results again sees a change
 of any cause, but only at those structures. So both are done.
+
+What the hashes leave in doubt never counts as unchanged. Then every result is evaluated again, or the user must vouch.
 """
 
 import itertools
@@ -20,13 +22,16 @@ from evoring.evaluate.problem import is_close
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import TRIALS
 from evoring.launch.folder import RingFolder
+from evoring.launch.hosting import has_joiners
 from evoring.model.candidate import Candidate, Structure, structure_id
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.record import Record, Traits
 from evoring.model.rows import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, Run
-from evoring.optimize import inputs, outcome
-from evoring.optimize.identities import run_in
+from evoring.optimize import additions, inputs, outcome
+from evoring.optimize.encoding import types_in
+from evoring.optimize.identities import run_in, voucher_for
+from evoring.optimize.prints import Comparison
 from evoring.optimize.reports import Request
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
@@ -37,14 +42,24 @@ SAMPLES = 4
 NOISY_REPEATS = (3, 12)  # the second only for a sample that the first leaves in doubt
 SLOWDOWN = 20  # a figure that varies may be a measured time, which a busier machine changes by up to this factor
 ROWS_READ = 20_000
+ALL_AGAIN_S = 120.0  # the longest that it may take to evaluate every result again
 OTHER_TRAITS = "it now gives a structure other objectives, another niche or another violation"
 Sample = tuple[Structure, float]
 
 
+class Undecided(Exception):
+    """Nothing shows whether the function is the same. The argument says why."""
+
+
 def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> str | None:
-    """In words. `run` has the request's settings."""
-    if changed := changed_inputs(folder, request):
-        return changed
+    """In words. `run` has the request's settings. Raises Undecided."""
+    changed, doubts = compare(folder, request)
+    if (outline := outcome.saved_function(folder).outline) and request.outline:
+        changed = differing(dict(types_in(outline)), dict(types_in(request.outline))) + changed
+    if changed:
+        return in_words(changed)
+    if doubts:
+        return _difference_in_any(folder, run, request, some_of(doubts), note)
     if run.reference.seconds:
         rounds = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers)
         read, saved_ns = outcome.saved_function(folder).read, inputs.time_of(folder.path / FUNCTION)
@@ -55,8 +70,37 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
     rows = _rows(folder, run)
     samples, traits = _samples(folder, run, rows)
     if not samples:
-        return _mended(run, rows[0]) if rows and _has_ended(folder, request) else None
+        return _mended(run, rows[:1], 1) if rows and _has_ended(folder, request) else None
     return other_scores(run, request, samples, traits)
+
+
+def _difference_in_any(
+    folder: RingFolder, run: Run, request: Request, doubt: str, note: Callable[[str], None]
+) -> str | None:
+    rows, results = _rows(folder, run), dict[str, Candidate | Evaluation]()
+    with suppress(InvalidInput, NotFound):  # no peer has run, or nothing has succeeded
+        stored = outcome.stored(folder)
+        results |= {each.id: each for each in (*stored.top, *stored.front, *stored.niches.values())}
+    results = {row.id: row for row in rows if row.fitness is not None} | results
+    costs = [row.cost_s for row in rows if row.fitness is not None] or [run.problem.timeout_s]
+    is_a_share = len(rows) == ROWS_READ or (has_joiners(folder) and not gathered.is_whole(folder))
+    if is_a_share or (results and not can_repeat(run, request, len(results) * sum(costs) / len(costs))):
+        raise Undecided(doubt)
+    if not results:
+        return _mended(run, rows[:1], 1) if rows and _has_ended(folder, request) else None
+    note(f"{doubt}, so the {len(results):,} results in {folder.path} are evaluated again")
+    samples = [(each.structure, each.fitness or 0.0) for each in results.values()]
+    traits = [Traits(each.objectives, each.niche, each.violation) for each in results.values()]
+    infeasible = [row for row in rows if row.outcome == "infeasible"]
+    found = other_scores(run, request, samples, traits)
+    if not found and infeasible and can_repeat(run, request, sum(row.cost_s for row in infeasible)):
+        found = _mended(run, infeasible, request.workers)
+    return found and f"{doubt}, and {found}"
+
+
+def can_repeat(run: Run, request: Request, cost_s: float) -> bool:
+    """Whether evaluations that take so long in all can settle a doubt."""
+    return not run.problem.noisy and cost_s <= ALL_AGAIN_S * request.workers
 
 
 def last_relative(folder: RingFolder, request: Request) -> str | None:
@@ -71,30 +115,48 @@ def last_relative(folder: RingFolder, request: Request) -> str | None:
     return None
 
 
+def uses_trial(folder: RingFolder, run: Run) -> bool:
+    return (folder.path / TRIALS / run.run_id).exists()
+
+
 def training_s(folder: RingFolder, run: Run) -> float:
     """The longest evaluation of a function that uses `trial`, if that is slow; or 0."""
-    rows = _rows(folder, run) if (folder.path / TRIALS).exists() else []
+    rows = _rows(folder, run) if uses_trial(folder, run) else []
     longest_s = max((row.cost_s for row in rows), default=0.0)
     return longest_s if longest_s >= SLOW_REFERENCE_S else 0.0
 
 
-def changed_inputs(folder: RingFolder, request: Request, excused: Container[str] = ()) -> str | None:
-    """The modules, files and variables whose hashes differ, in words. A version stands for all but declared inputs."""
+def compare(folder: RingFolder, request: Request, excused: Container[str] = ()) -> Comparison:
+    """By the hashes of code, values, files and variables. A version stands for all but declared inputs."""
     run = folder.load_run()
     before, now = run.project.inputs, with_snapshot(replace(run, problem=request.search.problem)).project.inputs
     declared = [f"the input {name}" for name in differing(before, now)] if run.problem.inputs else []
-    if "version" in request.identity:
-        return in_words(declared)
-    known = outcome.saved_function(folder)
-    code = [name for name, hash in known.imported.items() if request.imported.get(name, hash) != hash]
-    return in_words([name for name in code if name not in excused] + declared + inputs.changed(known.read, known.home))
+    if request.prints is None:
+        return Comparison(declared, [])
+    known, labels = outcome.saved_function(folder), request.labels
+    if known.prints:
+        changed, doubts = request.prints.since(known.prints, excused)
+    else:
+        changed = [name for name, each in known.imported.items() if each not in labels.get(name, [each])]
+        doubts = [
+            f"{name} cannot be compared" for name in (*sorted(known.imported - labels.keys()), *request.prints.unread)
+        ]
+        doubts += [] if known.outline else ["the folder has no record of the function"]
+    doubts += [
+        f"{path} has come among its data" for path in additions.since(known.listings, request.search.problem.outputs)
+    ]
+    if request.voucher == voucher_for(run):
+        changed, doubts = changed if known.prints else [], []
+    return Comparison(changed + declared + inputs.changed(known.read, known.home), doubts)
 
 
-def other_scores(run: Run, request: Request, samples: list[Sample], traits: Sequence[Traits | None] = ()) -> str | None:
-    """`traits` are those of the samples, if they are known."""
+def other_scores(
+    run: Run, request: Request, samples: list[Sample], traits: Sequence[Traits | None] = (), scale: float = 0.0
+) -> str | None:
+    """`traits` are those of the samples, if they are known. `scale` is as for `is_close`."""
     with evaluators(run, min(request.workers, len(samples) * (NOISY_REPEATS[0] if run.problem.noisy else 1))) as again:
         if not run.problem.noisy:
-            return _exact_difference(again, samples, traits, run.problem.tolerance)
+            return _exact_difference(again, samples, traits, run.problem.tolerance, scale)
         return _noisy_difference(again, samples, traits, run.problem.tolerance)
 
 
@@ -131,22 +193,22 @@ def _has_ended(folder: RingFolder, request: Request) -> bool:
     return outcome.counts(folder)[0] >= (request.search.stop.evaluations or 0)
 
 
-def _mended(run: Run, failed: Evaluation) -> str | None:
-    """For a search that ended with nothing but failures, which are an old answer too."""
-    with evaluators(run, 1) as again:
-        (output,) = again([(bytes.fromhex(failed.id), failed.structure)])
-    return "it now gives a fitness where it gave none" if isinstance(output, Evaluated) else None
+def _mended(run: Run, failed: list[Evaluation], workers: int) -> str | None:
+    """That a structure had no fitness is an old answer too."""
+    with evaluators(run, min(workers, len(failed))) as again:
+        outputs = again([(bytes.fromhex(each.id), each.structure) for each in failed])
+    return "it now gives a fitness where it gave none" if any(isinstance(each, Evaluated) for each in outputs) else None
 
 
 def _exact_difference(
-    again: Evaluator, samples: list[Sample], traits: Sequence[Traits | None], tolerance: float
+    again: Evaluator, samples: list[Sample], traits: Sequence[Traits | None], tolerance: float, scale: float = 0.0
 ) -> str | None:
     found = _results(again, samples, 1)
     for (structure, fitness), results in zip(samples, found, strict=True):
         if not results:
             return f"it now finds a structure infeasible that scored {fitness:.6g}"
-        if not is_close(fitness, now := results[0].fitness, tolerance):
-            if not all(is_close(now, each, tolerance) for each in _draws(again, [(structure, fitness)], 2)[0]):
+        if not is_close(fitness, now := results[0].fitness, tolerance, scale):
+            if not all(is_close(now, each, tolerance, scale) for each in _draws(again, [(structure, fitness)], 2)[0]):
                 raise InvalidInput(f"the function scores one structure differently each time. {VARYING_ADVICE}")
             return f"it now gives {now:.6g} where it gave {fitness:.6g}"
     for sample, old, (new,) in zip(samples, traits, found, strict=False):

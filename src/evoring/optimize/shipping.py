@@ -6,10 +6,13 @@ processes can reach. For machines that join they are a file of the snapshot, so 
 pins before any worker sees them.
 """
 
+import datetime
 import functools
 import importlib
 import linecache
 import marshal
+import mmap
+import numbers
 import os
 import pickle
 import re
@@ -30,7 +33,8 @@ from evoring.evaluate.contents import some_of
 from evoring.evaluate.fingerprints import VOLATILE
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding
-from evoring.optimize.fingerprint import Fingerprint, name_in
+from evoring.optimize.fingerprint import CACHED, Fingerprint, Settings, name_in
+from evoring.optimize.references import is_imported
 from evoring.optimize.reports import Shipment
 from evoring.optimize.task import Task
 
@@ -39,10 +43,10 @@ VARIABLE = "EVORING_FUNCTION"  # the path of that file, in the environment of a 
 ON_TRIAL = "EVORING_FUNCTION_ON_TRIAL"  # set while the caller's machine tries the copy
 FUNCTION, MODULES = ".evoring-function", ".evoring-modules"  # in a snapshot
 CANNOT_SHIP = "the function cannot be sent to other machines"
+_HARMLESS = numbers.Number, datetime.date
 PYTHON = "{}.{}".format(*sys.version_info)
-_CACHED = type(functools.cache(len))
-
-Settings = Mapping[tuple[str, str], object]  # by module and name
+NOT_AS_IMPORTED = "is otherwise in this program than after a new import, and cannot be sent"
+SECRET_BYTES = 6  # a shorter value is too likely to stand beside its variable's name by chance
 
 
 class _Header(msgspec.Struct):
@@ -58,7 +62,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, CodeType):  # cloudpickle would drop the file's name, and tracebacks their source
             return marshal.loads, (marshal.dumps(value),)
-        if isinstance(value, _CACHED) and value.__module__ == "__main__":  # it would be looked for by name
+        if isinstance(value, CACHED) and value.__module__ == "__main__":  # it would be looked for by name
             return _cached, (value.__wrapped__, value.cache_parameters())
         if value is os.environ or value is os.environb:  # each machine has its own, and any variable may be a secret
             return getattr, (os, "environ" if value is os.environ else "environb")
@@ -88,7 +92,8 @@ def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> object:
 
 def pack(task: Task, file: BinaryIO) -> None:
     cells = {name: entry[2] for name, entry in list(linecache.cache.items()) if len(entry) == 4 and entry[1] is None}
-    _pack(_Header(list(map(os.path.abspath, sys.path)), cells), task, fingerprint_of(task).settings, file)
+    settings, afresh = _divided(task, fingerprint_of(task))
+    _pack(_Header(list(map(os.path.abspath, sys.path)), cells, afresh), task, settings, file)
 
 
 def shipment(task: Task, declared: Iterable[str]) -> Shipment:
@@ -97,10 +102,7 @@ def shipment(task: Task, declared: Iterable[str]) -> Shipment:
     A notebook's cells stay here, as any of them may hold a password.
     """
     inside = (os.path.relpath(each or ".") for each in sys.path if _is_in_the_project(each))
-    settings = (fingerprint := fingerprint_of(task)).settings
-    sent = {".".join(key) for key, value in settings.items() if not callable(value) and _can_pack(value)}
-    sent.update(Encoding(task.space).objects_by_label())
-    afresh = {name: each for name, each in fingerprint.imported.items() if name not in sent and "__main__" not in name}
+    settings, afresh = _divided(task, fingerprint := fingerprint_of(task))
     try:
         with (task.scratch / FUNCTION).open("wb") as file:
             _pack(_Header([*inside, MODULES], {}, afresh), replace(task, has_joined=True), settings, file)
@@ -108,22 +110,56 @@ def shipment(task: Task, declared: Iterable[str]) -> Shipment:
         raise InvalidInput(f"{CANNOT_SHIP}: {error}. Make that object inside the function, or in a module") from None
     at_start = Path("/proc/self/environ").read_bytes().split(b"\0")
     assigned = {name for name, each in os.environ.items() if os.fsencode(f"{name}={each}") not in at_start} - VOLATILE
+    _refuse_variables(file.name, {*declared, *fingerprint.strings, *fingerprint.names}, at_start)
     files = {FUNCTION: file.name, **dict(_modules_elsewhere())}
-    return Shipment(files, {*declared, *(assigned & fingerprint.strings)}, assigned)
+    packages = {each.partition(".")[0] for each in fingerprint.imports} - sys.stdlib_module_names - {"evoring"}
+    pinned = {*declared, *(assigned & fingerprint.strings)}
+    return Shipment(files, pinned, assigned, [each for each in sorted(packages) if not is_imported(each)])
+
+
+def _refuse_variables(path: str, named: set[str], at_start: list[bytes]) -> None:
+    """A copy of the environment may be in any object, so the bytes are searched. The code uses those that it names."""
+    variables = {*os.environb.items(), *(each.partition(b"=")[::2] for each in at_start)}
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as packed:
+
+        def is_held(name: bytes, value: bytes) -> bool:
+            """PATH's value alone gives away a copy whose names have been changed or dropped."""
+            before = b"" if name == b"PATH" and b":" in value else re.escape(name) + b".{1,16}?"
+            return len(value) >= SECRET_BYTES and bool(re.search(before + re.escape(value), packed, re.DOTALL))
+
+        held = {os.fsdecode(name) for name, value in variables if is_held(name, value)} - named
+    if held:
+        raise InvalidInput(
+            f"{CANNOT_SHIP}: it holds a copy of environment variables, such as {some_of(sorted(held))}, and any may "
+            "be a secret. Read or copy `os.environ` inside the function"
+        )
 
 
 def fingerprint_of(task: Task) -> Fingerprint:
     encoding = Encoding(task.space)
-    words = re.findall(r"\w+", repr(encoding.outline()))
-    return Fingerprint(task.function, encoding.objects_by_label(), words, task.noisy, is_shipped=True)
+    return Fingerprint(task.function, encoding.objects_by_label(), encoding.words(), task.noisy, is_shipped=True)
+
+
+def _divided(task: Task, fingerprint: Fingerprint) -> tuple[Settings, dict[str, str]]:
+    """The values to send, and the hashes of what a new import must make alike.
+
+    Of what the code does not name, only numbers and times are sent, as anything else may be a secret.
+    """
+    harmless = {key: each for key, each in fingerprint.within_reach.items() if issubclass(type(each), _HARMLESS)}
+    settings = {key: each for key, each in (harmless | fingerprint.settings).items() if _can_pack(each)}
+    sent = {".".join(key) for key, each in settings.items() if not callable(each)}
+    sent.update(["the function", *Encoding(task.space).objects_by_label()])
+    within = tuple(f"{name}." for name in sent)
+    made = (name for name in fingerprint.steady if not (name in sent or name.startswith(within) or "__main__" in name))
+    return settings, {name: fingerprint.steady[name] for name in made}
 
 
 def _require_the_same(callers: Mapping[str, str], copy: Fingerprint) -> None:
     """A score can show a difference only at its own structure."""
-    if names := [name for name, each in copy.imported.items() if callers.get(name, each) != each]:
+    if names := [name for name, each in copy.steady.items() if callers.get(name, each) != each]:
         raise InvalidInput(
-            f"{some_of(names)} is otherwise in this program than after a new import, and cannot be sent. "
-            "Set it up in its module, or pass the value to the function"
+            f"{some_of(names)} {NOT_AS_IMPORTED}. Set it up in its module, or pass the value to the function. "
+            "If the function does not use it, move it to a module in which the function looks up no names"
         )
 
 
@@ -147,7 +183,7 @@ def _modules_elsewhere() -> Iterator[tuple[str, str]]:
 def _pack(header: _Header, task: Task, settings: Settings, file: BinaryIO) -> None:
     file.write(msgspec.json.encode(header) + b"\n")
     pickler = _MovingPickler(file, task) if task.has_joined else _Pickler(file)
-    pickler.dump((task, {name: value for name, value in settings.items() if _can_pack(value)}))
+    pickler.dump((task, settings))
     file.flush()
 
 

@@ -4,17 +4,83 @@ Too little, and an edit goes unseen. Too much, such as an address, and an unchan
 """
 
 import functools
+import gc
+import io
+import os
 import random
 import sys
 import warnings
+import weakref
 from collections import defaultdict
-from collections.abc import ItemsView, KeysView, ValuesView
+from collections.abc import ItemsView, KeysView, Mapping, ValuesView
 from contextlib import suppress
-from types import MappingProxyType
+from types import FunctionType, MappingProxyType
 from typing import Any
+
+from evoring.evaluate.contents import data_digest
 
 _CONTAINERS = dict, list, tuple, set, frozenset
 _ADDRESS = "_stop_words_id"  # in scikit-learn's vectorizers
+_STATELESS = (  # the beginnings of the names of classes whose objects hold nothing that a score could depend on
+    "_thread.lock", "_thread.RLock", "threading.", "concurrent.futures.", "multiprocessing.pool.", "_queue.",
+    "multiprocessing.synchronize.", "asyncio.", "uvloop.", "socket.", "ssl.", "selectors.", "ipykernel.iostream.",
+    "logging.", "functools._lru_list_elem", "random.SystemRandom",
+)  # fmt: skip
+_DERIVED = {  # members of a class that say where it is, or that are made from its other members
+    "__dict__", "__weakref__", "__module__", "__doc__", "__firstlineno__", "__slotnames__", "__signature__",
+    "_abc_impl", "__struct_config__", "__msgspec_cache__", "__annotations_cache__",
+}  # fmt: skip
+
+
+def is_dunder(name: str) -> bool:
+    return name.startswith("__") and name.endswith("__")
+
+
+def is_bookkeeping(name: str, members: Mapping[str, object]) -> bool:
+    """Whether Python or a notebook keeps this global for itself."""
+    is_a_notebooks = name.startswith("_") or name in ("In", "Out", "get_ipython", "exit", "quit", "open")
+    return is_dunder(name) or (is_a_notebooks and "_ih" in members)
+
+
+def is_derived(name: str, value: object) -> bool:
+    """For a member of a class. Python makes empty annotations when they are first asked for."""
+    is_pydantics = name.startswith("__pydantic_") and name != "__pydantic_fields__"
+    return name in _DERIVED or is_pydantics or (name == "__annotations__" and not value)
+
+
+def cases_of(value: Any) -> Mapping[type, object] | None:
+    """Of a function that `functools.singledispatch` has made."""
+    return vars(value).get("registry") if isinstance(value, FunctionType) and hasattr(value, "dispatch") else None
+
+
+def digest_of(path: str) -> str:
+    """A file that cannot be read is like no other."""
+    with suppress(OSError):
+        return data_digest(path)
+    return os.urandom(8).hex()
+
+
+def of_a_resource(value: Any) -> list[object] | None:
+    """All the state of an object that no pickle holds, if that is known."""
+    name = f"{type(value).__module__}.{type(value).__name__}"
+    if name.startswith(_STATELESS):
+        return []
+    if isinstance(value, io.IOBase) or name == "tempfile._TemporaryFileWrapper":
+        if value.closed or not value.readable() or value in (sys.stdout, sys.stderr):
+            return []
+        with suppress(OSError):  # it is in memory
+            return [digest_of(path)] if os.path.isfile(path := f"/proc/self/fd/{value.fileno()}") else None
+    if isinstance(value, weakref.ref):
+        return [value()]
+    if name == "_thread._local":
+        return [vars(value)]
+    if name == "msgspec._core.Factory":
+        return gc.get_referents(value)
+    return [value._name, "/" in str(value._name) and digest_of(value._name)] if _is_a_c_library(value) else None
+
+
+def _is_a_c_library(value: object) -> bool:
+    return "ctypes" in sys.modules and isinstance(value, sys.modules["ctypes"].CDLL)
 
 
 def is_generator(value: object) -> bool:
@@ -25,6 +91,10 @@ def state_of(value: Any, noisy: bool) -> list[object] | None:
     """None for any other object."""
     if is_generator(value):
         return [] if noisy or _is_global(value) else None  # an evaluator seeds those anew
+    if value is os.environ or value is os.environb:  # the evaluators note the variables that are read
+        return []
+    if _is_a_c_library(value):
+        return [value._name]
     if (omegaconf := sys.modules.get("omegaconf")) and isinstance(value, omegaconf.Container):
         return _of_a_config(value, omegaconf.OmegaConf)
     if isinstance(value, _CONTAINERS):

@@ -5,7 +5,11 @@ latest results well, it ranks the rest, and the next generation begins. On a rug
 this is plain CMA-ES. Results may come late, in any order, or never.
 """
 
+import functools
+import importlib
 import math
+import os
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -13,6 +17,7 @@ import msgspec
 import numpy as np
 from numpy.random import Generator
 
+from evoring.evaluate.audit import is_installed
 from evoring.optimize.surrogate import Array
 
 MOST_POINTS = 120  # that the model is fitted to
@@ -24,6 +29,22 @@ SAVING_GENERATIONS = 7
 LENGTH = 2.0  # of the kernel, in median distances of the points from the mean
 NUGGET = 1e-10
 OUTSIDE_PENALTY = 0.1  # in shares of the ranking, for one standard deviation beyond a bound
+
+
+@functools.cache
+def cma_class() -> Any:
+    """It imports scipy if that is installed, which small searches need not wait for.
+
+    The user may have a `cmaes` of their own, which stays theirs.
+    """
+    path, theirs = sys.path[:], sys.modules.pop("cmaes", None)
+    sys.path.sort(key=lambda folder: not (is_installed(folder) or os.path.isfile(f"{folder}/cmaes/_cma.py")))
+    try:
+        return importlib.import_module("cmaes").CMA
+    finally:
+        sys.path[:] = path
+        sys.modules.pop("cmaes", None)
+        sys.modules.update({"cmaes": theirs} if theirs else {})
 
 
 class Strategy(msgspec.Struct):
@@ -43,9 +64,7 @@ class Strategy(msgspec.Struct):
 
     @classmethod
     def start(cls, mean: Array, spread: float, size: int, rng: Generator) -> "Strategy":
-        from cmaes import CMA  # it imports scipy if that is installed, which small searches need not wait for
-
-        strategy = cls(CMA(mean, spread, population_size=size), np.zeros((0, len(mean))), np.zeros(0))
+        strategy = cls(cma_class()(mean, spread, population_size=size), np.zeros((0, len(mean))), np.zeros(0))
         strategy._sample(rng)
         return strategy
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from evoring.evaluate.contents import file_clock_ns
 from evoring.optimize.space import Space
 
 
@@ -19,6 +20,7 @@ class Task:
     flush: Callable[[], None] = field(default=lambda: None)  # after each evaluation
     generators: list[Any] = field(default_factory=list)
     has_joined: bool = False  # it runs on a machine that has joined, which has no `scratch`
+    began_ns: int = field(default_factory=file_clock_ns)
     # All forks share these, so that an evaluator goes on where the last one left off.
     children: mmap.mmap | None = None  # how many each slot has bred
     drawn_from: mmap.mmap | None = None  # whether the function moves each of the generators

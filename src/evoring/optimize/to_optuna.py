@@ -1,5 +1,6 @@
 """A search's history as an Optuna study. Importing this needs optuna."""
 
+import inspect
 import warnings
 from collections.abc import Iterable, Iterator
 from datetime import datetime, timedelta
@@ -41,12 +42,19 @@ def _trial(row: Evaluation, parameters: list[Parameter]) -> Any:
         params={name: value for name, value, _ in parameters},
         distributions={name: distribution for name, _, distribution in parameters},
         intermediate_values={int(step): value} if has_report and isinstance(step, int | float) else None,
-        constraints={"violation": row.violation} if row.outcome == "ok" else None,
         user_attrs={name: getattr(row, name) for name in ("id", "structure", "outcome", "error", "metrics")},
+        **(_constraint(row.violation) if row.outcome == "ok" else {}),
     )
     trial.datetime_start = datetime.fromtimestamp(row.time)
     trial.datetime_complete = trial.datetime_start + timedelta(seconds=row.cost_s)
     return trial
+
+
+def _constraint(violation: float) -> dict[str, Any]:
+    """Before Optuna 5, constraints were among a trial's system attributes."""
+    if "constraints" in inspect.signature(optuna.trial.create_trial).parameters:
+        return {"constraints": {"violation": violation}}
+    return {"system_attrs": {"constraints": [violation]}}
 
 
 class _Space:

@@ -41,6 +41,8 @@ class Batch(msgspec.Struct, frozen=True):
     given: list[Given]
     known: list[bytes] = []  # ids of other results, which are too poor to keep and need no evaluation
     folders: list[str] = []  # of the earlier search, which have the bundles
+    takers: list[int] = []  # the folder's peers that share it, by their numbers there; if none is named, all
+    seen: list[bytes] = []  # ids of the earlier search's results whose scores did not hold
 
 
 Batches = dict[str, Batch]  # by a name that no old peer's folder has
@@ -63,22 +65,27 @@ def worth_evaluating(results: list[Given], sign: float) -> list[int]:
     return [at for _, _, at in heapq.nlargest(WORTH_EVALUATING, ranks)]
 
 
-def taking(batches: Batches) -> Callable[[Ports], Ports]:
-    """Adapts the ports of a peer."""
+def taking(batches: Batches, data: Path) -> Callable[[Ports], Ports]:
+    """Adapts the ports of the peer in this folder, whose name has its number. After a drain, its id is another."""
+    number = data.name.removeprefix("peer-").partition(".")[0]
 
     def begin(node: Node) -> None:
         intake = Intake(node)
-        left = [(name, _left(intake, name, batch), batch) for name, batch in batches.items()]
+        peer = int(number) if number.isdecimal() else intake.peer
+        left = [(name, _left(intake, peer, name, batch), batch) for name, batch in batches.items()]
         intake.reserve(sum(given.fitness is None for _, share, _ in left for given in share))
         intake.begin(lambda: asyncio.wait([intake.spawn(_take(intake, *each)) for each in left]))
 
     return lambda ports: dataclasses.replace(ports, on_evolving=begin)
 
 
-def _left(intake: Intake, name: str, batch: Batch) -> list[Given]:
+def _left(intake: Intake, peer: int, name: str, batch: Batch) -> list[Given]:
     """Of this peer's share."""
-    share = batch.given[intake.peer :: intake.run.peers]
-    left, _ = intake.progress.setdefault(name, (len(share), b""))
+    takers = batch.takers or list(range(intake.run.peers))
+    share = batch.given[takers.index(peer) :: len(takers)] if peer in takers else []
+    has_rejoined = peer != intake.peer and len(takers) == 1  # so all progress on this disk was its own
+    earlier = [left for each, (left, _) in intake.earlier_progress if each == name and has_rejoined]
+    left, _ = intake.progress.setdefault(name, (min([len(share), *earlier]), b""))
     return share[len(share) - left :]
 
 
@@ -98,9 +105,13 @@ async def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> 
         intake.note_known([id])
         if given.fitness is not None:
             result = Result(given.fitness, given.weights, given.metrics)
+            rank = given.fitness * intake.run.problem.sign + 0.0, id
+            if WEIGHTS_NOT_KEPT in given.metrics:  # an exact rank has its weights
+                intake.doubt_up_to(rank)
             if await keep(seal(id, structure, (), result, traits=given.traits, bundle=given.bundle)):
                 return
             if given not in best:
+                intake.doubt_up_to(rank)
                 result = Result(given.fitness, metrics=given.without_weights().metrics)
                 await keep(seal(id, structure, (), result, traits=given.traits))
                 return

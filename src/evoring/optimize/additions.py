@@ -1,0 +1,123 @@
+"""Notices data that is added beside a noisy function's outputs.
+
+It looks like one of them, and no noisy score shows the difference. So the forks share a log of the files that they
+write, and of those that a folder had when it was first listed. A fork that has read any other file among its data gives
+no score, and the caller raises. The names in those folders are kept for the next call.
+"""
+
+import os
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from evoring.evaluate import audit
+from evoring.evaluate.audit import Unwatched, Use
+from evoring.evaluate.contents import digest, file_clock_ns, some_of
+from evoring.evaluate.protocol import TRIALS
+from evoring.model.errors import InvalidInput
+
+Listings = dict[str, list[str]]  # the names of files by their *kind*, which is a folder and a suffix, as in data/*.txt
+_KNOWN, _KINDS, _ADDED = "known-files", "kinds-of-data", "added-files"  # in the call's scratch folder
+
+
+class Additions:
+    """A fork's watch."""
+
+    def __init__(self, scratch: Path, call_ns: int, declared: Iterable[str]) -> None:
+        self._scratch, self._call_ns, self._began_ns = scratch, call_ns, 0
+        self._declared = tuple(os.path.abspath(each) + "/" for each in (*declared, os.environ.get(TRIALS) or scratch))
+        self._kinds: set[str] = set()  # in which it has read a file that is older than the call
+        self._listed: dict[str, set[str]] = {}  # the names in each folder, when this evaluation first listed it
+        self._new: list[str] = []  # files that this evaluation has read, and cannot have made
+        self._known: set[str] = set()  # those of them that the log was found to have
+        self._runs_programs = False
+        audit.listen(self._note)
+
+    def begin(self) -> None:
+        self._began_ns, self._runs_programs, self._listed, self._new = file_clock_ns(), False, {}, []
+
+    def end(self) -> None:
+        """Never returns if the evaluation has read added data, so that its score cannot count."""
+        if new := {path for path in self._new if _kind_of(path) in self._kinds} - self._known:
+            known = _read(self._scratch / _KNOWN)
+            if added := [path for path in new if digest(path, 8) not in known]:
+                self._log(_ADDED, [os.fsencode(path) + b"\0" for path in added])
+                while True:
+                    time.sleep(60)
+            self._known |= new
+
+    def _note(self, use: Use, path: str) -> None:
+        if use is Use.RUN:
+            self._runs_programs = True
+        elif f"{path}/".startswith(self._declared) or audit.is_installed(path):
+            return
+        elif use is Use.LIST and path not in self._listed:
+            self._listed[path] = set(os.listdir(Unwatched(path)))
+        elif use in (Use.WRITE, Use.APPEND, Use.REPLACE):
+            self._log(_KNOWN, [digest(path, 8)])
+        elif use is Use.READ and os.path.dirname(path) in self._listed and os.path.isfile(path):
+            self._note_a_read(path, os.lstat(path).st_ctime_ns)
+
+    def _note_a_read(self, path: str, changed_ns: int) -> None:
+        """A program or native code writes unseen, so a file that this evaluation can have made counts as its own."""
+        (folder, name), kind = os.path.split(path), _kind_of(path)
+        if name not in self._listed[folder] or (self._runs_programs and changed_ns >= self._began_ns):
+            self._log(_KNOWN, [digest(path, 8)])
+        elif changed_ns > self._call_ns:
+            self._new.append(path)
+        elif kind not in self._kinds:
+            self._kinds.add(kind)
+            if kind not in _paths_in(self._scratch / _KINDS):  # a file that is only touched later is no addition
+                self._log(_KNOWN, [digest(os.path.join(folder, each), 8) for each in self._listed[folder]])
+                self._log(_KINDS, [os.fsencode(kind) + b"\0"])
+
+    def _log(self, name: str, entries: list[bytes]) -> None:
+        with open(Unwatched(self._scratch / name), "ab", buffering=0) as file:
+            file.write(b"".join(entries))
+
+
+def refuse_any(scratch: Path) -> None:
+    """In the caller."""
+    if added := list(map(os.path.relpath, _paths_in(scratch / _ADDED))):
+        raise InvalidInput(
+            f"{_kind_of(added[0])} changed during the search, as {some_of(sorted(set(added)))} came. No score from "
+            "after that was kept: take it away, and the same call resumes. If the function writes it, list it in "
+            "`outputs`"
+        )
+
+
+def listings(scratch: Path, earlier: Listings) -> Listings:
+    """At the end of a call, without what was refused."""
+    added = set(map(os.path.relpath, _paths_in(scratch / _ADDED)))
+    kinds = {*earlier, *map(os.path.relpath, _paths_in(scratch / _KINDS))}
+    return {kind: sorted(map(os.path.basename, _files_of(kind) - added)) for kind in sorted(kinds)}
+
+
+def since(earlier: Listings, outputs: Iterable[str]) -> list[str]:
+    """The files that have come between two calls."""
+    declared = tuple(os.path.abspath(each) + "/" for each in outputs)
+    known = {kind: set(names) for kind, names in earlier.items()}
+    added = (path for kind in known for path in _files_of(kind) if os.path.basename(path) not in known[kind])
+    return sorted(path for path in added if not f"{os.path.abspath(path)}/".startswith(declared))
+
+
+def _kind_of(path: str) -> str:
+    return os.path.join(os.path.dirname(path), "*" + os.path.splitext(path)[1])
+
+
+def _files_of(kind: str) -> set[str]:
+    with suppress(FileNotFoundError, NotADirectoryError):
+        paths = (os.path.join(os.path.dirname(kind), name) for name in os.listdir(os.path.dirname(kind) or "."))
+        return {path for path in paths if _kind_of(path) == kind and os.path.isfile(path)}
+    return set()
+
+
+def _read(path: Path) -> bytes:
+    with suppress(FileNotFoundError), open(Unwatched(path), "rb") as file:
+        return file.read()
+    return b""
+
+
+def _paths_in(log: Path) -> list[str]:
+    return list(map(os.fsdecode, _read(log).split(b"\0")[:-1]))
