@@ -19,6 +19,9 @@ from evoring.model.views import Ranked, Recovery
         {"stop": StopRules(evaluations_without_improvement=5)},
         {"stop": StopRules(evaluations_per_peer=5)},
         {"stop": StopRules(target_fitness=5)},
+        {"obstacles": [SimpleNamespace(kind="down", message="Peers are down. The rest find no new structure.")]},
+        {"wanted": StopRules(evaluations=5)},  # the ring lacks the majority to take these
+        {"wanted": StopRules(duration_s=5)},
     ],
 )
 def test_an_absent_member_is_given_up_a_minute_after_the_end(tmp_path, monkeypatch, margin, remedy, ending):
@@ -31,11 +34,12 @@ def test_an_absent_member_is_given_up_a_minute_after_the_end(tmp_path, monkeypat
     client.islands().islands = [[Ranked("", 5)]]
     host = Hosting(RingFolder(tmp_path), Listening(is_open=True), said.append)
 
-    def commands_at(seconds, **news):
+    def commands_at(seconds, wanted=None, **news):
         clock.monotonic = lambda: seconds
         fields = {"epoch": 1, "state": "running", "stop_reason": None, "obstacles": [], "absent": [1], "margin": margin}
         fields |= {"evaluations_since_improvement": 5, "stop": StopRules(6, 6, 6, 6, 6)}
-        host.look(client, SimpleNamespace(**fields | news))
+        fields |= {"evaluations": 5, "elapsed_s": 5}
+        host.look(client, SimpleNamespace(**fields | news), *[wanted] * bool(wanted))
         return [name for name, _, _ in client.method_calls if name in ("retire", "recover")]
 
     assert commands_at(0) == commands_at(1000) == commands_at(1001, **ending) == commands_at(1060, **ending) == []

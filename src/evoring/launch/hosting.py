@@ -23,8 +23,9 @@ from evoring.launch.share import spell_ids
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.errors import Conflict, InvalidInput, Unsure
 from evoring.model.files import is_invitation
-from evoring.model.search import Contacts
+from evoring.model.search import Contacts, StopRules
 from evoring.model.views import Status
+from evoring.model.vitals import NOTHING_NEW
 from evoring.web.link import Endpoint
 
 ABSENT_S = 60.0
@@ -111,8 +112,8 @@ class Hosting:
         self._epoch, self._look_at = 0, 0.0
         self._absent_since: dict[int, float] = {}
 
-    def look(self, client: Client, status: Status) -> None:
-        """Raises Unsure."""
+    def look(self, client: Client, status: Status, wanted: StopRules | None = None) -> None:
+        """The ring may lack the majority to take the `wanted` rules. Raises Unsure."""
         ours = set(map(id_in, self._folder.all_data()))
         if status.epoch != self._epoch or time.monotonic() >= self._look_at:
             members = client.ring(member=True).members
@@ -121,7 +122,8 @@ class Hosting:
             is_known = all(each.http for each in members if each.up or not (others.peers or each.id in ours))
             self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known
         absent = [each for each in status.absent if each not in ours]
-        self._wait_for(client, absent if absent and _would_finish(client, status) else [], status)
+        is_due = bool(absent) and any(_would_finish(client, status, each) for each in (status.stop, wanted) if each)
+        self._wait_for(client, absent if is_due else [], status)
 
     def _invite(self, contacts: Contacts) -> None:
         if (before := self._written) != contacts:
@@ -158,10 +160,14 @@ class Hosting:
         )
 
 
-def _would_finish(client: Client, status: Status) -> bool:
+def _would_finish(client: Client, status: Status, stop: StopRules) -> bool:
     """The ring applies a rule about the best only once that has its copies and a majority, which may never be."""
-    stop, sign = status.stop, client.run.problem.sign
+    sign = client.run.problem.sign
     if status.stop_reason or status.state == "finished":
+        return True
+    if any(NOTHING_NEW in each.message for each in status.obstacles):
+        return True
+    if status.evaluations >= (stop.evaluations or math.inf) or status.elapsed_s >= (stop.duration_s or math.inf):
         return True
     if (status.evaluations_since_improvement or 0) >= (stop.evaluations_without_improvement or math.inf):
         return True

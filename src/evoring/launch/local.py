@@ -73,7 +73,7 @@ class LocalRing:
                         self._start(client)
                         continue
                     if self._hosting:
-                        self._hosting.look(client, status)
+                        self._hosting.look(client, status, None if stop == self._applied() else stop)
                     if go_on is not None:
                         client.continue_run(go_on)
                     if go_on is not None or self._apply(client, stop, status):
@@ -124,10 +124,12 @@ class LocalRing:
             self._raise_refusal()
             time.sleep(POLL_S)
 
+    def _applied(self) -> StopRules:
+        return told.stop if (told := resume.told(self._folder)) else self._run.stop
+
     def _apply(self, client: Client, stop: StopRules | None, status: Status) -> bool:
         """Whether anything has changed. To have edited the file is taken as confirming it."""
-        told = resume.told(self._folder)
-        applied = told.stop if told else self._run.stop
+        told, applied = resume.told(self._folder), self._applied()
         if stop is None or stop == applied:
             if not told:  # someone else ran `evoring start`
                 resume.remember(self._folder, applied)

@@ -25,6 +25,7 @@ DEADBAND_PERCENT = 6  # for the fewest evaluations. It narrows as their noise do
 SLOW_MARGIN_MS = 20  # less may be the machine's scheduler
 
 _FIGURE = re.compile(r"\d+(?:\.\d+)?(?:e[-+]\d+)?")
+NOTHING_NEW = " The rest find no new structure."  # ends the obstacle of peers that are down
 ALL_FAIL = "On some peers every evaluation fails."
 _REMEDY = "`evoring failures` shows the causes. They keep trying meanwhile."
 

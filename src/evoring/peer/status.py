@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 from evoring.model import views, vitals
+from evoring.model.vitals import NOTHING_NEW
 from evoring.peer import zone_status
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.change.founding import UNCHECKED
@@ -347,12 +348,14 @@ def _obstacles_to_finishing(node: Node, down: list[int], unnamed: list[int]) -> 
         message = f"No token has been seen for {node.token.unheard_s:.0f} s."
         yield views.Obstacle("no_token", message, [], "It is replaced by itself; check this peer's network and load.")
     config, up = node.ctx.config, node.ctx.members.up
+    stuck = bool(unnamed) and not run_state.done and set(awaited) <= {*down, *node.progress.flagged(Flag.STUCK)}
     if unnamed and not config.may_retire_others(up):
-        message = "Most members are down, voters or not. Finishing and retiring need most of them."
+        message = (
+            "Most members are down, voters or not. Finishing and retiring need most of them." + NOTHING_NEW * stuck
+        )
         yield views.Obstacle("down", message, unnamed, BRING_BACK)
     elif gone := [peer for peer in unnamed if peer in node.register.awaited] if config.is_larger_side(up) else unnamed:
-        stuck = not run_state.done and set(awaited) <= {*down, *node.progress.flagged(Flag.STUCK)}
-        message = "Peers are down, and the run cannot finish without them." + " The rest find no new structure." * stuck
+        message = "Peers are down, and the run cannot finish without them." + NOTHING_NEW * stuck
         remedy = f"{RESTART} Or give them up for good, with `evoring retire`."
         yield views.Obstacle("down", message, gone, remedy)
     if not _stop_reason(node) and (idle := _done_early(node)):
