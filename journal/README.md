@@ -134,6 +134,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The history in blocks](history-in-blocks.md), [the speed of commands](speed-of-commands.md) | Columns in frames with checksums, for 100,000 rows a second; refs from an index, and packs written meanwhile |
 | | [Upgrades](upgrades.md), [true alarms](true-alarms.md) | Pin what is stored, not what is sent; a deadband in the gauge |
 | | [What `minimize` cannot see](what-minimize-cannot-see.md) | What was closed, and why the rest stays |
+| | [Same, different or unsure](same-different-unsure.md) | A doubt about a function is settled by scoring everything again, or by the user |
 | | [The manual](manual.md) | By task, with its examples run; the guarantees' exceptions, counted |
 | | [The size of the protocol](size.md) | It was to shrink by a tenth and grew by a seventh; the cuts that were weighed |
 | | [Lines of code in 0.4.0](lines-of-code.md) | Added and deleted for each mechanism; every one grew |

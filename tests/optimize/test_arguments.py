@@ -1,6 +1,8 @@
 """No part of a call is ignored, and no search is abandoned."""
 
 import shutil
+from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -9,6 +11,7 @@ import evoring
 from evoring import Choice, Float, Int
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding, types_in
+from evoring.results.fork import given
 
 
 def search(function, space, **options):
@@ -41,15 +44,24 @@ def test_a_point_gives_a_number_with_a_step_its_type():
 
 
 def test_a_larger_budget_goes_on_with_the_search_that_has_the_points():
-    plain, given = search(abs, Float(0, 1)), search(abs, Float(0, 1), points=[0.5])
-    assert ids(given) < ids(search(abs, Float(0, 1), points=[0.5], evaluations=6))
+    plain, second = search(abs, Float(0, 1)), search(abs, Float(0, 1), points=[0.5])
+    assert ids(second) < ids(search(abs, Float(0, 1), points=[0.5], evaluations=6))
     shutil.rmtree(plain.dir)
-    assert search(abs, Float(0, 1), points=[0.5], evaluations=6).dir == given.dir
+    assert search(abs, Float(0, 1), points=[0.5], evaluations=6).dir == second.dir
 
 
 def test_points_are_tried_though_other_rules_that_are_met_would_swallow_them():
     search(abs, Float(0, 1), target_fitness=2, evaluations=1000)
     assert search(abs, Float(0, 1), target_fitness=2, evaluations=2000, points=[0.0]).best.fitness == 0
+
+
+def test_a_peer_that_has_joined_again_under_another_id_takes_every_point(monkeypatch):
+    intake = Mock(peer=4, progress={}, earlier_progress={("old", (0, b""))}, **{"run.peers": 1})
+    monkeypatch.setattr(given, "Intake", lambda node: intake)
+    monkeypatch.setattr(given, "dataclasses", Mock(replace=lambda ports, on_evolving: on_evolving(None)))
+    batch = given.Batch([given.Given(at) for at in range(8)])
+    given.taking({"old": batch, "new": batch}, Path("peer-0"))(None)
+    intake.reserve.assert_called_once_with(8)
 
 
 def test_defaults_for_one_option_keep_the_results_of_the_others():

@@ -326,6 +326,8 @@ class Fingerprint(Digester):
         if isinstance(value, type):
             module = value.__module__
             is_loose = module not in sys.modules and any(type(each) is FunctionType for each in vars(value).values())
+        elif value.__code__.co_filename.startswith("<") and _wraps_a_stranger(value):
+            return False
         else:
             module = value.__globals__.get("__name__", "")
             is_loose = module not in sys.modules and not is_installed(value.__code__.co_filename)
@@ -340,6 +342,11 @@ def name_in(home: str, value: object) -> str | None:
 
 def _name_of(value: FunctionType | type) -> str:
     return f"{value.__module__}.{value.__qualname__}"
+
+
+def _wraps_a_stranger(function: FunctionType) -> bool:
+    """A decorator may write a wrapper's code, and give it globals of its own under the user's module's name."""
+    return getattr(vars(function).get("__wrapped__"), "__globals__", function.__globals__) is not function.__globals__
 
 
 def _has_its_name(owner: type | FunctionType) -> bool:

@@ -24,7 +24,7 @@ _ADDRESS = "_stop_words_id"  # in scikit-learn's vectorizers
 _STATELESS = (  # the beginnings of the names of classes whose objects hold nothing that a score could depend on
     "_thread.lock", "_thread.RLock", "threading.", "concurrent.futures.", "multiprocessing.pool.", "_queue.",
     "multiprocessing.synchronize.", "asyncio.", "uvloop.", "socket.", "ssl.", "selectors.", "ipykernel.iostream.",
-    "logging.", "functools._lru_list_elem", "random.SystemRandom",
+    "logging.", "functools._lru_list_elem", "random.SystemRandom", "_csv.writer",
 )  # fmt: skip
 _DERIVED = {  # members of a class that say where it is, or that are made from its other members
     "__dict__", "__weakref__", "__module__", "__doc__", "__firstlineno__", "__slotnames__", "__signature__",
@@ -72,6 +72,8 @@ def of_a_resource(value: Any) -> list[object] | None:
             return [digest_of(path)] if os.path.isfile(path := f"/proc/self/fd/{value.fileno()}") else None
     if isinstance(value, weakref.ref):
         return [value()]
+    if name.startswith("numpy.") and name.endswith(".NpzFile"):
+        return [value.zip and value.zip.fp]
     if name == "_thread._local":
         return [vars(value)]
     if name == "msgspec._core.Factory":
