@@ -59,8 +59,9 @@ class _Peers(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Routes:
-    def __init__(self, api: "PeerApi", run: Run, budget: Budget) -> None:
+    def __init__(self, api: "PeerApi", run: Run, budget: Budget, in_use: project.InUse) -> None:
         self._api = api
+        self._in_use = in_use
         self._budget = budget
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
@@ -91,6 +92,7 @@ class Routes:
             "/v1/peers/*/records": {"POST": self._holdings},
             "/v1/peer": {"GET": _plain(api.this_peer)},
             "/v1/peer/islands": {"GET": _plain(api.islands)},
+            "/v1/peer/snapshot": {"GET": self._snapshot},
             "/v1/project": {"POST": self._project},
             "/v1/ticket": {"POST": self._ticket},
             "/v1/start": {"POST": self._start},
@@ -163,6 +165,9 @@ class Routes:
         async with self._downloads.of(lambda: self._api.full_page(after, partial)) as page:
             return await send(request, as_json(page))
 
+    async def _snapshot(self, request: web.BaseRequest) -> web.StreamResponse:
+        return as_json(self._in_use)
+
     async def _project(self, request: web.BaseRequest) -> web.StreamResponse:
         wanted = await _read_json(request, project.Wanted)
         async with self._downloads.of(lambda: asyncio.to_thread(project.read_part, self._run, wanted)) as part:
@@ -179,10 +184,11 @@ class Routes:
 
         # Weights can be large, so the slot is held until they have left this process.
         async with self._downloads.of(read) as weights:
-            if isinstance(weights, Record):
-                return await send_weights(request, self._api, self._budget, weights)
-            self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
-            return await send(request, answer(weights, "application/octet-stream"))
+            if not isinstance(weights, Record):
+                self._budget.charge(limits.LOOKUP_PRICE_S + len(weights) * limits.BYTE_PRICE_S)
+                return await send(request, answer(weights, "application/octet-stream"))
+        async with self._downloads.stream():
+            return await send_weights(request, self._api, self._budget, weights)
 
     async def _record(self, request: web.BaseRequest) -> web.StreamResponse:
         async with self._downloads.of(lambda: self._look_up(self._api.record, request)) as record:

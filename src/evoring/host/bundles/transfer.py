@@ -80,6 +80,8 @@ class Carrier:
         self.loop = asyncio.get_running_loop()
         self.awaited: dict[int, queue.SimpleQueue[Part]] = {}  # by ticket
         self.round_trips: dict[str, tuple[int, float]] = {}  # by address: the least, and until when it is believed
+        self.retries_tcp_at: dict[str, float] = {}  # by address, so that not every download waits for the stall
+        self.undialed: set[str] = set()  # addresses to which the last connection failed
         self.tickets = itertools.count(random.getrandbits(62))
         self._folder, self._has, self._doubt = folder, has, doubt
         self._senders = threading.Semaphore(SENDERS)
@@ -145,6 +147,7 @@ class Download:
 
     def __init__(self, carrier: Carrier, address: str, name: bytes, progress: Callable[[int], None]) -> None:
         self.is_wanted = True
+        self.is_awaited = False  # its reader waits for the next part
         self._carrier, self._address, self._name, self._progress = carrier, address, name, progress
         self._offset = 0  # of the next byte to ask for
         self._parts, self._rest = queue.SimpleQueue[bytes | None](), memoryview(b"")
@@ -160,7 +163,9 @@ class Download:
         parts = []
         while size:
             if not self._rest:
-                if (part := self._parts.get()) is None:
+                self.is_awaited = True
+                part, self.is_awaited = self._parts.get(), False
+                if part is None:
                     raise Interrupted
                 if not part:
                     self._parts.put(part)
@@ -203,14 +208,15 @@ class Download:
             self._parts.put(None)
 
     def _by_either_carrier(self) -> Generator[bytes, None, None]:
+        retries_at = self._carrier.retries_tcp_at
         while True:
+            while time.monotonic() < retries_at.get(self._address, 0.0):
+                yield self._by_message()
             began_at = self._offset
             try:
                 yield from self._by_tcp()
             except (TimeoutError, BlockingIOError):
-                retries_at = time.monotonic() + RETRIES_TCP_S
-                while time.monotonic() < retries_at:
-                    yield self._by_message()
+                retries_at[self._address] = time.monotonic() + RETRIES_TCP_S
             except OSError:
                 if self._offset == began_at:
                     raise Interrupted from None
@@ -219,7 +225,11 @@ class Download:
         dialed = queue.SimpleQueue[Dialed]()
         self._carrier.call(self._carrier.network.dial_stream, self._address, STALLED_S, dialed.put)
         if isinstance(outcome := dialed.get(), OSError):
-            raise outcome
+            # A first failure mostly means that the source has gone. If it is still asked, a firewall may be the cause.
+            is_repeated = self._address in self._carrier.undialed
+            self._carrier.undialed.add(self._address)
+            raise TimeoutError if is_repeated else outcome
+        self._carrier.undialed.discard(self._address)
         connection, key = outcome
         with connection:
             _make_blocking(connection, STALLED_S)

@@ -22,7 +22,7 @@ from evoring.peer.archive.catalogue import EVERYWHERE, Catalogue, Edition, Verdi
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.keyset import Fingerprint, fingerprint, key_of
 from evoring.peer.archive.poll import LeaderPoll
-from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Span, Version
@@ -117,7 +117,7 @@ class LossCounter:
         lost, searched, self._searched = self._catalogue.lost, self._searched, self._catalogue.lost
         found = [each for each in records if key_of(each.id) in lost] if lost and lost is not searched else []
         listed = ((each, self._index.get(each.id)) for each in found)
-        return [each for each, label in listed if not label or each.fitness * self._ctx.sign >= label.score]
+        return [each for each, label in listed if not (label and label.outdoes(label_of(each, self._ctx.sign)))]
 
     async def check(self, doubting: PeerSet) -> None:
         """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""
@@ -157,7 +157,16 @@ class LossCounter:
         if present & (silent | known.silent) or config is not self._ctx.config:
             raise Unsure(CHANGED)
         uncounted = self._unwitnessed(known.answer.current, config) - present
+        uncounted |= await self._uncatalogued(config.everyone - present, config)
         return views.Lost(len(leaders), min(leaders, default=None), len(unheld), list(uncounted))
+
+    async def _uncatalogued(self, absent: PeerSet, config: Config) -> PeerSet:
+        """Members that have not run since an upgrade from before the catalogue, if they alone held some segment."""
+        placement, old = self._ctx.members.placement, set()
+        with contextlib.suppress(Unsure):
+            old = {peer for peer, cells in (await self._cells_held_by(absent)).items() if not cells}
+        holders = (placement.entries[at][: placement.copies] for at in config.spans.values())
+        return peerset.of(peer for each in holders if old.issuperset(each) for peer in each)
 
     def _unwitnessed(self, current: set[int], config: Config) -> PeerSet:
         """The holders of the segments whose last acknowledgements went to none of these peers.
