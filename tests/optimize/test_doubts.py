@@ -46,6 +46,8 @@ EDITS = {
     "hidden state": ("class C:\n def __getstate__(s): return 0\nc = C()\nc.n = {0}", "parts.c"),
     "seed": ("import random\nrng = random.Random({0})", "parts.rng"),
     "link": ("a = [[[]]]\na[0][0].append([a, a[0]][{0} - 1])", "parts.a"),
+    "library's value": ("import cmaes\ncmaes.CMA = {0}", "parts.cmaes.CMA"),
+    "library's function": ("import cmaes\ncmaes.CMA = lambda: {0}", "parts.cmaes.CMA()"),
     "package": ("import cmaes\ncmaes.__version__ = '{0}'", "parts.cmaes.CMA"),
 }
 
@@ -55,6 +57,7 @@ def prints_of(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
     monkeypatch.setattr("cmaes.__version__", "")
+    monkeypatch.setattr("cmaes.CMA", None)
 
     def prints_of(source, use):
         Path("parts.py").write_text(source)

@@ -135,3 +135,9 @@ def test_a_point_may_leave_parameters_out_but_not_misspell_them():
     for wrong, cause in (({"rat": 0.1}, "no key 'rat'"), ({"pair": [0.5]}, "list of 2"), ({"rate": 2}, "space.rate")):
         with pytest.raises(InvalidInput, match=cause):
             points_in(encoding, [wrong], None)
+
+
+def test_an_object_whose_state_no_pickle_holds_reaches_each_evaluation_unchanged():
+    space = (each for each in range(99)), evoring.Float(0, 1)
+    found = evoring.minimize(lambda p: evoring.Result(p[1], metrics={"n": next(p[0])}), space, evaluations=4, workers=1)
+    assert [each.metrics["n"] for each in found.top] == [0] * 4

@@ -128,9 +128,17 @@ class Fingerprint(Digester):
             for name in sorted(members.keys() & ({*wanted, *self.strings, *self._words} if is_open else wanted)):
                 if not states.is_bookkeeping(name, members):
                     self._add_global(members, name, is_open)
+        for members, name in self._named_in_libraries():  # the program may have replaced one
+            if type(members[name]) is FunctionType and self._is_users(members[name]):
+                self._add_global(members, name)
         for kind in self._classes if "__subclasses__" in self.names else ():
             if self._is_first(kind, "__subclasses__"):
                 self._queue.append((self._unique(f"the subclasses of {_name_of(kind)}"), type.__subclasses__(kind)))
+
+    def _named_in_libraries(self) -> Iterator[tuple[dict[str, Any], str]]:
+        for module in sorted(self._reached - self._users - self._own):
+            members = getattr(sys.modules.get(module), "__dict__", {})
+            yield from ((members, name) for name in sorted(members.keys() & self.names) if not states.is_dunder(name))
 
     def _add_global(self, members: dict[str, object], name: str, is_open: bool = False) -> None:
         value, path = members[name], f"{members.get('__name__')}.{name}"
@@ -166,6 +174,9 @@ class Fingerprint(Digester):
         return bool(self.names & _IMPORTS_BY_NAME) or {"sys", "modules"} <= self.names
 
     def _note_modules(self) -> None:
+        for members, name in self._named_in_libraries():
+            if type(members[name]) in (bool, int, float):
+                self.prints.packages[f"{members.get('__name__')}.{name}"] = self.hash(members[name])
         for module in sorted(self._users):
             path = vars(sys.modules[module]).get("__file__") or ""
             if path and (self._imports_by_name() or (module in self._reached and not path.endswith(".py"))):

@@ -19,6 +19,8 @@ from contextlib import suppress
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
+from evoring.optimize import states
+from evoring.optimize.digests import is_opaque
 from evoring.optimize.space import Choice, Float, Int, List, Space
 
 SMALL_BYTES = 4 * mmap.PAGESIZE  # a buffer of at most this size is always read
@@ -29,6 +31,8 @@ _State = tuple[bytes, list[int]]
 class _Describer(pickle.Pickler):
     """Code, and whatever cannot be pickled, is described by its address."""
 
+    is_unsure = False  # it has met an object whose state it could not read
+
     def reducer_override(self, value: Any) -> Any:
         if value is int:
             return NotImplemented
@@ -37,7 +41,7 @@ class _Describer(pickle.Pickler):
         try:
             reduced = None if isinstance(value, type | FunctionType | ModuleType) else value.__reduce_ex__(5)
         except Exception:
-            reduced = None
+            reduced, self.is_unsure = None, self.is_unsure or is_opaque(value) or states.hides_a_state(value)
         return reduced if isinstance(reduced, tuple) else (int, (id(value),))
 
 
@@ -59,7 +63,10 @@ class Mutations:
     def _state(self, value: object) -> _State:
         self._pickled.truncate(self._pickled.seek(0))
         try:
+            self._describer.is_unsure = False
             self._describer.dump(value)
+            if self._describer.is_unsure:
+                return os.urandom(16), []
             return self._pickled.getvalue(), [self._digest(each.raw()) for each in self._buffers]
         except RecursionError:
             return os.urandom(16), []  # what cannot be compared counts as changed

@@ -21,7 +21,7 @@ class Prints(msgspec.Struct, frozen=True):
     doubtful: Hashes = {}  # of what it could reach otherwise, and of what may differ at each start
     unread: list[str] = []  # values that keep some of their state where Python cannot read it
     loaded: Hashes = {}  # of what the caller had loaded, which the evaluators would otherwise be seen to read
-    packages: Hashes = {}  # their versions
+    packages: Hashes = {}  # their versions, and the numbers that the code names in them
 
     def since(self, earlier: "Prints", excused: Container[str] = ()) -> Comparison:
         before, now = earlier.sure | earlier.doubtful, self.sure | self.doubtful

@@ -3,6 +3,7 @@
 Too little, and an edit goes unseen. Too much, such as an address, and an unchanged search does not resume.
 """
 
+import copyreg
 import functools
 import gc
 import io
@@ -14,7 +15,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import ItemsView, KeysView, Mapping, ValuesView
 from contextlib import suppress
-from types import FunctionType, MappingProxyType
+from types import CodeType, FunctionType, MappingProxyType
 from typing import Any
 
 from evoring.evaluate.contents import data_digest
@@ -58,6 +59,15 @@ def digest_of(path: str) -> str:
     with suppress(OSError):
         return data_digest(path)
     return os.urandom(8).hex()
+
+
+def hides_a_state(value: Any) -> bool:
+    """For an object that refuses to be pickled: whether an evaluation could leave a change in it."""
+    is_known = (
+        isinstance(value, CodeType | MappingProxyType | property | weakref.ref) or type(value) in copyreg.dispatch_table
+    )
+    is_a_log = isinstance(value, io.IOBase) and (value.closed or not value.readable())
+    return not (is_known or is_a_log or f"{type(value).__module__}.{type(value).__name__}".startswith(_STATELESS))
 
 
 def of_a_resource(value: Any) -> list[object] | None:

@@ -241,10 +241,11 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         needed = up - members.margin
         message = f"This peer reaches {up} of {members.size} peers. Reading the best and finishing need {needed}."
         message += " The others may have continued the run." * node.register.finished
+        message += NOTHING_NEW * (node.breeder.is_stuck and not node.register.finished)
         yield views.Obstacle("no_majority", message, down, BRING_BACK)
     elif (best_refused or not node.register.caught_up) and (absent := node.register.absent()):
         message = "No best is read, and the run cannot finish, until the absent peers have answered."
-        yield views.Obstacle("unheard", message, absent, BRING_BACK)
+        yield views.Obstacle("unheard", message + NOTHING_NEW * node.breeder.is_stuck, absent, BRING_BACK)
     elif (best_refused or not node.register.caught_up) and node.register.has_lost_a_majority:
         message = "Most peers' disks are empty, damaged or copies. No best is read, and the run cannot finish."
         yield views.Obstacle("lost_disks", message, list(node.register.lost_disks), ACCEPT_THE_LOSS)
