@@ -14,6 +14,7 @@ import pandas as pd
 import pytest
 from sklearn.linear_model import Ridge
 
+import evoring
 from evoring import Choice, Float, Int
 from evoring.model.errors import InvalidInput
 from evoring.optimize.encoding import Encoding, space_of

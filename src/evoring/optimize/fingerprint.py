@@ -328,7 +328,11 @@ class Fingerprint(Digester):
         }
         for queue, label, parts in (self._queue, name, body), (self._records, f"the fields of {name}", records):
             queue.append((label, parts))
-            self._mark(parts, _NAMES_A_NEW_PARAMETER * bool(self._new & {*body, *records.get("__annotations__", ())}))
+            self._mark(
+                parts,
+                _NAMES_A_NEW_PARAMETER
+                * bool(self._new & {*body, *records.get("__annotations__", ()), *records.get("__match_args__", ())}),
+            )
         self._classes.append(kind)
         return name
 

@@ -29,7 +29,8 @@ _STATELESS = (  # the beginnings of the names of classes whose objects hold noth
 )  # fmt: skip
 _DERIVED = {  # members of a class that say where it is, or that are made from its other members
     "__dict__", "__weakref__", "__module__", "__doc__", "__firstlineno__", "__slotnames__", "__signature__",
-    "_abc_impl", "__struct_config__", "__msgspec_cache__", "__annotations_cache__",
+    "_abc_impl", "__struct_config__", "__msgspec_cache__", "__annotations_cache__", "__annotate__",
+    "__annotate_func__",
 }  # fmt: skip
 
 
