@@ -10,13 +10,13 @@ from typing import Any
 
 import msgspec
 
+from evoring.host.folder import FUNCTION
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.labels import Labels
-from evoring.results.backup.mark import FUNCTION
 
 Identity = dict[str, str]
 _VOUCHER = re.compile("same-as-[0-9a-f]{8}")

@@ -37,11 +37,23 @@ from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.model.vitals import ALL_FAIL
-from evoring.optimize import additions, audits, giving, inputs, opening, outcome, randomness, sameness, shipping
+from evoring.optimize import (
+    additions,
+    audits,
+    giving,
+    inputs,
+    keeping,
+    opening,
+    outcome,
+    randomness,
+    sameness,
+    shipping,
+)
 from evoring.optimize.identities import namesakes_of, voucher_for
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried, aims_of
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
+from evoring.results.backup.mark import refuse_as_a_ring
 from evoring.results.finished import FinishedRing
 from evoring.results.fork import given
 from evoring.results.reevaluate import evaluators, reevaluate
@@ -124,6 +136,7 @@ def _open_and_search(request: Request) -> None:
     for folder in _folders_for(request):
         if doubt and not folder.run_file.exists():
             break
+        refuse_as_a_ring(folder.path)
         folder.create()
         with _claimed(folder):
             try:
@@ -220,7 +233,6 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
     # Someone is waiting, so it has no patience with peers that refuse.
     plan = Plan(folder, run.run_id, folder.remaining(run), evaluators=share, patience_s=0.0, is_local=True)
     supervisor = Supervisor(request.listening.applied_to(plan), _note_of_peers, _ignore)
-    gathered.outdate(folder)
     with _showing_failures(folder, peers) as raise_a_clash, supervisor.running():
         ring = LocalRing(folder, run, supervisor, _note, request.listening)
         while True:
@@ -229,15 +241,16 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
                 break
             except NoRoom:
                 _double_the_room(ring, run)
-        if gathered.is_needed(folder):
-            with ring.connect(gathered.PATIENCE_S) as client:
-                gathered.gather(client, folder, _note)
+        with ring.connect(gathered.PATIENCE_S) as client:
+            if gathered.is_needed(folder, client):
+                gathered.gather(client, folder, _note, lambda: keeping.of_folder(folder))
 
 
 def _has_finished(folder: RingFolder, run: Run, request: Request) -> bool:
     told = resume.told(folder)
     has_same_rules = told and told.stop == request.search.stop
-    return bool(has_same_rules and (gathered.is_whole(folder) or FinishedRing.open(run, folder)))
+    is_gathered = has_same_rules and gathered.is_whole(folder) and not gathered.has_gone_on(folder)
+    return bool(has_same_rules and (is_gathered or FinishedRing.open(run, folder)))
 
 
 def _double_the_room(ring: LocalRing, run: Run) -> None:

@@ -12,6 +12,7 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
     resolution, seal = elites.resolution(run.problem, kind), source.seal
     kept, refs = seal.elites()
     members = kept.front if kind == "front" else kept.niches
+    others = [ref for label, ref in refs.items() if label.id not in members]
     refs = {label: ref for label, ref in refs.items() if label.id in members}
     bodies = ((each.ref, each.open()) for each in source.records([ref for ref in refs.values() if ref]))
     read = {ref: (msgspec.json.decode(body.structure), body.metrics) for ref, body in bodies}
@@ -20,9 +21,8 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
         traits, described = elites.unpack(label.traits), read.get(refs[label], (msgspec.UNSET, msgspec.UNSET))
         fields = label.id.hex(), label.score * seal.sign + 0.0, label.is_archived, traits.objectives, traits.niche
         listed.append(views.Elite(*fields, *described))
-    may_lack = seal.may_lack_leaders or seal.is_half_imported or seal.board.lacks_elites or len(read) < len(refs)
     coarse = elites.too_coarse(run.problem, [each.objectives for each in listed]) if resolution else ()
-    return views.Elites(listed, len(seal.unread), not may_lack, resolution, coarse)
+    return views.Elites(listed, len(seal.unread), not seal.lacks_elites({*read, *others}), resolution, coarse)
 
 
 def doubts_about(found: views.Elites) -> list[str]:
