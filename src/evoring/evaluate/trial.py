@@ -182,7 +182,7 @@ class Trial:
         is_late = self._shared.is_hurried or self._reported_at + SLOWER_STEP * self._slowest_s > self._shared.deadline
         return Interrupted("the machine has notice") if is_late else None
 
-    def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
+    def _close(self, error: BaseException | None, keep: bool, violates: bool = False) -> BaseException | None:
         """What the evaluation has come to. Catching what `report` raises does not make a result of a part."""
         error = self._ending or error
         if isinstance(error, Pruned) and math.isfinite(self._step):
@@ -190,7 +190,9 @@ class Trial:
         rungs, (id, structure, _), scores = self._rungs, self._subject, self._folds.scores
         if error is None and rungs and structure and math.isfinite(self._value + sum(scores)):
             may_lack_folds = self._is_resumed and rungs.has_folds()
-            if not may_lack_folds:
+            if violates:
+                rungs.note_violation(id)
+            elif not may_lack_folds:
                 rungs.note_end(id, structure, self._step, *scores)
         if self._checkpoints:
             is_put_off = isinstance(error, Interrupted)
@@ -233,9 +235,9 @@ class Trials:
     def is_in_use(self) -> bool:
         return self.current is not None or self.kin.folder is not None
 
-    def finish(self, keep: bool) -> None:
+    def finish(self, keep: bool, violates: bool = False) -> None:
         """For one that has returned. Raises what it has caught."""
-        if error := self._close(None, keep):
+        if error := self._close(None, keep, violates):
             raise error
 
     def fail(self, error: BaseException, keep: bool) -> BaseException:
@@ -244,7 +246,7 @@ class Trials:
     def show_life(self) -> None:
         self.shared.reports += 1
 
-    def _close(self, error: BaseException | None, keep: bool) -> BaseException | None:
+    def _close(self, error: BaseException | None, keep: bool, violates: bool = False) -> BaseException | None:
         if os.getpid() != self._pid:
             return error
         if self.kin.folder is not None:
@@ -252,7 +254,7 @@ class Trials:
         current, self.current, self.kin.folder = self.current, None, None
         if not (current and current._ending) and self._was_cut_short(error):
             error = Interrupted("the machine has notice")
-        return current._close(error, keep) if current else error
+        return current._close(error, keep, violates) if current else error
 
     def _was_cut_short(self, error: BaseException | None) -> bool:
         """Slurm signals every process of a job, so the programs that an evaluation runs die of it.

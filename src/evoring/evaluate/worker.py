@@ -282,7 +282,8 @@ class Worker:
                     weights.job.drop_draft()
                 inputs = self._inputs.fingerprints()
                 if trials.is_in_use or trials.was_signalled:
-                    trials.finish(keep=inputs == self._passed_inputs and not verdict)
+                    violates = bool(result.traits and result.traits.violation)
+                    trials.finish(inputs == self._passed_inputs and not verdict, violates)
             except BaseException as error:
                 verdict = verdict or self._end_call(has_failed=True)
                 inputs = inputs or self._inputs.fingerprints()
