@@ -170,3 +170,15 @@ def test_a_peer_that_hangs_is_named_and_the_run_goes_ahead_once_it_is_killed(tmp
     until(lambda: f"`kill -9 {pid}`" in ring.output and "not up yet: 9)" in ring.output, "the peer to be named")
     os.kill(pid, signal.SIGKILL)
     assert "Finished" in ring.wait()
+
+
+def test_a_ring_that_has_lost_most_of_its_folders_goes_on_only_once_the_user_agrees(tmp_path, launch):
+    ring = tmp_path / "ring"
+    (first := launch("run", write_search(tmp_path, stop="evaluations = 20"), "--peers", 3, dir=ring)).wait()
+    for peer in (1, 2):
+        shutil.rmtree(first.folder.data(peer))
+    again = launch("run", write_search(tmp_path, stop="evaluations = 40"), dir=ring)
+    until(lambda: "evoring recover" in again.output or again.process.poll() is not None, "the advice")
+    assert again.process.poll() is None
+    evoring("recover", "--dir", ring, "--confirm")
+    again.wait()

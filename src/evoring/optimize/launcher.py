@@ -11,6 +11,7 @@ import signal
 import sys
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -369,7 +370,7 @@ def _mark_as_mixed(folder: RingFolder, reason: str) -> None:
 
 class _Follower:
     def __init__(self) -> None:
-        self._linked = self._has_told = False
+        self._linked = self._has_told = self._has_advised = False
         self._began = time.monotonic()
         self._evaluations = 0
         self._outage_began: float | None = None
@@ -394,6 +395,9 @@ class _Follower:
 
     def show(self, client: Client, status: Status) -> None:
         self._watch_for_an_outage(status)
+        for lost in (each for each in status.obstacles if each.kind == "lost_disks" and not self._has_advised):
+            self._has_advised = True
+            warnings.warn(f"{lost.message} {lost.remedy} Give it this search's folder as --dir.", stacklevel=1)
         if not self._linked:
             self._linked = True
             _note(f"dashboard at {dashboard_link(client.run, client.address)}")

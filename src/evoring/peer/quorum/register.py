@@ -190,7 +190,8 @@ class Register:
 
     def distrust_the_disk(self) -> None:
         self.may_be_rolled_back = not self.remembered
-        self.disk_is_lost = self.may_be_rolled_back and not self._ctx.is_local
+        is_a_local_copy = self._ctx.is_local and self._ctx.config.is_started  # the whole ring's folder has moved
+        self.disk_is_lost = self.may_be_rolled_back and not is_a_local_copy
 
     def memory(self) -> tuple[RunState, Config] | None:
         """For the next node of this process, which so has all that this one synced, whatever becomes of the disk."""
