@@ -107,7 +107,7 @@ class Writer:
 
     def _sync(self, descriptor: int) -> None:
         os.fsync(descriptor)
-        if not self._is_named:
+        if not self._is_named and os.fstat(descriptor).st_nlink:
             self._files.sync_names()
             self._is_named = True
 
