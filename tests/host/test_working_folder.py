@@ -106,6 +106,17 @@ async def test_evaluators_that_share_a_scratch_file_get_their_own_scores(home, m
     assert sorted((each.job, each.record.fitness) for each in outputs) == [(x, x) for x in range(9)]
 
 
+@pytest.mark.parametrize("name", ["a", "out"])
+@pytest.mark.parametrize("read", ["open('{}').read()", "shell('cat {}')"])
+@on_uvloop
+async def test_an_evaluation_whose_program_writes_nothing_fails_and_gets_no_earlier_score(home, name, read):
+    with a_pool(home) as pool:
+        codes = [f"shell('[ {x} = 3 ] || echo {x} > {name}'), {read.format(name)}" for x in range(5)]
+        outputs = [(await evaluate(pool, code))[0] for code in codes]
+    assert (failed := outputs.pop(3)).began and f"it read {name} as an earlier" in failed.error
+    assert [each.record.fitness for each in outputs] == [0, 1, 2, 4]
+
+
 @on_uvloop
 async def test_loads_that_share_a_scratch_file_get_their_own_data(home):
     own = "Path('x').write_text(str(os.getpid())); time.sleep(0.2); self.pid = int(Path('x').read_text())"

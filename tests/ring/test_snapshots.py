@@ -1,6 +1,8 @@
-"""Real rings work on their snapshot, in private folders, and take up only an update that changes no score."""
+"""Real rings work on their snapshot, and take up only an update that changes no score."""
 
 import os
+import subprocess
+import sys
 
 import pytest
 
@@ -26,8 +28,8 @@ def test_noisy_evaluations_that_use_one_scratch_file_get_their_own_scores(tmp_pa
     said = evoring("run", search, "--peers", 1, "--evaluators", 4, *ring).stdout
     entries = ask("export", *ring, "--out", tmp_path / "out", "--top", 20)["candidates"]
     assert len(entries) == 20 and all(each["fitness"] == each["rescored"] for each in entries)
-    assert 'outputs = ["input.txt"]' in said and not (tmp_path / "input.txt").exists()
-    assert list(tmp_path.glob("ring/peer-0/written/*/input.txt"))
+    assert 'outputs = ["input.txt"]' in said and (tmp_path / "input.txt").exists()
+    assert all(each["fitness"] == each["structure"]["x"] for each in entries)
 
 
 def test_an_edit_reaches_a_live_run_only_by_an_update_that_changes_no_score(tmp_path, new_ring):
@@ -98,10 +100,21 @@ def test_an_update_with_which_nothing_can_be_bred_is_refused(tmp_path, method, n
     assert f"`{method}` failed 8 times in a row: ZeroDivisionError" in refusal("update", *ring, "--same-fitness")
 
 
+READS = """
+def evaluate(self, structure, parents, seen={!r}):
+    import os
+    with open(seen, "a") as file:
+        file.write("." * ("EVORING_TRIALS" in os.environ))
+    while os.path.getsize(seen) > 5 and not os.path.exists(seen + ".go"):
+        time.sleep(0.01)
+    return Result(structure["x"] + int(Path("a").read_text()))
+
+Hill.evaluate = evaluate
+"""
 LEAVES = """
 def evaluate(self, structure, parents):
     import os
-    is_used = hasattr(self, "is_spent") or os.path.exists("out") or "USED" in os.environ
+    is_used = hasattr(self, "is_spent") or "USED" in os.environ
     {}
     return Result(structure["x"] + 100 * is_used)
 
@@ -109,10 +122,35 @@ Hill.evaluate = evaluate
 """
 
 
-@pytest.mark.parametrize("mark", ["self.is_spent = True", "os.system('touch out')", "os.environ['USED'] = '1'"])
+@pytest.mark.parametrize("mark", ["self.is_spent = True", "os.environ['USED'] = '1'"])
 def test_an_export_scores_no_candidate_with_what_another_has_left(tmp_path, mark):
     search, ring = write_search(tmp_path, "evaluations = 5"), ("--dir", tmp_path / "ring")
     edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + LEAVES.format(mark))
     evoring("run", search, "--peers", 1, *ring)
     entries = ask("export", *ring, "--out", tmp_path / "out", "--top", 3)["candidates"]
     assert [each["rescored"] for each in entries] == [each["structure"]["x"] for each in entries] and len(entries) == 3
+
+
+def test_an_edit_of_data_stops_a_local_run_which_resumes_once_it_is_undone(tmp_path):
+    search, (data, seen) = (
+        write_search(tmp_path / "project", "evaluations = 30"),
+        (tmp_path / "project/a", tmp_path / "n"),
+    )
+    data.write_text("0")
+    edit(search.parent, "hill.py", (search.parent / "hill.py").read_text() + READS.format(str(seen)))
+    command = "run", search, "--peers", 1, "--evaluators", 1, *(ring := ("--dir", tmp_path / "ring"))
+    hurried = "import runpy, evoring.cli.run as run; run.HOLD_S = 0; runpy.run_module('evoring', run_name='__main__')"
+    with subprocess.Popen(
+        [sys.executable, "-c", hurried, *map(str, command)], stderr=subprocess.PIPE, text=True
+    ) as run:
+        try:
+            until(lambda: seen.exists() and seen.stat().st_size > 5, "some results")
+            data.write_text("1000")
+            (tmp_path / "n.go").touch()
+            assert "the problem reads a, which" in run.communicate(timeout=90)[1].splitlines()[-1]
+        finally:
+            run.terminate()
+    assert run.returncode == 2
+    data.write_text("0")
+    evoring(*command)
+    assert ask("best", *ring)["fitness"] < 1000

@@ -152,10 +152,11 @@ def _read_undeclared_files(old: Run, folders_in: Path) -> bool:
     """Whether the old peers have seen an input that `init` did not, since only a few structures read it."""
     from evoring.evaluate.check import Passes
     from evoring.evaluate.contents import digest
-    from evoring.evaluate.inputs import DECLARED
+    from evoring.evaluate.fingerprints import fingerprint
+    from evoring.evaluate.inputs import DECLARED, FOREIGN
     from evoring.evaluate.memory import recall
 
-    known = (SETUP, *map(digest, (DECLARED, *old.reference.files)))
+    known = (SETUP, fingerprint(FOREIGN, []), *map(digest, (DECLARED, *old.reference.files)))
     seen = (each for folder in folders.data_folders(folders_in) for each in recall(folder, Passes).fingerprints)
     return old.problem.has_project and not all(each.startswith(known) for each in seen)
 

@@ -23,6 +23,7 @@ from evoring.evaluate.calls import Call, is_text
 from evoring.evaluate.contents import held_by_family, is_an_idle_journal, some_of
 from evoring.evaluate.pins import Pins
 from evoring.evaluate.plan import Plan
+from evoring.evaluate.stale import StaleFiles
 from evoring.evaluate.tree import Tree
 from evoring.evaluate.turns import Claim, Turns
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
@@ -34,6 +35,10 @@ _EDITED = (
     "the problem reads {}, which the run's snapshot has otherwise or lacks. Undo that change; the snapshot's files are "
     "in {}. `evoring update --same-fitness` takes up an edit that changes no score. If the problem itself writes such "
     "a file, have it work on a copy, or list the file in `ignore` under [problem] and fork the run"
+)
+_STALE = (
+    "it read {} as an earlier evaluation had left it, so its program may have failed. Remove the old file first. If it "
+    "is meant to be used again, list it in `ignore` under [problem]"
 )
 _NO_TURNS = (
     "the problem writes {} in a folder that other machines work in too, or that has no locks. Write scratch files in a "
@@ -52,6 +57,7 @@ class Verdict(NamedTuple):
 
     needs_a_new_process: bool
     error: str = ""  # if a repeat would fare no better
+    is_a_failure: bool = False  # of the structure
 
 
 class Project:
@@ -64,6 +70,7 @@ class Project:
         self._turns, self._claim = Turns(self._tree.root), Claim(self._tree.root)
         self._activity = Activity(self._tree)
         self._pins = Pins(plan, self._tree, self._ledger)
+        self._stale = StaleFiles(plan, self._ledger)
         self._call: Call | None = None
         self._kind, self._pid = Kind.LOAD, os.getpid()
         self._runs_programs = self._wants_a_turn = False
@@ -150,6 +157,10 @@ class Project:
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
         self._find_held(call, traffic)
         found = self._pins.judge(call, traffic)
+        if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
+            if not self._wants_a_turn:  # the reader may have been another evaluator
+                return self._ask_for_turns(stale, needs_a_new_process=True)
+            return Verdict(True, _STALE.format(_in_words(stale)), is_a_failure=True)
         if found.edited:
             return Verdict(True, HELD + _EDITED.format(_in_words(found.edited), _in_words({self._store})))
         if len(self.foreign) < FOREIGN_FILES:
@@ -159,6 +170,8 @@ class Project:
         used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
         if self._kind is Kind.EVALUATION:
             verdict = self._judge_evaluation(call, written | used, bool(used))
+            if call.is_alone and not verdict:
+                self._stale.learn_from(call, traffic)
             if self._may_be_first:
                 self._ledger.remove(ledger.UNTRIED)
             if call.runs_programs and not (verdict or found.doubted or has_failed):

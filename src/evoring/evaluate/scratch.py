@@ -4,7 +4,7 @@ Data may pass through a file that an evaluation writes and then has read, and th
 evaluation and that it reads or names to a program. A log to which it appends is no such file.
 
 The first worker on a machine to use a file *claims* it, by listening on an abstract socket named after it. Any other
-connects instead, which tells both. Nothing waits.
+connects instead, which tells both.
 """
 
 import errno
@@ -13,12 +13,15 @@ import select
 import socket
 import stat
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
+from evoring.evaluate.clashes import REMEDY
 from evoring.evaluate.contents import digest, file_clock_ns
 from evoring.evaluate.names import is_checkpoint, portable_name
+from evoring.evaluate.turns import Turns
+from evoring.model.search import ProblemSettings
 
 MOST_FILES = 256  # of each kind, in one evaluation
 MOST_CLAIMS = 32
@@ -96,6 +99,41 @@ class Scratch:
         if self._began_ns:
             self._use = self._use or _Evaluation(self._began_ns)
             self._use.note(use, path)
+
+
+class NoisyScratch(Scratch):
+    """No repeat of a noisy function shows a clash. So its evaluations take turns for as long as they share a file."""
+
+    def __init__(self, settings: ProblemSettings) -> None:
+        super().__init__()
+        self._outputs = tuple(f"{settings.path_of(name)}/" for name in settings.outputs)
+        self._turns = Turns(self._home)
+        self._needs_a_turn = self._has_told = False
+
+    def begin(self) -> None:
+        self._turns.enter(self._needs_a_turn, nullcontext)
+        super().begin()
+
+    def end(self) -> bool:
+        """Whether the evaluation counts."""
+        if not self._began_ns:
+            return True
+        had_a_turn, self._needs_a_turn = self._needs_a_turn, bool(names := self.shared())
+        self._turns.leave()
+        if names and had_a_turn and not self._has_told:
+            self._has_told = True
+            with suppress(OSError):
+                os.write(2, f"evoring: evaluations take turns, as they share {names[0]}. {REMEDY}.\n".encode())
+        return had_a_turn or not names
+
+    def _is_shared(self, path: str) -> bool:
+        return not f"{path}/".startswith(self._outputs) and super()._is_shared(path)
+
+    def _note(self, use: Use, path: str) -> None:
+        """A file is claimed before it is written, so that even the first evaluation to end knows of the others."""
+        super()._note(use, path)
+        if self._began_ns and use in (Use.WRITE, Use.UPDATE, Use.REPLACE) and not is_checkpoint(path):
+            self._is_shared(path)
 
 
 def _add(paths: set[str], path: str) -> None:

@@ -33,7 +33,7 @@ from evoring.evaluate.protocol import (
     RUNNING_JOB,
     URGENT,
 )
-from evoring.evaluate.scratch import Scratch
+from evoring.evaluate.scratch import NoisyScratch, Scratch
 from evoring.evaluate.spool import Spooler
 from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
@@ -66,6 +66,9 @@ class Worker:
         self._trials = Trials(settings, channel.words, inputs)
         weights.job.show_life = self._trials.show_life
         self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
+        self._noisy_scratch = (
+            NoisyScratch(settings) if settings.noisy and settings.is_a_call and not inputs.project else None
+        )
         self._surroundings = Surroundings()
         self._surroundings.keep_what_imports_set()
         self._leak_watch = LeakWatch()
@@ -141,19 +144,27 @@ class Worker:
         elif isinstance(request, protocol.Leave):
             self._is_spent = True
 
+    def _begin_evaluation(self) -> None:
+        """It may wait for a turn, which is no part of the timeout."""
+        self._inputs.enter(Kind.EVALUATION)
+        if self._noisy_scratch:
+            self._noisy_scratch.begin()
+
     def _end_call(self, has_failed: bool) -> Verdict | None:
         """None if the call counts, or if it has been ended before."""
         if not self._channel.is_fork:
             self._writers.flush()
         verdict = self._inputs.leave(has_failed)
+        if self._noisy_scratch and not self._channel.is_fork and not self._noisy_scratch.end():
+            verdict = Verdict(needs_a_new_process=False)
         self._is_spent |= bool(verdict and verdict.needs_a_new_process)
         return verdict
 
-    def _void(self, job: int, verdict: Verdict, began: float) -> protocol.Raised | None:
+    def _void(self, job: int, verdict: Verdict, began: float, id: bytes = b"") -> protocol.Raised | None:
         """What a call that does not count comes to. None: this process makes it again."""
         if verdict.error:
-            seconds = time.monotonic() - began
-            return protocol.Raised(job, verdict.error, "", seconds, previous=self._previous, blames_machine=True)
+            raised = protocol.Raised(job, verdict.error, "", time.monotonic() - began, previous=self._previous, id=id)
+            return msgspec.structs.replace(raised, blames_machine=not verdict.is_a_failure)
         if self._is_spent:
             self._leave()
         return None
@@ -265,7 +276,7 @@ class Worker:
     ) -> protocol.Scored | protocol.Raised:
         trials, tries = self._trials, 0
         while True:
-            self._inputs.enter(Kind.EVALUATION)
+            self._begin_evaluation()
             began, tries = time.monotonic(), tries + 1
             self._channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
@@ -297,7 +308,7 @@ class Worker:
             self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()
             if verdict and not (raised and raised.is_interrupted):
-                if raised := self._void(job, verdict, began):
+                if raised := self._void(job, verdict, began, id):
                     return raised
                 continue
             if raised:
@@ -372,7 +383,7 @@ class Worker:
 
     def _reproduce(self, claimed: Record, *parents: Record, scale: float) -> protocol.Scored | protocol.Raised:
         while True:
-            self._inputs.enter(Kind.EVALUATION)
+            self._begin_evaluation()
             outcome = self._repeat(claimed, parents, scale, began := time.monotonic())
             verdict, self._trials.subject = self._end_call(isinstance(outcome, protocol.Raised)), None
             self._after_user_code(began)

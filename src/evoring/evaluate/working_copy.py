@@ -12,9 +12,10 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.evaluate.contents import Digests
+from evoring.evaluate.contents import Digests, some_of
 from evoring.evaluate.plan import ADDED
 from evoring.evaluate.snapshot import EXECUTABLE, holds
+from evoring.model.errors import InvalidInput
 from evoring.model.search import stays_inside
 from evoring.model.syncing import sync
 
@@ -24,6 +25,13 @@ RECORD = ".evoring-copies"  # a line for each snapshot that has been copied ther
 def fill(folder: Path, store: Path, entries: Digests) -> None:
     """Adds the snapshot's files that the folder lacks, and takes away the copies of an earlier one."""
     folder.mkdir(parents=True, exist_ok=True)
+    present = (name for name, entry in entries.items() if entry and os.path.lexists(folder / name))
+    strangers = (name for name in present if (folder / name).lstat().st_uid not in (os.getuid(), folder.stat().st_uid))
+    if wrong := [name for name in strangers if not holds(folder / name, entries[name])]:
+        raise InvalidInput(
+            f"another user has put {some_of(wrong)} in {folder}, where the run's own must go. Move the run file or "
+            "the invitation, with the declared inputs, to a folder of your own"
+        )
     if not (folder / RECORD).exists() and all(os.path.lexists(folder / name) for name in entries):
         return
     with (folder / RECORD).open("ab") as record:

@@ -8,7 +8,6 @@ import pytest
 
 import evoring
 from evoring import Float
-from tests.known_issues.verdict import demand, known
 
 
 def loss(point):
@@ -28,10 +27,9 @@ def loss(point):
     return float(text)
 
 
-@known("no noisy score shows a clash")
 @pytest.mark.filterwarnings("ignore:no leader of this noisy search")
 def test_no_structure_gets_the_score_of_another():
     options = {"noisy": True, "reevaluations": 0}
     found = evoring.minimize(loss, {"x": Float(1, 2)}, evaluations=8, workers=2, progress=False, **options)
     scores = [(each.structure["x"], each.fitness) for each in found.top]
-    demand(all(x == fitness for x, fitness in scores), scores)
+    assert scores and all(x == fitness for x, fitness in scores)

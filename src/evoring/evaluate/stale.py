@@ -1,0 +1,42 @@
+"""Finds an evaluation that reads the output of an earlier one, as when its solver has failed without writing any.
+
+A cache is written once, or read before it is written. A *scratch* file is written and then read by call after call.
+"""
+
+from collections import Counter
+
+from evoring.evaluate.activity import Traffic
+from evoring.evaluate.audit import Use
+from evoring.evaluate.calls import Call
+from evoring.evaluate.ledger import SCRATCH, Ledger
+from evoring.evaluate.plan import Plan
+
+MOST_NAMES = 1000
+_READS = frozenset((Use.READ, Use.PASS, Use.MENTION))  # `make` reads what is up to date, but names none of it
+
+
+class StaleFiles:
+    def __init__(self, plan: Plan, ledger: Ledger) -> None:
+        self._plan, self._ledger = plan, ledger
+        self._passages = Counter[str]()
+
+    def read_by(self, call: Call, traffic: dict[str, Traffic]) -> set[str]:
+        read = (name for name, uses in call.uses.items() if name in traffic and not _READS.isdisjoint(uses))
+        unwritten = {name for name in read if traffic[name].is_read and not traffic[name].is_changed}
+        if not call.is_alone:  # then `pins` answers for those of the snapshot, at less cost
+            unwritten = {name for name in unwritten if name not in self._plan.files}
+        return unwritten and unwritten & self._scratch()
+
+    def learn_from(self, call: Call, traffic: dict[str, Traffic]) -> None:
+        """An evaluation that had the folder to itself."""
+        if len(self._passages) > MOST_NAMES:
+            self._passages.clear()
+        for name, uses in call.uses.items():
+            file = traffic.get(name)
+            if file and file.is_written and file.is_read_after and not (file.is_read_first or Use.APPEND in uses):
+                self._passages[name] += not file.is_guessed
+                if self._passages[name] == 2 and not self._plan.leaves_out(name):
+                    self._ledger.write(SCRATCH, "\0".join([name, *self._scratch() - {name}][:MOST_NAMES]))
+
+    def _scratch(self) -> set[str]:
+        return set(self._ledger.read(SCRATCH).split("\0"))
