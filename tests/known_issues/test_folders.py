@@ -25,7 +25,8 @@ async def test_an_edited_file_that_only_another_program_keeps_reading_holds_noth
     put(home / (name := "table.csv"), "1")
     with a_pool(home) as pool:
         put(home / name, "2")
-        assert await outcome(pool, code := "time.sleep(0.3), 1") == 1
+        code = "time.sleep(0.3), 1"
+        assert await outcome(pool, code) == 1
         reader = held.enter_context(
             subprocess.Popen(f"while read x < {name} || :; do sleep 0.01; done", shell=True, cwd=home)
         )

@@ -218,6 +218,8 @@ def _see_through(
                 if keep_serving:
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
                     supervisor.idle.wait()
+    except _HeldTooLong as hold:
+        raise InvalidInput(str(hold)) from None
     except KeyboardInterrupt:
         options = f"--dir {plan.folder.path}" + f" --listen {address(plan.host, plan.port)}" * listening.is_open
         say(f"The peers have stopped. `evoring run {options}` starts them again where they were.")
@@ -229,6 +231,10 @@ def _see_through(
 
 def _is_any_refused(folder: RingFolder) -> bool:
     return any(recall(data, Passes).standing == Standing.REFUSED for data in folder.all_data())
+
+
+class _HeldTooLong(Exception):
+    """It is no error of ours yet, since `LocalRing.follow` waits for those to pass."""
 
 
 class _Progress:
@@ -253,7 +259,7 @@ class _Progress:
         if HELD not in cause or not failing or self._has_joiners or status.evaluations != self._evaluations:
             self._evaluations, self._moved = status.evaluations, time.monotonic()
         elif time.monotonic() - self._moved > HOLD_S:
-            raise InvalidInput(
+            raise _HeldTooLong(
                 f"{cause.partition('. ')[0]}. So the run stops, with nothing lost. `evoring failures` has the remedy, "
                 "and the same command then resumes"
             )

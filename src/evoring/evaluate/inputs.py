@@ -85,6 +85,7 @@ class Inputs:
         self._declared = Declared(settings, plan, self._note_declared)
         os.chdir(folder := os.fsdecode(plan.project) or self._project)
         self.project = Project(settings, plan) if plan.project else None
+        self._ledger = (os.path.join(os.fsdecode(plan.ledger), ""),) * bool(plan.ledger)  # each import asks it
         self._foreign: list[str] = []
         self._declared.look()
         self._declared_at_load, self._broken_at_load = self.states.get(DECLARED), self._declared.broken()
@@ -301,6 +302,8 @@ class Inputs:
             if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
                 self._variables, self._has_news = self._variables | {path}, True
             return
+        if path.startswith(self._ledger):
+            return
         if self.project and not (_serves_an_import() if use is Use.RUN else audit.is_installed(path)):
             self.project.note(use, path)
         self._declared.note(path)
@@ -318,6 +321,8 @@ class Inputs:
 
     def _note_reported(self, use: Use, path: str, is_chosen: bool) -> None:
         """It is noted late, so a file that has changed under the evaluation may have been read in either state."""
+        if path.startswith(self._ledger):
+            return
         if self.project:
             self.project.note(use, path)
         if (

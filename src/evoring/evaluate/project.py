@@ -166,7 +166,7 @@ class Project:
         if len(self.foreign) < FOREIGN_FILES:
             read = (name for name in call.uses if name in traffic and not traffic[name].is_changed)
             self.foreign.update(name for name in read if traffic[name].is_read and self._pins.is_foreign(name))
-        written = self._written(call, traffic)
+        written = self._written(call, traffic) - found.doubted
         used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
         if self._kind is Kind.EVALUATION:
             verdict = self._judge_evaluation(call, written | used, bool(used))
