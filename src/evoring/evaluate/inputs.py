@@ -36,6 +36,7 @@ RESTLESS_AFTER = 4  # tries of one job under which an undeclared file changes; t
 UNSURE_TEARS = 2  # evaluations that are made again for an unsure file; then it is watched no longer
 DECLARED = "\0declared"  # stands for all of them, in place of a path
 FOREIGN = "\0foreign"  # likewise, for files that may have been added to the project
+NOTHING_FOREIGN = fingerprint(FOREIGN, [])
 BUILT_IN_HASH = digest([], 8).hex()  # of a problem that has no code or data outside its snapshot
 
 

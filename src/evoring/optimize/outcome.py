@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
+from evoring.host.folder import FUNCTION
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
 from evoring.model.candidate import WEIGHTS_NOT_KEPT, Candidate, Structure
@@ -22,9 +23,9 @@ from evoring.model.rows import Evaluation
 from evoring.model.search import Run, configured
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.inputs import with_noted
+from evoring.optimize.prints import Prints
 from evoring.optimize.ranks import completed
 from evoring.results import gathered
-from evoring.results.backup.mark import FUNCTION
 from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of
 from evoring.results.held import with_held_records
@@ -119,10 +120,12 @@ class Function(msgspec.Struct):
     """What a folder knows of its function, beside the run's identity."""
 
     outline: Any = None  # of the space
-    imported: dict[str, str] = {}
+    imported: dict[str, str] = {}  # labels, if it has no `prints` yet
     read: dict[str, str] = {}  # digests of files and variables; see `inputs`
     home: str = ""  # the working folder of its last call
     mixture: str = ""  # why its scores are of two functions, if they are
+    prints: Prints | None = None
+    listings: dict[str, list[str]] = {}  # at the end of the last call; see `additions`
 
 
 def saved_function(folder: RingFolder) -> Function:
@@ -143,13 +146,6 @@ def mixture(folder: RingFolder) -> str | None:
 
 def save_function(folder: RingFolder, function: Function) -> None:
     write_private(folder.path / FUNCTION, msgspec.json.encode(function), overwrite=True)
-
-
-def back_up_function(folder: RingFolder, backup: Path) -> None:
-    """After the results have been read, so that it names every file that they depend on."""
-    if (folder.path / FUNCTION).exists():
-        known = msgspec.structs.replace(saved_function(folder), mixture=mixture(folder) or "")
-        write_private(backup / FUNCTION, msgspec.json.encode(known), overwrite=True)
 
 
 class Ranking(msgspec.Struct):

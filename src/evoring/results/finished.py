@@ -1,20 +1,20 @@
 """Answers reads of a finished ring from its disks, so that its results can be looked at with no peer running."""
 
-import sqlite3
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
 from evoring.host.folder import DATABASE, id_in
-from evoring.host.stopped import agreed_on, untouched
+from evoring.host.stopped import agreed_on, noting_errors, untouched
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
 from evoring.model.candidate import Candidate, parse_id, require_weights
-from evoring.model.errors import InvalidInput, NotFound
+from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
+from evoring.peer.archive.store import label_of
 from evoring.peer.membership.config import Phase
 from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, best_of_each
@@ -89,8 +89,9 @@ class FinishedRing:
         head = LineageBest(best.score, best.id, origin.lineage if origin else "")
         with self._source() as source:
             kept = lineages_of(source, k)
+            unread = len(source.seal.unread) or len(source.notes)  # a disk may fail after it has been listed
         found = best_of_each([head, *(LineageBest.of(record, sign) for record in kept)], head[:2])
-        return views.Lineages([each.view(sign, alive=False) for each in found[:k]], 0)
+        return views.Lineages([each.view(sign, alive=False) for each in found[:k]], unread)
 
     def get(self, id: str, local: bool = False) -> views.Entry:
         found, archived, holders = self._find(id)
@@ -120,15 +121,15 @@ class FinishedRing:
     def _find(self, id: str) -> tuple[Candidate, bool, list[int]]:
         key = parse_id(id)
         held: dict[int, Record] = {}
-        archived = False
+        archived, errors = False, list[Unsure]()
         for peer, data in self._folders.items():
-            with suppress(OSError, sqlite3.Error), untouched(data / DATABASE) as connection:
+            with noting_errors(data / DATABASE, errors), untouched(data / DATABASE) as connection:
                 if record := archive.get(connection, key):
                     held[peer] = record
                     archived |= archive.retention_of(connection, key) == Retention.ARCHIVED
         for peer, data in () if held else self._folders.items():
             held.update((peer, each) for each in saved_records(data / DATABASE, "lineage_bests") if each.id == key)
         if not held:
-            raise NotFound(f"no peer's disk holds {key.hex()}")
-        best = max(held.values(), key=lambda each: each.fitness * self._run.problem.sign)
+            raise errors[0] if errors else NotFound(f"no peer's disk holds {key.hex()}")
+        best = max(held.values(), key=lambda each: label_of(each, self._run.problem.sign).precedence)
         return candidate_in(best, list(self._folders.values())), archived, list(held)
