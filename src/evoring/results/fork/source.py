@@ -31,7 +31,8 @@ def importing(run: Run, old: Path | None, data: Path) -> Callable[[Ports], Ports
     if old is not None and not (run.fork.run_id and (data / DATABASE).exists()):
         folders.check(run, old, data)
     source = _OldRun(run, old.absolute() if old else folders.remembered(RingFolder(data.absolute().parent)), data)
-    take_the_given = functools.partial(given.begin, given.read(data.parent))  # a restored `minimize` may have some
+    # A restored `minimize` may have some.
+    take_the_given = functools.partial(given.begin, given.read(data.parent), data=data)
 
     def adapt(ports: Ports) -> Ports:
         begin = functools.partial(begin_importing, source, ports.evaluator.works, beside=take_the_given)
