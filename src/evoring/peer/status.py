@@ -241,8 +241,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         needed = up - members.margin
         message = f"This peer reaches {up} of {members.size} peers. Reading the best and finishing need {needed}."
         message += " The others may have continued the run." * node.register.finished
-        message += NOTHING_NEW * (node.breeder.is_stuck and not node.register.finished)
-        yield views.Obstacle("no_majority", message, down, BRING_BACK)
+        yield views.Obstacle("no_majority", message + NOTHING_NEW * node.breeder.is_stuck, down, BRING_BACK)
     elif (best_refused or not node.register.caught_up) and (absent := node.register.absent()):
         message = "No best is read, and the run cannot finish, until the absent peers have answered."
         yield views.Obstacle("unheard", message + NOTHING_NEW * node.breeder.is_stuck, absent, BRING_BACK)
