@@ -111,6 +111,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Pitch's training](pitch-training.md) | Effort grows with each generation; an average whose errors cancel |
 | | [Reading logs](csv-library.md), [clocks](clocks.md) | polars; a name nominates a clock, and its values decide |
 | | [Columns that change](changing-columns.md) | A row's true width, and series that go on in another column |
+| | [Guesses about flight logs](guesses-about-logs.md) | A guess refuses or asks, and leaves out no row; old runs keep their rules |
 | Trust | [The wire envelope](wire-envelope.md) | A key for each process, and no handshake |
 | | [TLS and the link](tls-and-the-link.md), [HTTP under a flood](http-under-flood.md) | Trust from the run file; a budget of loop time |
 | Use | [Settings files](settings-files.md), [the launcher](launcher.md) | |

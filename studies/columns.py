@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from evoring.model.errors import InvalidInput
+from evoring.model.search import PITCH_READER
 from evoring.pitch.logs.log import Log, read_log
 from evoring.pitch.logs.shifts import first_move
 
@@ -52,7 +53,7 @@ def is_splice_misread(logs: list[Log], rng: random.Random) -> bool:
     spliced = {
         name: np.concatenate([log.columns[name][at : at + SIDE] for log, at in starts]) for name in first.columns
     }
-    return first_move(spliced) is not None
+    return first_move(spliced, PITCH_READER) is not None
 
 
 def main(paths: Iterable[Path]) -> None:

@@ -1,8 +1,7 @@
-"""Flight logs that are misread in silence, or that mislead the average."""
+"""Flight logs that are misread in silence."""
 
 from tests.known_issues.verdict import demand, known
 from tests.pitch.test_misreadings import flight
-from tests.pitch.test_problem import misled_average_and_best
 from tests.pitch.test_unstated import doubted, each, without_a_clock
 
 
@@ -13,9 +12,3 @@ def test_an_averaged_part_of_a_flight_is_found(save):
     averaged = each(lambda values: values[200:600].reshape(-1, 4).mean(axis=1))(flight(2, 800))
     path = save(without_a_clock(averaged), "again.csv")
     demand(doubted(path.parent), "none is named")
-
-
-@known("a retrained network needs only half of the best one's validation skill", strict=False)
-def test_the_average_takes_no_retrained_network_that_is_good_only_on_the_training_flights(tmp_path):
-    average, best = misled_average_and_best(tmp_path)
-    demand(average["test_mse"] < 1.02 * best.model, average)

@@ -8,6 +8,7 @@ import pytest
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.launch.resume import refuse_changes
+from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
 from evoring.model.search import RUN_FORMAT, ProblemSettings, Search
 from evoring.pitch import PitchProblem
@@ -17,7 +18,7 @@ from evoring.pitch.logs.log import read_log
 from evoring.pitch.net.average import change
 from evoring.pitch.net.onnx_graph import to_onnx
 from evoring.pitch.options import LogOptions
-from tests.pitch.test_misreadings import flight, inputs, log
+from tests.pitch.test_misreadings import cut, flight, inputs, log
 from tests.pitch.test_unstated import each, without_a_clock
 from tests.pitch.test_vendors import checked, save  # noqa: F401
 
@@ -76,11 +77,17 @@ def test_each_part_of_a_file_is_read_under_its_own_header(save, later, padded):
 
 
 @pytest.mark.parametrize("mark", [0, -1])
-def test_a_small_mark_for_no_data_in_level_flight_is_a_missing_value(save, mark):
+def test_a_small_mark_for_no_data_in_level_flight_is_named_in_an_input_and_refused_in_the_target(save, mark):
     made = flight(0)
     made["Roll"] = (made["Roll"] - made["Roll"][99] + mark + 0.1).round(2)
-    made["Roll"][100:140] = mark
-    assert np.flatnonzero(np.isnan(inputs(save(log(made))).columns["roll"])).tolist() == list(range(100, 140))
+    made["Roll"] = np.r_[made["Roll"][:100], [mark] * 40, made["Roll"][99:359]]  # with no leap at either end
+    path, seen = save(log(made)), f"'Roll' stands still at {mark} in rows 101 to 140"
+    assert seen in str(inputs(path).remarks.assumptions)
+    with pytest.raises(InvalidInput, match=f"{seen}.*empty those cells"):
+        read_log(path, "Roll")
+    assert read_log(path, "Roll", LogOptions(reader=2)).stretches == [(0, 100), (140, 400)]
+    for first, end in ((0, 120), (120, 400)):  # the remedy if the values are real
+        assert read_log(save(log(cut(made, slice(first, end)))), "Roll").stretches == [(0, end - first)]
 
 
 def test_a_converted_copy_of_a_flight_that_is_named_for_the_test_is_not_trained_on(save):

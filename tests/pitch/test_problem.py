@@ -186,6 +186,7 @@ def misled_average_and_best(tmp_path):
 def test_networks_that_are_good_only_on_the_training_flights_cannot_ruin_the_average(tmp_path):
     average, best = misled_average_and_best(tmp_path)
     assert average["test_skill"] > 0.85 * best.skill
+    assert average["test_mse"] < 1.02 * best.model
 
 
 def test_the_average_keeps_leaders_that_have_learnt_more_than_one_training_can(tmp_path):

@@ -7,6 +7,7 @@ import pytest
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.logs.log import read_log
+from evoring.pitch.options import LogOptions
 
 HEADER = ["Time", "Batt", "Pitch", "Roll", "Alt"]
 ROWS = [
@@ -33,9 +34,9 @@ CHANGES = {
 
 @pytest.fixture
 def read(tmp_path):
-    def read(rows, end="\n"):
+    def read(rows, end="\n", **options):
         (tmp_path / "log.csv").write_text("".join(",".join(row) + end for row in rows))
-        return read_log(tmp_path / "log.csv", "Pitch")
+        return read_log(tmp_path / "log.csv", "Pitch", LogOptions(**options))
 
     return read
 
@@ -52,8 +53,12 @@ def assert_right(log, stretches):
 
 @pytest.mark.parametrize("end", ["\n", ",\r\n"])
 @pytest.mark.parametrize("name", CHANGES)
-def test_rows_after_a_change_are_left_out_with_a_note(read, name, end):
-    log = read(changed(CHANGES[name], range(200, 400)), end)
+def test_rows_after_a_change_are_refused_or_left_out_by_a_run_that_began_so(read, name, end):
+    rows = changed(CHANGES[name], range(200, 400))
+    with pytest.raises(InvalidInput, match=r"row 201.* as a file of (its|their) own"):
+        read(rows, end)
+    assert_right(read(rows[:201], end), [(0, 200)])
+    log = read(rows, end, reader=2)
     assert_right(log, [(0, 200)])
     assert any("row 201" in each for each in log.remarks.assumptions)
 
@@ -63,14 +68,27 @@ def test_rows_after_a_change_are_left_out_with_a_note(read, name, end):
     [(range(100), [(100, 400)]), (range(100, 300), [(0, 100), (300, 400)]), ([77], [(0, 77), (78, 400)])],
 )
 def test_rows_with_all_their_cells_are_kept(read, where, stretches):
-    assert_right(read(changed(CHANGES["a sensor is gone"], where)), stretches)
+    assert_right(read(changed(CHANGES["a sensor is gone"], where), reader=2), stretches)
+
+
+def test_one_torn_row_is_a_gap_and_many_are_refused(read):
+    assert_right(read(changed(CHANGES["a sensor is gone"], [77])), [(0, 77), (78, 400)])
+    with pytest.raises(InvalidInput, match=r"100 rows .* from row 1;"):
+        read(changed(CHANGES["a sensor is gone"], range(100)))
+
+
+def test_idle_sensors_at_the_end_hide_no_shift(read):
+    rows = [[*HEADER, "Flaps", "Gear"], *([*row, "0", "0"] for row in ROWS)]
+    with pytest.raises(InvalidInput, match="seem shifted, from row 201"):
+        read([*rows[:201], *(row[:1] + row[2:] for row in rows[201:])])
 
 
 def test_a_new_sensor_is_refused_or_left_out(read):
     rows = changed(lambda t, *rest: [t, "77", *rest], range(200, 400))
     with pytest.raises(InvalidInput, match="from row 201; if the columns change"):
         read(rows)
-    assert_right(read(rows, ",\n"), [(0, 200)])  # the new cell finds room under the empty last name
+    with pytest.raises(InvalidInput, match="seem shifted, from row 201"):
+        read(rows, ",\n")  # the new cell finds room under the empty last name
 
 
 @pytest.mark.parametrize("where", [range(200, 400), range(50), range(1, 399, 3), range(400)])

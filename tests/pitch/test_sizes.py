@@ -13,6 +13,7 @@ from evoring.pitch import PitchProblem
 from evoring.pitch.genome import Breeder
 from evoring.pitch.logs import table
 from evoring.pitch.logs.finding import find_logs
+from evoring.pitch.options import LogOptions
 from evoring.pitch.problem import _as_json
 
 CHANNELS = ["Pitch", *"abcdefghijklmnopqrst"]
@@ -77,6 +78,6 @@ def test_a_packed_log_is_refused_if_cut_off_or_too_large(tmp_path, monkeypatch):
     for content, message in ((gzip.compress(b"1\n" * 400)[:-9], "cut off"), (gzip.compress(b"1\n" * 501), "larger")):
         (tmp_path / "a.csv.gz").write_bytes(content)
         with pytest.raises(InvalidInput, match=message):
-            table._text(tmp_path / "a.csv.gz", None)
+            table._text(tmp_path / "a.csv.gz", LogOptions())
     (tmp_path / "a.csv").touch()
     assert list(find_logs(str(tmp_path))) == ["a.csv"]

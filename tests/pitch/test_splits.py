@@ -68,6 +68,42 @@ def test_a_flight_is_known_under_another_name_trimmed_and_with_other_channels(lo
     }
 
 
+def as_recorded_by_0_4_0(run):
+    record = {digest: " ".join(entry.split()[:13]) for digest, entry in run.problem.options["split"].items()}
+    return replace(run, problem=replace(run.problem, options=run.problem.options | {"split": record, "reader": 2}))
+
+
+@pytest.mark.parametrize("version", [lambda run: run, as_recorded_by_0_4_0])
+def test_a_flight_that_has_lost_its_landmarks_is_known_by_its_name(logs, version):
+    old = version(begin(logs))
+    for rows in LENGTHS:  # the shortest is now the longest
+        write(logs, rows, interpolated(flight(rows, rows), 400 - rows))
+    assert split(begin(logs, old)) == {"training": {100, 130, 140}, "validation": {110}, "test": {120}}
+
+
+def interpolated(columns, rows):
+    at = np.linspace(0, columns["Time"][-1], rows)
+    return {name: np.interp(at, columns["Time"], each) for name, each in columns.items()} | {"Time": np.arange(rows)}
+
+
+def test_an_unknown_flight_is_not_held_out_if_a_training_flight_has_gone(logs):
+    old = begin(logs)
+    (logs / "260.csv").unlink()
+    write(logs, "new", flight(1, 900))
+    write(logs, "resampled", interpolated(flight(260, 260), 100))
+    assert split(begin(logs, old)) == AT_FIRST | {"training": {300, 270, 900, 100}}
+
+
+def test_a_short_part_of_a_long_flight_is_known_under_another_name(logs):
+    for rows in LENGTHS:
+        write(logs, rows, flight(rows, 20 * rows))
+    old = begin(logs)
+    for rows in LENGTHS:
+        (logs / f"{rows}.csv").unlink()
+        write(logs, f"approach-{rows}", cut(flight(rows, 20 * rows), slice(rows - 800, None)))
+    assert split(begin(logs, old)) == {"training": {500, 530, 540}, "validation": {510}, "test": {520}}
+
+
 def test_a_flight_that_was_taken_away_for_one_run_is_remembered(logs):
     first = begin(logs)
     (logs / "300.csv").unlink()

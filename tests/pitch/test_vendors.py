@@ -325,7 +325,7 @@ def test_a_network_refuses_another_rate_and_warns_of_an_unknown_one(save):
         inputs(no_clock, 0.25, step_s=1.0)
     assert "only if its rows are 0.25 s apart" in inputs(no_clock, 0.25).remarks.assumptions[-1]
     assert "only if their rows were 0.25 s apart" in inputs(timed(), None).remarks.assumptions[-1]
-    assert inputs(microseconds, 250_000.0).stretches == WHOLE  # as 0.2.0 stored the rate
+    assert inputs(microseconds, 250_000.0, reader=1).stretches == WHOLE  # as 0.2.0 stored the rate
 
 
 def test_run_and_export_repeat_the_assumptions(save, tmp_path):

@@ -92,6 +92,8 @@ def generate(folder: Path, /, *, flights: int = 10, seed: int = 1) -> None:
 
 
 def _in_words(report: "Report") -> str:
+    from evoring.pitch.net.design import MAX_INPUTS
+
     lines = [f"{'rows':>9} {'usable':>9}  {'split':<10}  {'persistence':>11}  log"]
     for file in (each for whole in report.files for each in (whole, *whole.flights)):
         error = "" if file.unusable else f"{file.persistence_mse:.4g}"
@@ -109,6 +111,8 @@ def _in_words(report: "Report") -> str:
     for split, errors in report.baselines.items():
         where = "the last third" if report.obstacle else f"{split} flights"
         lines.append(f"  {where:<19} persistence {errors.persistence_mse:.4g}, ridge regression {errors.ridge_mse:.4g}")
+    if report.baselines and len(report.channels) > MAX_INPUTS:
+        lines.append(f"The ridge regression reads the first {MAX_INPUTS} channels; --channels chooses others.")
     if report.obstacle:
         lines += ["", f"Not ready for a search: {report.obstacle}"]
     return "\n".join(lines)

@@ -72,6 +72,7 @@ def _pitch_panels(run: Run, weights: bytes, log: Path | None) -> list[figures.Pa
         try:
             with contextlib.chdir(run.problem.directory or "."):
                 problem = PitchProblem(**run.problem.options)
+            problem.use_settings(run.problem)
             check_identity(problem.identity, without_seeds(run.identity))
         except EvoringError as error:
             warn(f"no prediction is drawn, as {error}. --log names a flight to draw")

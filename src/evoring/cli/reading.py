@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from evoring.evaluate.child import cannot_load
 from evoring.model.errors import EvoringError
 from evoring.model.export import read_manifest
-from evoring.model.search import ProblemSettings, Run
+from evoring.model.search import PITCH_READER, ProblemSettings, Run
 from evoring.system.terminal import warn
 
 Time = Annotated[str | None, Parameter(help='The column of times; "" takes the rows as evenly spaced.')]
@@ -36,6 +36,8 @@ def with_record_of_split(problem: ProblemSettings, old: Run | None) -> ProblemSe
     earlier = [each for each in earlier if _has_used_logs(*each)]
     if not (earlier or (problem.is_pitch and problem.options.get("data"))):
         return problem
+    if problem.is_pitch and problem.options.get("data"):
+        problem = replace(problem, options={"reader": PITCH_READER} | problem.options)
     if (record := _work_out(problem, earlier)) is None:
         return problem
     if earlier and problem.options.get("data"):

@@ -28,14 +28,16 @@ def upgrade_run(document: Document) -> None:
 
 def upgrade_options(factory: object, options: Document, format: object) -> None:
     """A problem's options, as a run file or an export of this format has them."""
-    if factory == "evoring.pitch:PitchProblem" and options.get("data") and format in (1, 2, 3):
-        options["reader"] = 1  # its scores rest on logs that were read by those rules
+    if factory == "evoring.pitch:PitchProblem" and options.get("data") and format in (1, 2, 3, 4):
+        # Its scores rest on logs that were read by those rules. Runs that began after 0.4.0 name theirs.
+        options["reader"] = options.get("reader", 2) if format == 4 else 1
 
 
 def advice_for_a_subclass_of_pitch(format_at_init: int) -> str:
     """The end of a refusal. `upgrade_options` leaves a subclass alone, as its constructor may not take the option."""
-    step = ". If the logs are unchanged, have the subclass pass reader=1, which reads them as before 0.4.0"
-    return step if format_at_init < 4 else ""
+    reader, when = (1, "before") if format_at_init < 4 else (2, "in")
+    step = f". If the logs are unchanged, have the subclass pass reader={reader}, which reads them as {when} 0.4.0"
+    return step if format_at_init <= 4 else ""
 
 
 def clamp_settings(document: Document) -> None:

@@ -28,6 +28,7 @@ Objectives = Annotated[
 ]
 Grid = Annotated[tuple[Count, ...], Meta(max_length=limits.NICHE_SIDES)]
 FOUNDERS = 8
+PITCH_READER = 3  # the rules by which a new run reads flight logs
 PITCH = "pitch problem"  # a key in the identity of that problem and of its subclasses
 
 

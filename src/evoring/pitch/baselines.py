@@ -11,7 +11,7 @@ _MOST_WINDOWS = 4096  # about 200,000 rows
 
 
 def ridge_regression(data: Dataset) -> Network:
-    """Linear in every channel's level and last differences; the validation flights choose the lags and penalty."""
+    """Linear in as many channels as a network may read; the validation flights choose the lags and penalty."""
     training, validation = data.windows("training", _MOST_WINDOWS), data.windows("validation", _MOST_WINDOWS // 4)
     fits = []
     for lags in _LAGS:

@@ -17,7 +17,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 from evoring.pitch.data.dataset import SPLITS, Split
 from evoring.pitch.logs.cache import load_logs
-from evoring.pitch.logs.finding import find_logs
+from evoring.pitch.logs.finding import find_logs, name_marks
 from evoring.pitch.options import Options, parse_options
 from evoring.pitch.problem import PitchProblem
 
@@ -65,7 +65,7 @@ def _record(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str]:
     options = parse_options(new.options)
     records = [
         options.split,
-        *(parse_options(old.options).split or _found_again(old, ids, new) for old, ids in earlier),
+        *(_with_names(parse_options(old.options).split or _found_again(old, ids, new), ids) for old, ids in earlier),
     ]
     entries = sorted((each for record in records for each in record.items()), key=_least_used_first)
     options = replace(options, split=dict(entries))
@@ -78,6 +78,16 @@ def _record(new: ProblemSettings, earlier: list[Earlier]) -> dict[str, str]:
     return options.split | layout.new_record
 
 
+def _digests(identity: dict[str, str]) -> dict[str, str]:
+    return {key.removeprefix("log "): digest for key, digest in identity.items() if key.startswith("log ")}
+
+
+def _with_names(record: dict[str, str], identity: dict[str, str]) -> dict[str, str]:
+    """The records of earlier releases lack the names of their logs."""
+    marks = {digest: " ".join(name_marks(name)) for name, digest in _digests(identity).items() if digest in record}
+    return record | {digest: f"{record[digest]} {text}" for digest, text in marks.items() if text not in record[digest]}
+
+
 def _least_used_first(entry: tuple[str, str]) -> tuple[int, int]:
     return -SPLITS.index(_split(entry[1])), len(entry[1])
 
@@ -85,8 +95,7 @@ def _least_used_first(entry: tuple[str, str]) -> tuple[int, int]:
 def _found_again(old: ProblemSettings, identity: dict[str, str], new: ProblemSettings) -> dict[str, str]:
     """Of a run that kept no record. Its split follows from its logs, if all are here as they were. If not, any flight
     that its options do not name may have been trained on."""
-    digests = {key.removeprefix("log "): digest for key, digest in identity.items() if key.startswith("log ")}
-    options, seen = parse_options(old.options), dict[str, str]()
+    digests, options, seen = _digests(identity), parse_options(old.options), dict[str, str]()
     for place in (old, new) if digests else ():
         with contextlib.suppress(InvalidInput, OSError, ValueError), contextlib.chdir(place.directory or "."):
             names = {*digests, *(name.rpartition("#")[0] for name in digests)}

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta
 
 from evoring.model.errors import InvalidInput
+from evoring.model.search import PITCH_READER
 
 Seconds = Annotated[float, Meta(ge=0, le=3600)]
 Condition = Annotated[str, Meta(pattern=".=.|^$")]
@@ -21,9 +22,9 @@ class LogOptions(msgspec.Struct, frozen=True, kw_only=True):
     step_s: Annotated[float, Meta(gt=0, le=3600)] | None = None  # between rows, where no clock tells
     where: Condition | tuple[Condition, ...] = ()  # COLUMN=VALUE: the rows of one sensor
     encoding: str | None = None
-    # A run keeps the rules that it began with, so that its scores stay comparable. Those of 2 add a target that goes
-    # round, headers that differ within a file, and an attitude that stands still at a mark for no data.
-    reader: Literal[1, 2] = 2
+    # A run keeps the rules that it began with, so that its scores stay comparable. Those of 1 date from before 0.4.0,
+    # and those of 2 from 0.4.0. Those of 3 leave out no row on a guess (journal/guesses-about-logs.md).
+    reader: Annotated[int, Meta(ge=1, le=PITCH_READER)] = PITCH_READER
 
     def __post_init__(self) -> None:
         try:

@@ -23,7 +23,7 @@ from evoring.pitch.net.inherit import inherit, initialise
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import Errors, descend, normal_equations, score, solve_readout
 from evoring.pitch.options import parse_options
-from evoring.pitch.selection import LEAST_SKILL, MOST_WINDOWS, choose_members, fresh_starts, shortlist
+from evoring.pitch.selection import MOST_WINDOWS, choose_members, fresh_starts, holds_up, shortlist
 
 VERSION = "2"  # changes whenever the same weights would get another fitness
 _KEEP = 0.5
@@ -110,7 +110,7 @@ class PitchProblem:
         )
         for leader, genome in fresh_starts(tuple(pool), self._breeder) if is_plain else ():
             network = self._train(msgspec.structs.replace(genome, effort_s=self._enough_s), None)
-            if score(network, self.data, validation).skill > LEAST_SKILL * best_errors.skill:
+            if holds_up(network, networks[0], self.data):
                 pool.append((leader, network))
         members = choose_members([each for _, each in pool], self.data) if pool[archived:] else range(archived)
         average = Average([pool[at][1] for at in members])
@@ -154,7 +154,7 @@ class PitchProblem:
         return network
 
     def _result(self, network: Network) -> Result:
-        errors = score(network, self.data, self._validation)
+        errors = score(network, self.data, self._validation, goes_round=self.options.reader > 2)
         metrics = {
             "validation_skill": errors.skill,
             "validation_standard_error": errors.standard_error,

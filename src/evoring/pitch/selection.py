@@ -18,10 +18,10 @@ import numpy as np
 
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput
-from evoring.pitch.data.dataset import Dataset
+from evoring.pitch.data.dataset import SPLITS, Dataset
 from evoring.pitch.genome import Breeder, Genome
 from evoring.pitch.net.network import Network
-from evoring.pitch.net.training import residuals
+from evoring.pitch.net.training import residuals, score
 
 MOST_MEMBERS = 16
 MOST_WINDOWS = 1024
@@ -29,6 +29,8 @@ RETRAINED = 24
 # A retrained network needs this share of the best one's validation skill. With few flights it may have learnt them by
 # heart, and they would favour it for that. The bar is low, since the best one's skill is flattered by selection.
 LEAST_SKILL = 0.5
+# From the training flights to the validation flights, its error may grow by this many times more than the best one's.
+MOST_DECLINE = 2.0
 
 
 def shortlist(ranked: Sequence[Candidate]) -> list[Candidate]:
@@ -53,6 +55,15 @@ def fresh_starts(leaders: Sequence[tuple[Candidate, Network]], breeder: Breeder)
         with suppress(InvalidInput):  # a subclass may have structures of its own
             yield leader, breeder.widened(breeder.parse(leader.structure), network.inputs, rng)
         yield leader, breeder.widened(breeder.random(rng), network.inputs, rng)
+
+
+def holds_up(network: Network, best: Network, data: Dataset) -> bool:
+    """Whether what a retrained network has learnt holds beyond the training flights, so that those may judge it."""
+    (trained, best_trained), (ours, theirs) = (
+        [score(each, data, data.windows(split, MOST_WINDOWS)) for each in (network, best)] for split in SPLITS[:2]
+    )
+    declines = ours.model * best_trained.model > MOST_DECLINE * theirs.model * trained.model
+    return ours.skill > LEAST_SKILL * theirs.skill and not (declines and ours.model > theirs.model)
 
 
 def choose_members(networks: Sequence[Network], data: Dataset) -> list[int]:

@@ -33,9 +33,12 @@ def save(panels: Sequence[Panel], path: Path) -> None:
 
 def progress(history: Sequence[Sample]) -> Panel:
     points = [(sample.evaluations, sample.best) for sample in history if sample.best is not None]
+    unit = 1e300 if any(abs(best) > 1e300 for _, best in points) else 1  # Matplotlib's margins would overflow
+    points = [(evaluations, best / unit) for evaluations, best in points]
+    label = "best fitness" if unit == 1 else f"best fitness, in units of {unit:g}"
 
     def draw(axes: "Axes") -> None:
-        axes.set(title="Progress of the search", xlabel="evaluations", ylabel="best fitness")
+        axes.set(title="Progress of the search", xlabel="evaluations", ylabel=label)
         if points:
             axes.step(*zip(*points, strict=True), where="post", marker=".")
         else:

@@ -13,7 +13,7 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats, Mask
 from evoring.pitch.logs import names
 from evoring.pitch.logs.remarks import Remarks
-from evoring.pitch.logs.times import TIME_OF_DAY, Times, read_times
+from evoring.pitch.logs.times import TIME_OF_DAY, Times, may_begin_with_a_day, read_times
 from evoring.pitch.net.design import ROUGHLY, same_rate
 from evoring.pitch.options import LogOptions
 
@@ -72,7 +72,12 @@ def find_clock(
         )
         jumps, starts, off_rate = np.zeros((3, len(cells)), bool)
         return Clock(None, ~jumps, np.full(len(cells), np.nan), jumps, starts, off_rate)
-    clock = _choose(clocks, bool(options.time), remarks)
+    clock = _choose(clocks, options, remarks)
+    if options.reader > 2 and may_begin_with_a_day(column := cells[clock.name or ""]):
+        raise InvalidInput(
+            f"its time {column.drop_nulls()[-1][:40]!r} may begin with a day or end in frames; put a space after the "
+            'day, or set the option time = "" to take the rows as evenly spaced, and step_s to their step'
+        )
     if clock.is_guess:
         remarks.assume(f"{clock.name!r} is taken to count {clock.unit}; the option time_unit says otherwise")
     return clock
@@ -103,7 +108,8 @@ def _ticks_evenly(clock: Clock) -> bool:
     return ticks >= 3 and clock.jumps.sum() <= ticks / 4 and (clock.elapsed < 0).sum() <= ticks / 10
 
 
-def _choose(clocks: list[Clock], is_named: bool, remarks: Remarks) -> Clock:
+def _choose(clocks: list[Clock], options: LogOptions, remarks: Remarks) -> Clock:
+    is_named = bool(options.time)
     by_name = {(clock.name or "").casefold(): clock for clock in clocks}
     plain = next((by_name[name] for name in names.PLAIN_TIMES if name in by_name and by_name[name].step), None)
     chosen = plain or max(clocks, key=lambda clock: (clock.advancing, bool(clock.unit), not clock.is_guess))
@@ -126,6 +132,9 @@ def _choose(clocks: list[Clock], is_named: bool, remarks: Remarks) -> Clock:
         missed = other.jumps & (np.abs(other.elapsed) > 60) & ~chosen.jumps  # as when a clock counts only logged rows
         if missed.any():
             remarks.changes.add(GAPS_CHANGED)
+        if options.reader > 2:  # it stands in where the chosen one is silent, as a receiver without a fix is
+            missed |= other.jumps & ~chosen.known
+            chosen = chosen._replace(known=chosen.known | other.known)
         chosen = chosen._replace(jumps=chosen.jumps | missed, starts=chosen.starts | (other.starts & other.jumps))
     return chosen
 

@@ -2,6 +2,8 @@
 
 import glob
 import os
+import re
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -23,6 +25,12 @@ def find_logs(entries: str | Sequence[str], keep_missing: bool = False) -> dict[
         os.fsencode(os.path.relpath(path, shared)).decode(errors="backslashreplace"): paths[path]
         for path in sorted(paths)
     }
+
+
+def name_marks(name: str) -> list[str]:
+    """What stands for a flight's log in a record of the split. It counts for two landmarks, which are enough."""
+    stem = re.sub(r"(\.[ct]sv)?(\.gz)?(#\d+)?$", "", name, flags=re.IGNORECASE)
+    return [f"{zlib.crc32(stem.encode()):x}"] * 2
 
 
 def _expand(entry: Path, keep_missing: bool) -> list[Path]:

@@ -3,24 +3,27 @@
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from evoring.model.errors import InvalidInput
+from evoring.model.search import PITCH_READER
 from evoring.pitch.angles import wrapped
 from evoring.pitch.data.dataset import WARM_UP
 from evoring.pitch.logs.log import Log, read_log
-from evoring.pitch.logs.names import UNIT_S
+from evoring.pitch.logs.names import PLAIN_TIMES, UNIT_S
 from evoring.pitch.logs.units import doubt_of_unit
-from evoring.pitch.net.design import Task, same_rate
+from evoring.pitch.net.design import SAME_RATE, TO_TWO_DIGITS, Task, same_rate
 from evoring.pitch.options import LogOptions
 
 
 def read_inputs(path: Path, task: Task, inputs: tuple[str, ...], options: LogOptions, allow_missing: bool) -> Log:
+    """No score rests on this log, so it is read by the newest rules, whichever the search had."""
     try:
-        log = read_log(path, task.target, options)
+        log = read_log(path, task.target, replace(options, reader=PITCH_READER))
         for name in inputs:
             _check_input(log, name, task, allow_missing)
         log.require_precision(task.target, task.horizon)
-        _check_rate(log, task.step_s)
+        _check_rate(log, task.step_s, options)
         _remark_on_units(log, task, inputs)
         if not any(end - first > WARM_UP for first, end in log.stretches):
             raise InvalidInput(f"it has no {WARM_UP + 1} rows in a row with {task.target} and no gap in time")
@@ -66,11 +69,18 @@ def _remark_on_units(log: Log, task: Task, inputs: tuple[str, ...]) -> None:
             log.remarks.assume(doubt)
 
 
-def _check_rate(log: Log, trained_s: float | None) -> None:
+def _check_rate(log: Log, trained_s: float | None, options: LogOptions) -> None:
     if log.step_s and trained_s:
-        as_written = log.step_s / UNIT_S[log.unit or "s"]  # which is what a network of 0.2.0 holds
-        if not same_rate(log.step_s, trained_s) and not (trained_s >= 10 and same_rate(as_written, trained_s)):
+        if same_rate(log.step_s, trained_s, TO_TWO_DIGITS if options.reader == 1 else SAME_RATE):
+            return
+        # A network of 0.2.0 holds the step as it was written, if the clock had a plain name or the options named it.
+        was_clock = options.time or (log.times is not None and log.times.name.casefold() in PLAIN_TIMES)
+        is_as_written = trained_s >= 10 and same_rate(log.step_s / UNIT_S[log.unit or "s"], trained_s, TO_TWO_DIGITS)
+        if not (options.reader == 1 and was_clock and is_as_written):
             raise InvalidInput(f"its rows are {log.step_s:g} s apart, and the training flights' {trained_s:g} s")
+        log.remarks.assume(
+            f"the predictions hold only if the training flights' step of {trained_s:g} was in {log.unit}"
+        )
     elif trained_s:
         log.remarks.assume(f"its rate is unknown; the predictions hold only if its rows are {trained_s:g} s apart")
     else:

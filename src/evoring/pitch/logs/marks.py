@@ -89,18 +89,22 @@ def small_marks(values: Floats, name: str) -> Iterator[tuple[int, Ints]]:
             yield mark, np.concatenate([at[first:end] for first, end in zip(firsts[is_gap], ends[is_gap], strict=True)])
 
 
-def held_marks(values: Floats) -> Iterator[tuple[int, Ints]]:
-    """0 and -1, each with the rows at which an attitude stands still in mid-flight as it does at no other value."""
+def standstills(values: Floats) -> list[tuple[int, int]]:
+    """The spans in which an attitude that has moved stands still at 0 or -1, as it does at no other value."""
     firsts = np.flatnonzero(np.r_[True, values[1:] != values[:-1]])
     held, lengths = values[firsts], np.diff(firsts, append=len(values))
     is_plain = ~np.isin(held, _SMALL) & ~np.isnan(held)
     if len(np.unique(held[is_plain])) < _VARIED:
-        return
-    is_gap = lengths >= max(_STANDSTILL, _LEAP * lengths[is_plain].max())
-    is_gap[[0, -1]] = False  # an aircraft stands still before and after its flight
-    for mark in _SMALL:
-        if len(rows := np.flatnonzero(np.repeat(is_gap & (held == mark), lengths))):
-            yield mark, rows
+        return []
+    is_long = np.isin(held, _SMALL) & (lengths >= max(_STANDSTILL, _LEAP * lengths[is_plain].max())) & (firsts > 0)
+    return list(zip(firsts[is_long].tolist(), (firsts + lengths)[is_long].tolist(), strict=True))
+
+
+def is_amid_noise(values: Floats, first: int, end: int) -> bool:
+    """Whether the values waver on both sides of a span, by more than their rounding could hide within it."""
+    grain = np.diff(np.unique(values[~np.isnan(values)])).min()
+    sides = np.diff(values[:first][-_VARIED:]), np.diff(values[end:][:_VARIED])
+    return all((steps[1:] * steps[:-1] < 0).sum() > 2 and np.median(np.abs(steps)) > 2.5 * grain for steps in sides)
 
 
 def has_inertia(name: str) -> bool:

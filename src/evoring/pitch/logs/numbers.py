@@ -12,6 +12,7 @@ from evoring.pitch.logs.marks import find_marks, has_inertia, small_marks
 EMPTY = "is empty"
 _LARGEST = 1e15  # recorders write the largest float for a missing value, and its square would overflow
 _SPACES = "[ '\u00a0\u202f\u2009\u2019]"
+_MAY_BE_THOUSANDS = r"^\D*(\d{1,3}[.,]\d{3})?$"
 _MINUS = "\u2212"
 _SPELLED = rf"^[-+{_MINUS}]?\d[\d,.{_SPACES[1:-1]}]*([eE][-+]?\d+)?$"
 
@@ -23,6 +24,7 @@ class Numbers(NamedTuple):
     marked: dict[str, str]  # what stood for no data in a column
     doubted: dict[str, str]  # what may have, and was kept
     worded: dict[str, str]  # how many of a column's values are missing, as words stand for them
+    grouped: dict[str, str]  # a cell of a column that was read as thousands, and may have three decimals instead
 
 
 def read_numbers(cells: pl.DataFrame) -> Numbers:
@@ -32,7 +34,7 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
         mark = _decimal_mark(cells)
         values = cells.select(_respelled(column, mark) for column in cells).cast(pl.Float32, strict=False)
         leftovers = _leftovers(cells, values)
-    found = Numbers({}, {}, [], {}, {}, {})
+    found = Numbers({}, {}, [], {}, {}, {}, {})
     for column in values:
         name, unread = column.name, leftovers.get(column.name, pl.Series())
         if not column.count() and not cells[name].count():
@@ -45,6 +47,8 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
             numbers = np.where(np.abs(numbers) < _LARGEST, numbers + 0, np.nan)  # + 0: no minus zero
             _take_out_marks(numbers, name, found)
             found.columns[name] = numbers
+            if np.fmax.reduce(np.abs(numbers)) >= 1000 and cells[name].str.contains(_MAY_BE_THOUSANDS).all():
+                found.grouped[name] = cells[name].drop_nulls()[0]
             if len(unread):
                 found.notes.append(f"{name}: {len(unread)} not numbers, such as {unread[0][:40]!r}; taken as missing")
             if cells[name].count() - column.count() > max(1, len(cells) // 100):

@@ -4,27 +4,36 @@ import csv
 import io
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 Row = list[str]
+_VALUE = re.compile(r"[-+\u2212]?[.,]?\d[\d\WTZE]*", re.IGNORECASE)  # a number, a date or a time
 
 
-def under_one_header(header: Row, body: str, separator: str, target: str) -> tuple[Row, str] | None:
+def under_one_header(header: Row, body: str, separator: str, target: str, reader: int) -> tuple[Row, str] | None:
     """The columns of all sections, and the body with every cell under its name. The header still parts the sections.
 
     None if all headers are alike, or if a section's cells cannot be matched with its names beyond doubt.
     """
+
+    def is_header(row: Row) -> bool:
+        """A row of data may hold the target's name too, as that of an event or a mode."""
+        is_named = target.casefold() in _keys(row)
+        return is_named and (reader < 3 or ((sum(map(bool, row)) > 1 or len(row) == 1) and not has_values(row, header)))
+
     candidates = re.finditer(re.escape(target), body, re.IGNORECASE)
     lines = (body[body.rfind("\n", 0, each.start()) + 1 : body.find("\n", each.end())] for each in candidates)
-    if all(not _names(row, target) or _keys(row) == _keys(header) for row in _rows(lines, separator)):
+    if all(not is_header(row) or _keys(row) == _keys(header) for row in _rows(lines, separator)):
         return None
     sections: list[tuple[Row, list[Row]]] = [(header, [])]
     for row in _rows(iter(body.split("\n")), separator):
-        if _names(row, target):
+        if is_header(row):
             sections.append((row, []))
         else:
             sections[-1][1].append(row)
     if not all(_is_plain(names, rows, target) for names, rows in sections):
+        return None
+    if reader > 2 and any(_is_ragged(rows) for _, rows in sections):
         return None
     spelling = {name.casefold(): name for names, _ in reversed(sections) for name in names}
     columns = list(dict.fromkeys(key for names, _ in sections for key in _keys(names)))
@@ -54,8 +63,14 @@ def _keys(names: Row) -> Row:
     return "\n".join(names).casefold().rstrip("\n").split("\n")
 
 
-def _names(row: Row, target: str) -> bool:
-    return target.casefold() in _keys(row)
+def has_values(row: Sequence[str], names: Sequence[str] = ()) -> bool:
+    """Whether it is a row of data. Some of the `names` may be numbers."""
+    return any(_VALUE.fullmatch(cell) and cell not in names for cell in row)
+
+
+def _is_ragged(rows: list[Row]) -> bool:
+    """The last row may be cut off."""
+    return len({len(row) for row in list(filter(has_values, rows))[:-1]}) > 1
 
 
 def _usual_width(rows: list[Row]) -> int:

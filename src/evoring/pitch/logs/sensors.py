@@ -9,6 +9,7 @@ from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats, Ints, Mask
 from evoring.pitch.logs import names
 from evoring.pitch.logs.clock import Clock
+from evoring.pitch.options import LogOptions
 
 _SAMPLE_ROWS = 512
 _MOST_SENSORS = 8
@@ -49,7 +50,7 @@ def hold_latest(values: Floats, rows: Ints, jumps: Mask) -> Floats:
     return np.where(fresh, values[latest], np.float32(np.nan))
 
 
-def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: Clock, is_vouched: bool) -> bool:
+def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: Clock, options: LogOptions) -> bool:
     """Between successive moments the target changes least from one row to the next, and as much within a tick of the
     clock as across one. Sensors that take turns break one rule or the other, unless a column gives them away.
 
@@ -59,8 +60,9 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
         return False
     for name in filter(names.names_instance, cells.columns):
         is_new = (cells[name] != cells[name].shift()).fill_null(False).to_numpy()
-        if is_new.any() and (clock.elapsed[is_new] < 0).all():  # one sensor's whole flight, and then another's
-            raise _labelled(cells[name])
+        is_temperature = "°" in name and options.reader > 2
+        if is_new.any() and (clock.elapsed[is_new] < 0).all() and not is_temperature:
+            raise _labelled(cells[name])  # one sensor's whole flight, and then another's
     pitch = values[at].astype(np.float64)
     changes = np.diff(pitch) ** 2
     elapsed = clock.elapsed[at[1:]]
@@ -74,10 +76,11 @@ def refuse_interleaved(cells: pl.DataFrame, target: str, values: Floats, clock: 
         tick = np.median(elapsed[elapsed > 0])  # rounding gives a power of ten, so any other was written twice
         repeats |= tick < 0.9 and abs(np.log10(tick) - np.round(np.log10(tick))) > 0.05
     for name, labels in _switching_columns(cells, at, target).items():
-        if repeats or names.names_sensor(name) or _follows_its_label(pitch, labels):
+        is_named = names.names_sensor(name) and (options.reader < 3 or not _is_measured(name, labels))
+        if repeats or is_named or _follows_its_label(pitch, labels):
             raise _labelled(cells[name].gather(at))
     zigzag = min(np.mean((pitch[lag:] - pitch[:-lag]) ** 2) for lag in range(2, 5))
-    if (repeats or 0 < zigzag < (0.7 if shares else 0.2) * usual) and not is_vouched:
+    if (repeats or 0 < zigzag < (0.7 if shares else 0.2) * usual) and options.time != "":
         raise Interleaved(
             f"its rows are not successive moments: {'they repeat' if repeats else target + ' zigzags'} as if several "
             'sensors took turns; keep the rows of one, or set the option time = "" to take them as they are'
@@ -91,6 +94,12 @@ def _labelled(labels: pl.Series) -> Interleaved:
         f"its rows alternate between sensors, which the column {labels.name!r} tells apart; "
         f"choose one with the option where, such as {example!r}"
     )
+
+
+def _is_measured(name: str, labels: Ints) -> bool:
+    """I and C number ArduPilot's sensors, which take regular turns. A current or a temperature flickers at random."""
+    in_turn = max(np.mean(labels[lag:] == labels[:-lag]) for lag in range(2, _MOST_SENSORS + 1))
+    return bool({"i", "c"}.intersection(names.words(name)) and in_turn < max(0.9, np.mean(np.diff(labels) == 0) + 0.1))
 
 
 def _follows_its_label(values: Floats, labels: Ints) -> bool:

@@ -13,6 +13,7 @@ import polars as pl
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats, Ints, Mask
+from evoring.pitch.logs.sections import has_values
 
 CHANGED = "rows with shifted cells are left out"
 _COMPARISONS = 100  # for each width
@@ -23,7 +24,7 @@ _ALIKE = 5.0  # the most by which a series changes its pace, its largest step, f
 
 
 def repeated_headers(
-    cells: pl.DataFrame, numbers: Ints, header: Sequence[str], units: Sequence[str], target_at: int
+    cells: pl.DataFrame, numbers: Ints, header: Sequence[str], units: Sequence[str], target_at: int, reader: int
 ) -> Mask:
     """Logs that were joined into one file repeat their header. Raises InvalidInput if one differs from the first."""
     wordy = np.flatnonzero(cells.to_series(target_at).str.contains(r"^[-+]?[\d.,]+$").not_().fill_null(True).to_numpy())
@@ -42,6 +43,8 @@ def repeated_headers(
             row = [" ".join((text or "").split()) for text in texts.row(at)]
             if line is header and [*units, *[""] * len(row)][: len(row)] == [c or "" for c in cells.row(wordy[at])]:
                 continue  # long names, of which some are the short ones
+            if reader > 2 and line is header and not row[-1] and has_values(row, wanted):
+                continue  # an autopilot's modes may be called as columns are
             is_wider = line is header and row[-1] and cells[cells.columns[-1]].count() > max(1, len(cells) // 100)
             if is_wider or any(name and name != text for name, text in zip(wanted, row, strict=False)):
                 raise InvalidInput(f"its row {numbers[wordy[at]]} is {what}; save each part as a file of its own")
@@ -85,14 +88,14 @@ def _distance(one: str | None, other: str | None) -> float:
         return 0.0 if one == other else math.inf
 
 
-def first_move(columns: Mapping[str, Floats], minds_outliers: bool = True) -> tuple[int, str, str] | None:
+def first_move(columns: Mapping[str, Floats], reader: int) -> tuple[int, str, str] | None:
     """The first row at which most of the series that break go on in another column; and one's old and new column."""
     names = list(columns)
     if len(names) < 2 or len(columns[names[0]]) < 2 * _WINDOW:
         return None
     for row in (np.flatnonzero(sum(map(_breaks, columns.values())) > 1) + _WINDOW).tolist():
         window = np.stack([values[row - _WINDOW : row + _WINDOW] for values in columns.values()], axis=1)
-        if move := _move(window[:_WINDOW], window[_WINDOW:], minds_outliers):
+        if move := _move(window[:_WINDOW], window[_WINDOW:], reader):
             return row, names[move[0]], names[move[1]]
     return None
 
@@ -105,7 +108,7 @@ def _breaks(values: Floats) -> Mask:
     return np.asarray((pace > 0) & (own > _BREAK * pace))
 
 
-def _move(before: Floats, after: Floats, minds_outliers: bool) -> tuple[int, int] | None:
+def _move(before: Floats, after: Floats, reader: int) -> tuple[int, int] | None:
     """A series that stands still proves nothing. One with a missing value has NaN for its pace, and takes no part."""
     old_pace, new_pace = (np.abs(np.diff(side, axis=0)).max(axis=0) for side in (before, after))
     steps = np.abs(after[0] - before[-1])
@@ -114,11 +117,25 @@ def _move(before: Floats, after: Floats, minds_outliers: bool) -> tuple[int, int
     slow, fast = (pick.outer(old_pace[old], new_pace[new]) for pick in (np.minimum, np.maximum))
     gaps = np.abs(np.subtract.outer(before[-1, old], after[0, new]))
     joins = (gaps <= _JOIN * fast) & (fast <= _ALIKE * slow) & (_BREAK * gaps < steps[new])
-    if minds_outliers:  # one makes a large step too, but its column keeps its level
+    if reader > 1:  # an outlier makes a large step too, but its column keeps its level
         rises = np.abs(np.median(after, axis=0) - np.median(before, axis=0))
         joins &= ~(np.fmin.outer(rises[old], rises[new]) <= fast)
     # Like sensors that jump together can land on each other's values, but not all by one offset, or in exchange.
     pairs = [(int(old[source]), int(new[sink])) for source, sink in np.argwhere(joins)]
     shifts = ([(a, b) for a, b in pairs if b - a == offset] for offset in {b - a for a, b in pairs})
+    if reader > 2:
+        shifts = (shift for shift in shifts if _takes_all_along(shift, before[-1], after[0]))
     moves = max([[(a, b) for a, b in pairs if (b, a) in pairs], *shifts], key=len)
     return moves[0] if len(moves) >= max(2, 0.6 * min(len(old), len(new))) else None
+
+
+def _takes_all_along(shift: list[tuple[int, int]], last: Floats, first: Floats) -> bool:
+    """A shift also moves the columns between those in which it shows. A push of the throttle leaves them in place, and
+    makes like sensors jump by like steps."""
+    steps = (first - last)[np.unique(shift)]
+    if np.ptp(steps) < _BREAK * np.abs(steps).min():
+        return False
+    (source, sink), (_, last_sink) = shift[0], shift[-1]
+    sinks = np.arange(sink, last_sink + 1)
+    stay = _ALIKE * np.abs(first[sinks] - last[sinks]) < np.abs(first[sinks] - last[sinks + source - sink])
+    return bool(2 * stay.sum() < len(shift))

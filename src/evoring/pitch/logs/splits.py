@@ -2,7 +2,8 @@
 
 Networks outlive a run, in forks and as seeds. So a run keeps a *record* of the split, and hands it on: a flight on
 which its networks were trained is never held out later, and one on which they were chosen is never a test flight. An
-entry is a flight's digest, with its split and a few landmarks, by which it is known when it is saved another way.
+entry is a flight's digest, with its split, some landmarks and a hash of its log's name. By those it is known when it is
+saved another way.
 """
 
 from collections import Counter, defaultdict
@@ -14,11 +15,13 @@ from msgspec.structs import replace
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.data.dataset import SPLITS, Split
+from evoring.pitch.logs.finding import name_marks
 from evoring.pitch.logs.flight import Flight
 from evoring.pitch.options import DataOptions, hint
 
 _SHARES: dict[Split, float] = {"training": 0.6, "validation": 0.2, "test": 0.2}
-_KEPT, _ENOUGH = 12, 2  # landmarks
+_FEWEST, _MOST, _IN_ALL = 12, 128, 2048  # landmarks that are kept of a flight, and of all if that leaves enough
+_ENOUGH = 2
 _OR_AFRESH = "or begin without the earlier run's networks"
 
 
@@ -40,21 +43,43 @@ class Earlier:
         self._landmarks = np.array(list(self._absent), np.int64)
 
     def split_of(self, flight: Flight) -> Split | None:
-        shared = np.intersect1d(_short(flight), self._landmarks).tolist()
-        counts = Counter(digest for landmark in shared for digest in self._absent[landmark])
-        digests = [flight.digest, *(digest for digest, count in counts.items() if count >= _ENOUGH)]
-        return most_used([*map(self._splits.get, digests), *map(self.split_of, flight.parts)])
+        return most_used(map(self._splits.get, self._sources(flight)))
+
+    def splits_of(self, flights: Mapping[str, Flight]) -> dict[str, Split | None]:
+        return {name: most_used(map(self._splits.get, self._sources(each, name))) for name, each in flights.items()}
+
+    def with_doubtful(
+        self, flights: Mapping[str, Flight], options: DataOptions, before: dict[str, Split | None]
+    ) -> dict[str, Split | None]:
+        """If a used flight has gone without a trace, any unknown one may have been made from it. So those are for
+        training, unless too few others are left to hold out."""
+        traced = {digest for name, flight in flights.items() for digest in self._sources(flight, name)}
+        if any(self._splits[digest] != "test" for digest in self._splits.keys() - traced):
+            wary: dict[str, Split | None] = {name: split or "training" for name, split in before.items()}
+            with suppress(InvalidInput):
+                wary |= {name: before[name] for name in _named(flights, options, before)}
+                deal(flights, options, wary)
+                return wary
+        return before
+
+    def _sources(self, flight: Flight, name: str = "") -> set[str]:
+        """The digests of the flights that it is, or may have been made from."""
+        marks = np.intersect1d(_short(flight), self._landmarks).tolist()
+        if name and any(part.digest not in self._splits for part in flight.parts or [flight]):
+            marks += {int(mark, 16) for mark in name_marks(name)}
+        counts = Counter(digest for mark in marks for digest in self._absent.get(mark, ()))
+        digests = {flight.digest, *(digest for digest, count in counts.items() if count >= _ENOUGH)}
+        return digests.union(*map(self._sources, flight.parts))
 
 
 def record_of(flights: Mapping[str, Flight], splits: Mapping[str, Split]) -> dict[str, str]:
     """A flight that `splits` lacks is where its report says."""
-    return {
-        part.digest: " ".join(
-            [splits.get(name) or flight.report.split or "training", *map("{:x}".format, _short(part)[:_KEPT].tolist())]
-        )
-        for name, flight in flights.items()
-        for part in flight.parts or [flight]
-    }
+    parts = [(name, part) for name, flight in flights.items() for part in flight.parts or [flight]]
+    kept, record = min(_MOST, max(_FEWEST, _IN_ALL // len(parts))), {}
+    for name, part in parts:
+        split = splits.get(name) or flights[name].report.split or "training"
+        record[part.digest] = " ".join([split, *map("{:x}".format, _short(part)[:kept].tolist()), *name_marks(name)])
+    return record
 
 
 def deal(flights: Mapping[str, Flight], options: DataOptions, before: Mapping[str, Split | None]) -> dict[str, Split]:

@@ -25,7 +25,7 @@ from evoring.pitch.logs.sensors import Interleaved
 from evoring.pitch.logs.splits import Earlier, deal, keep_together, most_used, record_of
 from evoring.pitch.logs.units import doubt_of_unit
 from evoring.pitch.logs.workers import read_each
-from evoring.pitch.net.design import ROUGHLY, Task, same_rate
+from evoring.pitch.net.design import ROUGHLY, SAME_RATE, TO_TWO_DIGITS, Task, same_rate
 from evoring.pitch.options import DataOptions
 
 _COUNTER = "counts time or rows"
@@ -76,7 +76,7 @@ class Survey:
         if self._needs_single_flights():
             self._divide_files()
             self._drop_copies()
-        self._before = {name: self._earlier.split_of(flight) for name, flight in self.flights.items()}
+        self._before = self._earlier.splits_of(self.flights)
         self._drop_overlaps()
         self._twins = self._find_twins()
         self._new_splits: dict[str, Split] = {}
@@ -91,6 +91,7 @@ class Survey:
                 + (f"\n  Rules that applied: {'; '.join(sorted(self._changes))}" if self._changes else "")
             )
         try:
+            self._before = self._earlier.with_doubtful(self.flights, self._options, self._before)
             dealt = deal(self.flights, self._options, self._before)
         except InvalidInput as error:  # a new run is refused for it. A peer is better told which log differs
             dealt, self._misdealt = deal(self.flights, self._options, {}), str(error)
@@ -125,6 +126,7 @@ class Survey:
         task = Task(self._options.target, self._options.horizon, change_spread, self._step_s, units, period or None)
         identity["channels"] = ", ".join(channels)
         identity |= {"period of the target": f"{period:.4g}"} if period else {}
+        identity |= {"errors": "round the circle"} if period and self._options.reader > 2 else {}
         # Present only where the identity differs from 0.2.0's anyway, so that the refusal of its runs names the cause.
         identity |= {f"changed since 0.2.0: {change}": "true" for change in sorted(self._changes)}
         said, record = (self._left_out(), self._assumptions()), record_of(self.flights, {})
@@ -181,7 +183,7 @@ class Survey:
         steps = [flight.step_s for flight in self.flights.values() if flight.step_s]
         usual_s = statistics.median_low(steps) if steps else None
         for name, flight in list(self.flights.items()):
-            if not same_rate(flight.step_s, usual_s):
+            if not same_rate(flight.step_s, usual_s, SAME_RATE if self._options.reader > 2 else TO_TWO_DIGITS):
                 self._drop(name, f"its rows are {flight.step_s:g} s apart, and most logs' {usual_s:g} s")
                 if same_rate(flight.step_s, usual_s, ROUGHLY):
                     self._changes.add("logs at a nearby rate are left out")

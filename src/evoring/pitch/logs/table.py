@@ -15,10 +15,11 @@ import polars as pl
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Ints, Mask
+from evoring.pitch.data.dataset import WARM_UP
 from evoring.pitch.logs import shifts
 from evoring.pitch.logs.names import counts, tells_time
 from evoring.pitch.logs.remarks import Remarks
-from evoring.pitch.logs.sections import split, under_one_header
+from evoring.pitch.logs.sections import has_values, split, under_one_header
 from evoring.pitch.logs.units import stated_units
 from evoring.pitch.options import LogOptions, hint
 
@@ -30,11 +31,14 @@ _CELLS_LOST = 4  # a last row that lacks as many is cut off, in whatever order t
 _SETTLED_ROWS = 5  # a fault of the whole file shows by then
 _SEPARATORS = ",;\t|"
 _QUOTED_CELL = re.compile(rf'(?<![^{_SEPARATORS}\n])"[^"]{{0,200}}"(?![^{_SEPARATORS}\n])')
+_NO_NUMBER = re.compile(r"#DIV/0!|-?1\.#(IND|INF|[QS]NAN)0*")  # as spreadsheets and Windows programs write it
 _OVERFLOW = "\n"  # no column of a header line can have this name
 _END = "\1"  # a cell that is added to each line, to tell cells that are absent from those that are empty
 _PLACE = "\nplace"
 _UNREADABLE = "\ufffd"
 _ENCODING_ADVICE = "it is not UTF-8, or not what the option encoding says; name its encoding, such as cp1252"
+
+Units = dict[str, str]
 
 
 class Table(NamedTuple):
@@ -54,13 +58,14 @@ class Table(NamedTuple):
 
 def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -> Table:
     """The header is the line that names the target. Empty rows and a cut-off last row are dropped."""
-    *head, rest = [*_text(path, options.encoding).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
+    *head, rest = [*_text(path, options).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
     head = _QUOTED_CELL.sub(lambda cell: cell[0].replace("\n", " "), "\n".join(head)).split("\n")  # wrapped names
-    line, separator, written = _header(head, target)
+    line, separator, written = _header(head, target, options.reader)
     body = "\n".join([*head[line + 1 :], rest])
     del rest  # a log may be large
     has_units_above = line and len(split(head[line - 1], separator)) >= len(written) > 1
-    if options.reader > 1 and not has_units_above and (joined := under_one_header(written, body, separator, target)):
+    may_differ = options.reader > 1 and not has_units_above
+    if may_differ and (joined := under_one_header(written, body, separator, target, options.reader)):
         written, body = joined
         remarks.notes.append("its headers name different columns, and each part is read under its own")
     higher, above = (split(head[at], separator) if at >= 0 else [] for at in (line - 2, line - 1))
@@ -70,6 +75,7 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
         remarks.assume(f"some names are garbled, as {_ENCODING_ADVICE}")
     if '"' in body:
         body = body.replace(f'{separator} "', f'{separator}"')  # a quote counts only at the start of its cell
+        body = _without_stray_quotes(body, separator, len(names)) if options.reader > 2 else body
     if trailing := _trailing_cells(body, separator, names):
         remarks.assume(f"each row has {trailing} more cells than the header; the last {trailing} are taken as unnamed")
     names += [""] * trailing
@@ -77,20 +83,59 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     if cells.is_empty():
         raise InvalidInput("it has no rows below its header")
     target_at = [name.casefold() for name in names].index(target.casefold())
-    headers = shifts.repeated_headers(cells, numbers, written, above, target_at)
-    cells = _without_cut_rows(_without_overflow(cells, numbers, separator, remarks.notes), remarks.notes)
-    cells = _without_shifted(cells, widths[: len(cells)], numbers, names, remarks)
+    headers = shifts.repeated_headers(cells, numbers, written, above, target_at, options.reader)
+    later_units = _units_of_later_parts(cells, numbers, headers, given) if options.reader > 2 else {}
+    cells = _without_cut_rows(
+        _without_overflow(cells, numbers, separator, remarks.notes), remarks.notes, options.reader
+    )
+    cells = _without_shifted(cells, widths[: len(cells)], numbers, names, remarks, options.reader)
     unnamed = [f"column {at + 1}" for at, name in enumerate(names) if not name and cells.to_series(at).count()]
     below = [cell if cell and not any(map(str.isdigit, cell)) else "" for cell in cells.row(0)]
     units = {name: under or over for name, under, over in zip(names, below, [*above, *[""] * len(names)], strict=False)}
     first = [cell or "" for cell in cells.row(0)[: len(names)]] if below[target_at] else []
-    stated = stated_units(given, [first, above, higher])
+    stated = _agreed(stated_units(given, [first, above, higher]), later_units)
     cells = cells[[name for name in names if name]].with_row_index(_PLACE)
     cells = _chosen_rows(cells, options.where)
     at = cells[_PLACE].to_numpy()
     holes = (numbers - np.arange(len(numbers)))[at]
     after_hole = np.diff(holes, prepend=holes[:1]) > 0
     return Table(cells.drop(_PLACE), units, unnamed, headers[at], numbers[at], after_hole, stated, twins)
+
+
+def _units_of_later_parts(cells: pl.DataFrame, numbers: Ints, headers: Mask, names: list[str]) -> dict[int, Units]:
+    """What is stated beside each repeated header, by the number of its row."""
+    found = {}
+    for at in np.flatnonzero(headers).tolist():
+        beside = [near for near in (at + 1, at - 1, at - 2) if 0 <= near < len(cells)]
+        rows = [[cell or "" for cell in cells.row(near)[: len(names)]] for near in beside]
+        found[int(numbers[at])] = stated_units(names, [*itertools.filterfalse(has_values, rows), []])
+    return found
+
+
+def _agreed(units: Units, later: dict[int, Units]) -> Units:
+    for row, stated in later.items():
+        for name, unit in stated.items():
+            if units.setdefault(name, unit) != unit:
+                raise InvalidInput(
+                    f"the unit of its column {name!r} changes from {units[name]} to {unit} at row {row}; "
+                    "save each part as a file of its own"
+                )
+    return units
+
+
+def _without_stray_quotes(body: str, separator: str, width: int) -> str:
+    """The parser would take an inch mark for the start of a quotation, and the rows up to the next for one cell."""
+    if not any(line.count('"') % 2 for line in body.split("\n")):
+        return body
+
+    def mended(found: re.Match[str]) -> str:
+        if "\n" in found[0] and found[0].count(separator) >= width - 1:
+            row = body.count("\n", 0, found.start()) + 1
+            raise InvalidInput(f"a quote may be unclosed, as one in its row {row} takes in later rows; remove it")
+        return found[0] if len(found[0]) > 1 else "\N{DOUBLE PRIME}"
+
+    inner = rf"[^{separator}\n]"
+    return re.sub(rf'(?<!{inner})"[^"]*(?:""[^"]*)*"|(?<={inner})"', mended, body)
 
 
 def _cells(body: str, separator: str, names: list[str]) -> tuple[pl.DataFrame, Ints, Ints]:
@@ -130,27 +175,31 @@ def _unpacked(content: bytes) -> bytes:
     return content
 
 
-def _text(path: Path, encoding: str | None) -> str:
+def _text(path: Path, options: LogOptions) -> str:
     try:
         _check_size(path.stat().st_size)
         content = path.read_bytes()
     except OSError as error:
         raise InvalidInput(f"it cannot be read: {error.strerror}") from None
-    if content.startswith(_GZIP):
+    if content.startswith(_GZIP) and options.reader > 1:
         content = _unpacked(content)
     if content.startswith((b"PK\3\4", b"\xd0\xcf\x11\xe0", _GZIP)):
         raise InvalidInput("it is a workbook or an archive; save or unpack it as CSV")
     if content.startswith((b"ULog", b"\xa3\x95", b"FMT,")):
         raise InvalidInput("it is a PX4 or ArduPilot log of many kinds of message; export the one that you need as CSV")
     wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-    text = content.decode(encoding or ("utf-16" if wide else "utf-8"), errors="replace").removeprefix("\ufeff")
+    text = content.decode(options.encoding or ("utf-16" if wide else "utf-8"), errors="replace").removeprefix("\ufeff")
     text = text.replace("\0", "")  # left by a power cut
+    if options.reader > 2 and "\ufeff" in text:  # each of some joined files had one, and may have lacked a last newline
+        text = re.sub(r"(?<=\d)\ufeff", "\n", text).replace("\ufeff", "")
+    if options.reader > 2 and (".#" in text or "#DIV/0!" in text):
+        text = _NO_NUMBER.sub("#N/A", text)
     if not text or text.isspace():
         raise InvalidInput("it is empty")
     return text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
 
 
-def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
+def _header(lines: list[str], target: str, reader: int) -> tuple[int, str, list[str]]:
     readings = [
         (index, separator, split(line, separator))
         for index, line in enumerate(lines)
@@ -164,12 +213,23 @@ def _header(lines: list[str], target: str) -> tuple[int, str, list[str]]:
         nearest = hint(target, sorted(word for word in words if word[:1].isalpha()))
         garbled = f"; {_ENCODING_ADVICE}" if any(_UNREADABLE in line for line in lines) else ""
         raise InvalidInput(f"none of its first {_HEADER_LINES} lines names a column {target!r}{nearest}{garbled}")
+    if reader > 2:  # a wider line further down is a later flight's header, or a row that names an event
+        last = next((each[0] for each in readings if _heads_rows(lines, *each)), len(lines))
+        readings = [each for each in readings if each[0] <= last + 1]  # short names may stand below long ones
     index, separator, names = max(readings, key=lambda reading: sum(map(bool, reading[2])))  # not a title
     if len(names) > _COLUMNS:
         raise InvalidInput(f"it has {len(names)} columns; the limit is {_COLUMNS}")
     if [name.casefold() for name in names].count(target.casefold()) > 1:
         raise InvalidInput(f"it has two columns named {target!r}")
     return index, separator, names
+
+
+def _heads_rows(lines: list[str], index: int, separator: str, names: list[str]) -> bool:
+    """Whether enough rows for a prediction follow these names. The first may hold units."""
+    rows = [split(line, separator) for line in lines[index + 1 :] if line.strip()][1 : 1 + WARM_UP]
+    fitting = sum(len(row) == len(names) and has_values(row) for row in rows)
+    is_header = 2 * sum(map(bool, names)) > max(2, len(names)) and not has_values(names)
+    return is_header and fitting == WARM_UP
 
 
 def _is_names(line: list[str], header: list[str]) -> bool:
@@ -261,9 +321,9 @@ def _chosen_rows(cells: pl.DataFrame, where: str | tuple[str, ...]) -> pl.DataFr
 
 
 def _without_shifted(
-    cells: pl.DataFrame, widths: Ints, numbers: Ints, names: list[str], remarks: Remarks
+    cells: pl.DataFrame, widths: Ints, numbers: Ints, names: list[str], remarks: Remarks, reader: int
 ) -> pl.DataFrame:
-    """Rows whose cells are in the wrong columns are emptied, and so become a gap."""
+    """A few torn rows, whose cells are in the wrong columns, are emptied and so become a gap."""
     named = max(at for at, name in enumerate(names) if name) + 1
     if (absent := named - widths.max()) > 0:
         remarks.assume(
@@ -272,11 +332,20 @@ def _without_shifted(
     if not (shifted := shifts.shifted_rows(cells, widths, named)).any():
         return cells
     first = numbers[shifted.argmax()]
+    if reader > 2 and (count := _count_with_values(cells.filter(shifted))) > max(1, len(cells) // 100):
+        raise InvalidInput(
+            f"{count} rows have fewer or more cells than the rest and seem shifted, from row {first}; give each row "
+            "a cell for every name, or save each part as a file of its own, under its own header"
+        )
     remarks.assume(
         f"rows whose cells are shifted, as they have fewer or more, left out: {shifted.sum()}, from row {first}"
     )
     remarks.changes.add(shifts.CHANGED)
     return cells.select(pl.when(pl.lit(pl.Series(~shifted))).then(pl.all()).name.keep())
+
+
+def _count_with_values(cells: pl.DataFrame) -> int:
+    return sum(has_values([cell or "" for cell in row]) for row in cells.iter_rows())
 
 
 def _without_overflow(cells: pl.DataFrame, numbers: Ints, separator: str, notes: list[str]) -> pl.DataFrame:
@@ -294,10 +363,13 @@ def _without_overflow(cells: pl.DataFrame, numbers: Ints, separator: str, notes:
     return cells
 
 
-def _without_cut_rows(cells: pl.DataFrame, notes: list[str]) -> pl.DataFrame:
+def _without_cut_rows(cells: pl.DataFrame, notes: list[str], reader: int) -> pl.DataFrame:
     """A spreadsheet pads a cut-off row with empty cells, so the sign of one is what it lacks of the row above."""
     filled = [{at for at, cell in enumerate(row) if cell} for row in cells.tail(4).iter_rows()]
-    cut = 0
+    earlier, cut = cells.head(-4).tail(_HEADER_LINES), 0
+    if reader > 2:  # a column that is often empty, such as one of events, tells nothing
+        sparse = {at for at, column in enumerate(earlier) if column.null_count() > len(earlier) / 10}
+        filled = [row - sparse for row in filled] if len(filled[0] - sparse) > 1 else filled
     while len(filled) > 1:
         last, above = filled.pop(), filled[-1]
         if max(last, default=-1) >= max(above, default=-1) and len(above - last) < _CELLS_LOST:

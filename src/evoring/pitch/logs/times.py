@@ -71,6 +71,12 @@ def read_times(column: pl.Series, table: pl.DataFrame, unit: str | None) -> Time
     return Times(values * names.UNIT_S[unit or "s"], 0, None, unit, is_guess)
 
 
+def may_begin_with_a_day(column: pl.Series) -> bool:
+    """As 05:11:55:00 may, if its last number counts to 60. Hundredths and most frames do not."""
+    last = _number(column.str.extract(r"^\d\d?:(?:[01]\d|2[0-3]):\d\d:(\d\d)(?:[.,]\d+)?$").drop_nulls())
+    return bool(2 * len(last) > column.count() and 50 < last.max() < 60)
+
+
 def _are_seconds(last: Floats, before: Floats) -> bool:
     """Or else frames or hundredths after a third colon. Seconds pass through most of a minute before the next."""
     last, before = last[np.isfinite(last)], before[np.isfinite(before)]

@@ -15,7 +15,8 @@ MAX_LAYERS = 3
 MAX_UNITS = 128
 MAX_INPUTS = 128
 LEVEL_GAIN = 4.0
-SAME_RATE = 1.055  # networks of earlier releases hold their step to two digits
+SAME_RATE = 1.03  # 24 and 25 rows a second differ by more
+TO_TWO_DIGITS = 1.055  # networks of earlier releases hold their step so
 ROUGHLY = 1.25
 
 

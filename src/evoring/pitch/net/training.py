@@ -4,6 +4,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from evoring.pitch.angles import wrapped
 from evoring.pitch.arrays import Floats, Ints
 from evoring.pitch.data.dataset import WINDOW, Dataset
 from evoring.pitch.kernel import calls
@@ -102,16 +103,17 @@ def solve_readout(network: Network, equations: Floats, ridge: float, keep: float
     readout[:] = keep * readout + (1 - keep) * calls.solve(equations + ridge * np.eye(*equations.shape))
 
 
-def residuals(model: Model, data: Dataset, windows: Ints) -> tuple[Floats, Floats, int]:
+def residuals(model: Model, data: Dataset, windows: Ints, goes_round: bool = True) -> tuple[Floats, Floats, int]:
     """The errors of the model and of persistence as [time, window], zero where not scored; and how many are scored."""
     wanted, scored = data.changes(windows)
     truths = scored * wanted.astype(np.float64) * data.task.change_spread
     predicted = model.change_at(data.rows, data.channels, windows[:, 0], WINDOW)
-    return scored * predicted.astype(np.float64) * model.task.change_spread - truths, truths, int(scored.sum())
+    errors = scored * predicted.astype(np.float64) * model.task.change_spread - truths
+    return wrapped(errors, data.task.period) if goes_round else errors, truths, int(scored.sum())
 
 
-def score(model: Model, data: Dataset, windows: Ints) -> Errors:
-    errors, truths, count = residuals(model, data, windows)
+def score(model: Model, data: Dataset, windows: Ints, goes_round: bool = True) -> Errors:
+    errors, truths, count = residuals(model, data, windows, goes_round)
     ours, persistence = (errors**2).sum(axis=0), (truths**2).sum(axis=0)  # by window
     scatter = np.sqrt(np.square(ours - persistence * ours.sum() / persistence.sum()).sum()) / persistence.sum()
     return Errors(float(ours.sum() / count), float(persistence.sum() / count), float(scatter))
