@@ -6,7 +6,7 @@
 
 **Cause.** It compared the identity without giving the problem its settings. Matplotlib's margins overflow at that size.
 
-**Fix.** It calls `use_settings`, as every other caller does through `load`. Huge scores are drawn in units of 1e300.
+**Fix.** It calls `use_settings`, as every other caller does through `load`. Huge scores are scaled down, as the label says.
 
 **Test.** `test_the_plot_of_a_search_that_minimizes_has_its_prediction` in `tests/pitch/test_direction.py`, and `test_the_largest_scores_can_be_drawn` in `tests/pitch/test_guesses.py`.
 

@@ -198,4 +198,4 @@ def test_a_network_that_is_a_whole_turn_off_is_not_charged_for_it(save):
 def test_the_largest_scores_can_be_drawn(tmp_path):
     history = [SimpleNamespace(evaluations=at, best=best) for at, best in enumerate([-1.7e308, 1.0, 1.79e308])]
     figures.save([figures.progress(history)], tmp_path / "plot.svg")
-    assert "in units of 1e+300" in (tmp_path / "plot.svg").read_text()
+    assert f"best fitness / {figures.LARGEST:g}" in (tmp_path / "plot.svg").read_text()

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -14,10 +15,10 @@ from evoring.cli.init import new_run, warn_of_edits, write_new_run
 from evoring.cli.launch import Port
 from evoring.cli.reading import repeat_assumptions
 from evoring.client import Client, dashboard_link
-from evoring.evaluate import workspace
 from evoring.evaluate.check import DIFFERS, Passes, Standing
 from evoring.evaluate.hashing import lacks_hashes
 from evoring.evaluate.memory import recall
+from evoring.evaluate.project import HELD
 from evoring.host.footprint import describe, fitted
 from evoring.launch import resume
 from evoring.launch.addresses import address
@@ -28,13 +29,14 @@ from evoring.launch.local import LocalRing, Moved
 from evoring.launch.share import local_peers, room_for
 from evoring.launch.supervisor import Plan, Supervisor
 from evoring.model.causes import almost_all_failed
-from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.errors import EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.files import load_run_as_written, settings_in, write_run
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Run, Search, StopRules
 from evoring.model.views import Status
+from evoring.model.vitals import ALL_FAIL
 from evoring.results import gathered
-from evoring.results.backup.mark import IS_NO_RING, is_backup
+from evoring.results.backup.mark import refuse_as_a_ring
 from evoring.results.finished import FinishedRing
 from evoring.results.fork.folders import remember, remembered
 from evoring.results.violations import nothing_feasible
@@ -48,7 +50,9 @@ BUILT_IN = Search(
     stop=StopRules(evaluations=320),
 )
 BUILT_IN_PEERS = 4
+HOLD_S = 20.0
 QUIET_START_S = 5.0
+SERVING_LOOK_S = 1.0
 
 
 def run(
@@ -92,8 +96,7 @@ def run(
         Likewise for clients, the dashboard and machines that fetch the project.
     """
     folder, listening = RingFolder(dir), Listening.of(listen, invitation, port, http_port)
-    if is_backup(dir):
-        raise InvalidInput(f"{dir} {IS_NO_RING}")
+    refuse_as_a_ring(dir)
     search = fork.search_in(search_file, old, folder)
     if folder.launched.exists():  # its other peers would be started a second time
         raise InvalidInput(f"{dir} belongs to `evoring launch`, whose ring may span machines; resume it with that")
@@ -201,30 +204,38 @@ def _see_through(
     changes: Mapping[str, float | None] | None = None,
     listening: Listening = CLOSED,
 ) -> Status:
-    gathered.outdate(plan.folder)
     supervisor = Supervisor(plan, warn, say)
     ring, was_refused = LocalRing(plan.folder, the_run, supervisor, warn, listening), _is_any_refused(plan.folder)
     try:
         with supervisor.running():
             with Board() as board:
-                progress = _Progress(board)
+                progress = _Progress(board, listening.is_open)
                 ring.follow(stop, progress.show, progress.wait, changes)
             with ring.connect(patience_s=30.0) as client:
-                if gathered.is_needed(plan.folder):
+                if gathered.is_needed(plan.folder, client):
                     gathered.gather(client, plan.folder, warn)
                 _conclude(client, status := client.status(), plan.folder)
                 if keep_serving:
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
-                    supervisor.idle.wait()
+                    _serve(ring, supervisor, plan.folder, status)
     except KeyboardInterrupt:
         options = f"--dir {plan.folder.path}" + f" --listen {address(plan.host, plan.port)}" * listening.is_open
         say(f"The peers have stopped. `evoring run {options}` starts them again where they were.")
         raise
     if _is_any_refused(plan.folder) and not was_refused:  # a short run can finish before such a peer exits
         raise InvalidInput(f"{DIFFERS}, so scores may be wrong. `evoring failures --dir {plan.folder.path}` says how")
-    if kept := next(filter(Path.exists, (data / workspace.WRITTEN for data in plan.folder.all_data())), None):
-        say(f"Each peer keeps the files that evaluations wrote outside `problem.outputs`, as in {kept}.")
     return status
+
+
+def _serve(ring: LocalRing, supervisor: Supervisor, folder: RingFolder, last: Status) -> None:
+    """A client may continue the run meanwhile, and each later finish is gathered too."""
+    while not supervisor.idle.wait(SERVING_LOOK_S if folder.contacts_file.exists() else None):
+        with suppress(Unsure), ring.connect() as client:
+            status = client.status()
+            is_new = last.state != "finished" or status.evaluations > last.evaluations
+            if status.state == "finished" and is_new and gathered.is_needed(folder, client):
+                gathered.gather(client, folder, warn)
+            last = status
 
 
 def _is_any_refused(folder: RingFolder) -> bool:
@@ -232,8 +243,9 @@ def _is_any_refused(folder: RingFolder) -> bool:
 
 
 class _Progress:
-    def __init__(self, board: Board) -> None:
-        self._board = board
+    def __init__(self, board: Board, has_joiners: bool = False) -> None:
+        self._board, self._has_joiners = board, has_joiners  # those go on in their own copies
+        self._evaluations, self._moved = 0, time.monotonic()
         self._linked = False
         self._answered = time.monotonic()
 
@@ -243,6 +255,19 @@ class _Progress:
             self._linked = True
             say(f"Dashboard: {dashboard_link(client.run, client.address)}")
         self._board.show(client, status)
+        self._end_a_long_hold(status)
+
+    def _end_a_long_hold(self, status: Status) -> None:
+        """Peers wait for ever for an edit to be undone, but nobody may be watching this command."""
+        cause = status.failure_causes[0].error if status.failure_causes else ""
+        failing = {peer for each in status.obstacles if each.message == ALL_FAIL for peer in each.peers}
+        if HELD not in cause or not failing or self._has_joiners or status.evaluations != self._evaluations:
+            self._evaluations, self._moved = status.evaluations, time.monotonic()
+        elif time.monotonic() - self._moved > HOLD_S:
+            raise InvalidInput(
+                f"{cause.partition('. ')[0]}. So the run stops, with nothing lost. `evoring failures` has the remedy, "
+                "and the same command then resumes"
+            )
 
     def wait(self, reason: str) -> None:
         if time.monotonic() - self._answered > QUIET_START_S:

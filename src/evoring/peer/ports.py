@@ -6,7 +6,7 @@ only tells people when something happened, and sets the tick. `monotonic` drives
 
 import asyncio
 import sqlite3
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Protocol, TypeVar
@@ -230,6 +230,13 @@ class Bundles:
         """Whether its fetch does just now, and not for the other peer."""
         return False
 
+    async def contents(self, bundles: Sequence[Bundle]) -> dict[Bundle, bytes]:
+        """The whole files of small ones, unchecked, as far as they can be read."""
+        return {}
+
+    async def keep(self, contents: Mapping[Bundle, bytes]) -> None:
+        """Syncs together those that are right, of what `contents` gave at another peer. Raises DiskError."""
+
     async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
         """Copy it from the folders of an old run's peers, or of a backup. Gives `has`. Raises DiskError."""
         return False
@@ -293,4 +300,6 @@ class Ports:
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)
     merge_rungs: MergeRungs = no_rungs
+    has_read_undeclared: Callable[[], bool] = bool  # these two are for backups, and block as `mark` does
+    files_of_the_call: Callable[[], dict[str, bytes]] = dict
     behind_seeds: Callable[[], list[str]] = list  # all the addresses of the join addresses that are names of many

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
 Panel: TypeAlias = Callable[["Axes"], None]
+LARGEST = 1e300  # the arithmetic of an axis overflows near the largest float
 
 
 def save(panels: Sequence[Panel], path: Path) -> None:
@@ -33,9 +34,9 @@ def save(panels: Sequence[Panel], path: Path) -> None:
 
 def progress(history: Sequence[Sample]) -> Panel:
     points = [(sample.evaluations, sample.best) for sample in history if sample.best is not None]
-    unit = 1e300 if any(abs(best) > 1e300 for _, best in points) else 1  # Matplotlib's margins would overflow
-    points = [(evaluations, best / unit) for evaluations, best in points]
-    label = "best fitness" if unit == 1 else f"best fitness, in units of {unit:g}"
+    label = "best fitness"
+    if any(abs(best) > LARGEST for _, best in points):
+        points, label = [(made, best / LARGEST) for made, best in points], f"{label} / {LARGEST:g}"
 
     def draw(axes: "Axes") -> None:
         axes.set(title="Progress of the search", xlabel="evaluations", ylabel=label)
