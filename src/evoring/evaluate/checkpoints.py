@@ -31,8 +31,9 @@ class Checkpoints:
 
         `own` is the `number` that another process of this very evaluation has got.
         """
-        for number in itertools.count(own or 0):
-            self._folder = folder.with_name(f"{folder.name}.{number}") if number else folder
+        first = _furthest(folder) if own is None else own
+        for number in itertools.count(first):
+            self._folder = _numbered(folder, number)
             (self._folder / "files").mkdir(parents=True, exist_ok=True)
             if (lock := _lock(self._folder)) is not None:
                 break
@@ -44,8 +45,8 @@ class Checkpoints:
         self._lock, self.files = lock, self._folder / "files"
         self.step, _ = _state(lock)
         self.is_open, self._is_durable, self._is_recorded = True, False, True
-        if number and own is None and not os.listdir(self.files):
-            self._copy_from(folder)
+        if number > first and own is None and not os.listdir(self.files):
+            self._copy_from(_numbered(folder, first))
         self.note(self.step)
 
     def _copy_from(self, folder: Path) -> None:
@@ -93,7 +94,7 @@ class Checkpoints:
     def clear(self) -> None:
         """The record goes first, so that what a kill leaves of the files is never resumed."""
         (self._folder / "inputs").unlink(missing_ok=True)
-        shutil.rmtree(self.files)
+        _remove_tree(self.files)
         self.files.mkdir()
         self.note(-math.inf)
 
@@ -128,11 +129,28 @@ def remove(folder: Path, ended_s: float = 0.0, unused_s: float = 0.0) -> None:
 def sweep(root: Path, is_finished: bool) -> int:
     """Removes the folders that were left behind. Gives how many there were to look at."""
     for folder in root.glob("removed-*"):
-        shutil.rmtree(folder, ignore_errors=True)
+        _remove_tree(folder)
     folders = list(root.glob("[0-9a-f]*"))
     for folder in folders:
         remove(folder, 0.0 if is_finished else ENDED_KEPT_S, UNUSED_KEPT_S)
     return len(folders)
+
+
+def _numbered(folder: Path, number: int) -> Path:
+    return folder.with_name(f"{folder.name}.{number}") if number else folder
+
+
+def _furthest(folder: Path) -> int:
+    """The number of the copy with the highest step. A training may have gone on in one while a dead node had a lock."""
+    steps = {0: -math.inf}
+    for number in itertools.count():
+        try:
+            with open(_numbered(folder, number) / "lock", "rb") as lock:
+                steps[number] = _state(lock.fileno())[0]
+        except FileNotFoundError:
+            if number:
+                break
+    return max(steps, key=steps.__getitem__)
 
 
 def _record_in(folder: Path) -> bytes:
@@ -162,4 +180,14 @@ def _delete(folder: Path) -> None:
     """It first loses its name, so that nobody resumes from a part of the files or makes a new lock among them."""
     with suppress(OSError):
         folder = folder.rename(folder.with_name(f"removed-{folder.name}-{time.time_ns()}"))
-    shutil.rmtree(folder, ignore_errors=True)
+    _remove_tree(folder)
+
+
+def _remove_tree(root: Path) -> None:
+    """A folder that was copied from a read-only one is read-only too, and only root could empty it as it is."""
+    for folder, names, _ in os.walk(root):
+        for path in (folder, *(os.path.join(folder, name) for name in names)):
+            with suppress(OSError):
+                if not (root.is_symlink() or os.path.islink(path)) and os.stat(path).st_mode & 0o700 != 0o700:
+                    os.chmod(path, 0o700)
+    shutil.rmtree(root, ignore_errors=True)
