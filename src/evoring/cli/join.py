@@ -85,7 +85,10 @@ def join(invitation: Path, /, *, given: Launching, at: tuple[str, ...] = (), exi
                 "that no firewall is between. If they have gone, give --at with another, or invite again from there"
             )
         if run.snapshot:
+            checked = updates.latest(run).reference.packages
             fetch_project(run, live.http)
+            if (latest := updates.latest(run)).reference.packages != checked:
+                require_packages(latest)
         folder.note_contacts(merged(live, known))
         if not follower.is_alive():
             follower.start()

@@ -9,6 +9,7 @@ from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.edits import may_change_scores
+from evoring.evaluate.packages import requirements_of
 from evoring.evaluate.selection import with_later_ignores
 from evoring.evaluate.snapshot import STORE, with_snapshot
 from evoring.launch.uptake import Uptake
@@ -39,9 +40,12 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))
     present, edited = updates.latest(run), with_snapshot(with_later_ignores(run))
     if names := _edited_files(present, edited):
-        repeated = _check(present, edited, names, same_fitness, _leaders(run, run_file, target))
+        repeated = _check(present, edited, names, same_fitness, leaders := _leaders(run, run_file, target))
+        packages = refuse_broken_breeding(edited, leaders)
+        edited = updates.with_packages(edited, packages, requirements_of(packages))
         news = f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results."
     else:
+        edited = updates.with_packages(edited, present.reference.packages, present.reference.requirements)
         news = f"The project is as in the run's snapshot, {present.snapshot}."
     if names or present is not run or any(each.snapshot != edited.snapshot for each in uses):
         updates.publish(run, edited, max((each.serial for each in uses), default=0))
@@ -86,7 +90,6 @@ def _check(present: Run, edited: Run, names: list[str], same_fitness: bool, lead
             f"no result of this run can show whether the edit of {some_of(doubted)} changes other scores. "
             "If it does not, give --same-fitness. Otherwise `evoring fork` the run"
         )
-    refuse_broken_breeding(edited, leaders)
     return repeated
 
 

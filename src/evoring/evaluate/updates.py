@@ -29,6 +29,8 @@ class Update(msgspec.Struct, frozen=True):
     serial: int
     project: Snapshot
     signature: bytes = b""
+    packages: dict[str, str] | msgspec.UnsetType = msgspec.UNSET  # these two add to those of the run's reference
+    requirements: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def signed_part(self) -> bytes:
@@ -60,6 +62,9 @@ def publish(run: Run, updated: Run, above: int = 0) -> None:
     if (key := operator_key()).public_key().public_bytes_raw().hex() != run.operator:
         raise InvalidInput(f"{key_file()} is not the key with which the run was made; copy that file from there")
     update = Update(run.run_id, max(_latest(run).serial, above, time.time_ns() // 1_000_000) + 1, updated.project)
+    if added := {name: each for name, each in updated.reference.packages.items() if name not in run.reference.packages}:
+        pins = {name: each for name, each in updated.reference.requirements.items() if name in added}
+        update = replace(update, packages=added, requirements=pins)
     update = replace(update, signature=key.sign(update.signed_part))
     for folder in dict.fromkeys((run.folder, *(each for each in run.copied_from if _holds_snapshots(run, each)))):
         try:
@@ -105,7 +110,17 @@ def _verified(run: Run, encoded: bytes) -> Update | None:
     return None
 
 
+def with_packages(run: Run, packages: dict[str, str], requirements: dict[str, str]) -> Run:
+    """Those that the run names already keep their versions."""
+    old = run.reference
+    return replace(
+        run, reference=replace(old, packages=packages | old.packages, requirements=requirements | old.requirements)
+    )
+
+
 def _with(run: Run, update: Update) -> Run:
+    if update.packages:
+        run = with_packages(run, update.packages, update.requirements or {})
     return replace(run, snapshot=snapshot.name_of(update.project), project=update.project) if update.serial else run
 
 

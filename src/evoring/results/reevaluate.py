@@ -22,7 +22,7 @@ from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which
 from evoring.evaluate.memory import recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
-from evoring.evaluate.protocol import OUTPUT, SCRATCH
+from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash
 from evoring.evaluate.samples import BEST
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.workspace import Workspace
@@ -149,8 +149,8 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
     return len(samples)
 
 
-def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> None:
-    """A method that fails only now and then passes, since a run outlives that."""
+def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> dict[str, str]:
+    """Gives the packages that were imported. A method that fails only now and then passes, as a run outlives that."""
     numbers = itertools.count(1)
     with asyncio.Runner() as runner, ExitStack() as held:
         spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
@@ -163,6 +163,7 @@ def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> None:
                     break
                 if tries == BREEDING_TRIES:
                     raise InvalidInput(f"the edited project's `{name}` failed {tries} times in a row: {bred.error}")
+        return runner.run(pool.first_worker.hash(Hash())).packages
 
 
 def _inherits(candidate: Candidate) -> bool:
