@@ -9,6 +9,7 @@ import pytest
 
 from evoring.host.mark import mark_of, prepare
 from evoring.launch import takeover
+from evoring.launch.fence import is_taken_over
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Conflict
 
@@ -111,3 +112,20 @@ def test_a_launchers_lock_from_another_machine_or_boot_is_no_obstacle(folder, mo
                 elsewhere.setattr(name, lambda: "another")
                 folder.claim([3]).close()
         holder.communicate(b"\n")
+
+
+def test_a_holder_that_writes_after_the_last_look_cancels_the_copy(folder, monkeypatch):
+    data, look = folder.data(3), takeover._versions
+
+    def look_and_be_overtaken(path):
+        versions = look(path)
+        if any(folder.path.glob(".evoring-*/**/peer.db")) and (data / "peer.db").read_text() == "state":
+            (data / "peer.db").write_text("confirmed")
+            assert not is_taken_over(data)
+        return versions
+
+    monkeypatch.setattr(takeover, "_versions", look_and_be_overtaken)
+    with takeover.life_lock(data):
+        await_vacancy(folder)
+    assert (folder.data(3) / "peer.db").read_text() == "confirmed"
+    assert is_taken_over(data) and not is_taken_over(folder.data(3))

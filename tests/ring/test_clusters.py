@@ -14,9 +14,10 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
+from evoring.launch import takeover
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder, Whereabouts
-from tests.ring.harness import Launcher, evoring, until, write_search
+from tests.ring.harness import Launcher, ask, evoring, until, write_search
 
 OPTIONS = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1)
 
@@ -172,3 +173,34 @@ def test_prometheus_follows_a_peer_to_its_new_port_and_forgets_a_finished_run(tm
         evoring("stop", "--dir", ring.path, "--wait", 30)
         launcher.wait()
         until(lambda: targets() == [], "the target to go")
+
+
+def test_a_peer_that_wakes_after_its_folder_was_copied_goes_on_in_the_copy(tmp_path, launch):
+    command, ring = (*init(tmp_path, 1), "--ids", 0), RingFolder(tmp_path / "ring")
+    first = launch(*command, dir=ring.path)
+    evoring("start", "--dir", ring.path, "--wait", 60)
+    first.await_evaluations(0, 1)
+    os.kill(frozen := first.pids()[0], signal.SIGSTOP)
+    until(lambda: takeover._copy(ring.data(0), takeover._versions(ring.data(0))), "a copy, whose launcher then dies")
+    os.kill(frozen, signal.SIGCONT)
+    id = ask("submit", "--dir", ring.path, '{"x": 0.25}', "--wait", 60)["id"]
+    first.process.terminate()
+    first.wait()
+    launch(*command, dir=ring.path)
+    assert ask("get", "--dir", ring.path, id, "--wait", 60)["fitness"] == 0
+
+
+def test_a_peer_whose_process_was_never_recorded_is_stopped_by_the_next_launcher(tmp_path, launch):
+    command, ring = (*init(tmp_path, 1), "--ids", 0), RingFolder(tmp_path / "ring")
+    await_up(first := launch(*command, dir=ring.path), 0, 1)
+    first.kill()
+    where = ring.whereabouts(0)
+    (ring.path / "peer-0.json").unlink()  # as on a full disk
+    try:
+        second = launch(*command, dir=ring.path)
+        until(lambda: "taking them over" in second.output or "is locked" in second.output, "the second launcher")
+        second.process.terminate()
+        second.wait()
+        assert not ring.is_running(0) and ring.whereabouts(0).http == where.http
+    finally:
+        ring.record(0, where)

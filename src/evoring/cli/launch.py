@@ -116,13 +116,19 @@ def keep_running(
         run = _peers_run(run_file)
         share = _share(run.peers, given.machine, given.machines, given.ids, most := evaluators_here(run))
         check_ports(*ports, len(share) or 1)
-        folder, address = RingFolder(given.dir), own_address(given.host, "--host")
+        folder = RingFolder(given.dir)
+
+        def resolve() -> str:
+            return own_address(given.host, "--host", (*given.join, *run.contacts.peers, *recorded))
+
+        recorded = [each.listen for each in folder.all_whereabouts().values()]
+        address = resolve()
         _install(run_file, folder, given.old)
         share = share or [_pick(folder, spell_address(address, given.port), held)]
         held.enter_context(folder.claim(share))
         join, evaluators = (*given.join, *equip(folder)), given.evaluators or max(1, most // len(share))
         rest = evaluators, exiting.exit_when_finished, exiting.grace_s, patience_s, options
-        plan = Plan(folder, run.run_id, share, address, ports[0], ports[1], join, *rest)
+        plan = Plan(folder, run.run_id, share, address, ports[0], ports[1], join, *rest, resolve=resolve)
         _announce(run, plan, allowed_cores())
         return run, plan
 

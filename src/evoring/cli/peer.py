@@ -3,6 +3,7 @@
 import sys
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -13,6 +14,7 @@ from evoring.cli.narration import Narrator
 from evoring.host.folder import GIVEN, id_in
 from evoring.host.process import PeerOptions, run_peer
 from evoring.host.zone import zone_label
+from evoring.launch.fence import exit_if_taken_over
 from evoring.model.errors import EvoringError, NotLeft, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
@@ -80,6 +82,7 @@ def peer(
     options = PeerOptions(id=id, data=data, events=events, listen=listen, http=http, advertise=advertise)
     options = replace(options, join=join, last_seen=seen, machine=machine, zone=zone_label(zone), is_local=local)
     options = replace(options, evaluators=evaluators, first_slot=first_slot)
+    options = replace(options, fence=partial(exit_if_taken_over, data.absolute()) if left_status else None)
     _run_and_exit(load_run(run_file), exiting.applied_to(options), old, left_status)
 
 

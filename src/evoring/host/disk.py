@@ -101,9 +101,10 @@ class ThreadedDisk:
         before_writing: Callable[[], None] = lambda: None,
         row_bytes: int = 0,
         hooks: Hooks = NO_HOOKS,
+        after_writing: Callable[[], None] | None = None,
     ) -> None:
         """The functions are called on the disk's threads: `prepare` before each attempt to open the file."""
-        self._before_writing = before_writing
+        self._before_writing, self._after_writing = before_writing, after_writing
         self._loop = asyncio.get_running_loop()
         self._database = Database(path, prepare, row_bytes, hooks)
         self._witness = Witness(path.parent)
@@ -203,6 +204,8 @@ class ThreadedDisk:
             if kind == "write":
                 self._before_writing()
                 outcomes = self._database.write(works)
+                if self._after_writing:
+                    self._after_writing()
             elif kind == "rebuild":
                 outcomes = list(map(self._database.rebuild, works))
             else:

@@ -56,6 +56,7 @@ from evoring.web.scrapes import Scrapes
 
 HTTP_DELAY_S = 0.25
 LOOK_S = 0.25
+FENCE_S = 5.0
 SHUTDOWN_S = 15.0
 
 
@@ -100,13 +101,7 @@ class Lifetime:
             loop.set_exception_handler(self._on_bug)
             held.enter_context(watch_threads())
             folder = self._setup.folder
-            disk = ThreadedDisk(
-                folder.path / DATABASE,
-                folder.claim,
-                self._log.wait_for_milestones,
-                self._run.candidate_bytes,
-                owned(folder, self._run),
-            )
+            disk = self._new_disk()
             held.push_async_callback(disk.close)
             bundles = FileBundles(folder.path / BUNDLES, network)
             await _first_of(self._open_storage(disk, bundles), self._told_to_exit.wait())
@@ -149,6 +144,17 @@ class Lifetime:
             await self._serve(peer, network, check, pool)
             disk.require_in_place()
             return peer.has_left
+
+    def _new_disk(self) -> ThreadedDisk:
+        folder = self._setup.folder
+        return ThreadedDisk(
+            folder.path / DATABASE,
+            folder.claim,
+            self._log.wait_for_milestones,
+            self._run.candidate_bytes,
+            owned(folder, self._run),
+            self._options.fence,
+        )
 
     def _on_signal(self, number: int) -> None:
         self._is_hurried |= number == signal.SIGINT
@@ -216,6 +222,7 @@ class Lifetime:
                 asyncio.wait([running, serving], return_when=asyncio.FIRST_COMPLETED),
                 self._told_to_exit.wait(),
                 check.refused(),
+                self._heed_the_fence(),
                 self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
@@ -260,6 +267,15 @@ class Lifetime:
         workers = len(self._setup.workers)
         async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, workers, self._in_use):
             await _forever()
+
+    async def _heed_the_fence(self) -> None:
+        """Also for a peer with nothing to write."""
+        while fence := self._options.fence:
+            (looking := threading.Thread(target=fence, daemon=True)).start()  # the disk may hang
+            await asyncio.sleep(FENCE_S)
+            while looking.is_alive():
+                await asyncio.sleep(FENCE_S)
+        await _forever()
 
     async def _heed_late_refusals(self, handshake: Handshake) -> None:
         """A folder that has been in this run is better evidence than a stranger at an old address."""

@@ -1,6 +1,7 @@
 """What a peer process takes before it has an event loop: its workers, its folder and its ports."""
 
 import os
+from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -43,6 +44,7 @@ class PeerOptions:
     linger_s: float = LINGER_S
     leave_within_s: float = 0.0  # after SIGTERM; 0: it stays a member
     finish_within_s: float = 0.0  # after SIGTERM, for the evaluations that are running
+    fence: Callable[[], None] | None = None  # ends the process if its folder is no longer the peer's. It blocks
 
 
 @dataclass(frozen=True)

@@ -2,12 +2,15 @@
 
 import ipaddress
 import socket
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 
 from evoring.model.errors import InvalidInput
 from evoring.system import exclusive
 
 TRIES = 50
+PEERS_ASKED = 4
+CONNECT_S = 0.5
 
 
 def address(host: str, port: int) -> str:
@@ -18,12 +21,20 @@ def port_of(text: str) -> int:
     return int(text.rpartition(":")[2])
 
 
-def own_address(host: str, option: str) -> str:
-    """Debian resolves a machine's own name to 127.0.1.1, at which no other machine can reach it."""
+def own_address(host: str, option: str, peers: Sequence[str] = ()) -> str:
+    """Of a name with both kinds of address, the kind that `peers` use, or else IPv4.
+
+    Debian resolves a machine's own name to 127.0.1.1, at which no other machine can reach it.
+    """
     try:
-        address = str(socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)[0][4][0])
+        found = _addresses_of(host)
     except (OSError, UnicodeError) as error:
         raise InvalidInput(f"{option} {host} cannot be resolved: {error}") from None
+    found = [
+        each for each in found if not ((ip := ipaddress.ip_address(each)).is_loopback or ip.is_link_local)
+    ] or found
+    wants_ipv6 = len({":" in each for each in found}) > 1 and _use_ipv6(peers[:PEERS_ASKED])
+    address = min(found, key=lambda each: (":" in each) != wants_ipv6)
     if ipaddress.ip_address(address).is_unspecified:
         raise InvalidInput(f"{option} is the address at which others reach this machine, which {host} is not")
     if ipaddress.ip_address(address).is_loopback and host not in (address, "localhost"):
@@ -34,6 +45,23 @@ def own_address(host: str, option: str) -> str:
     with ExitStack() as held:
         reserve(address, 0, held)  # refuses an address that this machine does not have
     return address
+
+
+def _addresses_of(host: str) -> list[str]:
+    return [str(each[4][0]) for each in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)]
+
+
+def _use_ipv6(peers: Sequence[str]) -> bool:
+    """The first that listens decides. If none does yet, their addresses do."""
+    lead = 0
+    for peer in peers:
+        with suppress(OSError, ValueError):
+            kinds = {":" in each: each for each in _addresses_of(peer.rpartition(":")[0].strip("[]"))}
+            for is_ipv6, ip in kinds.items():
+                lead += 1 if is_ipv6 else -1
+                with suppress(OSError), socket.create_connection((ip, port_of(peer)), CONNECT_S):
+                    return is_ipv6
+    return lead > 0
 
 
 def check_ports(port: int, http_port: int, peers: int) -> None:

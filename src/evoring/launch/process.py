@@ -1,10 +1,11 @@
 """One peer as a process of this machine."""
 
+import os
 import signal
 import subprocess
 import sys
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -53,3 +54,16 @@ def spawn(
             pass_fds=keep_fds,
             start_new_session=True,
         )
+
+
+def find_holder(lock: Path) -> tuple[int, str, str] | None:
+    """The id and the two addresses of the peer process on this machine that was handed this lock."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError, ValueError, IndexError):
+            words, pid = os.fsdecode((process / "cmdline").read_bytes()).split("\0"), int(process.name)
+            listen, http = (words[words.index(name, words.index("peer")) + 1] for name in ("--listen", "--http"))
+            for descriptor in (process / "fd").iterdir() if os.getsid(pid) == pid else ():
+                with suppress(OSError):
+                    if descriptor.samefile(lock):
+                        return pid, listen, http
+    return None

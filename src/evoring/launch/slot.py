@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from evoring.host.folder import EVENTS
 from evoring.launch.addresses import address, port_of, reserve
-from evoring.launch.folder import PeerName, RingFolder, Whereabouts, boot_id
+from evoring.launch.folder import PeerName, RingFolder, Whereabouts, boot_id, lock_file
 from evoring.launch.output import Output
-from evoring.launch.process import PeerCommand, spawn
+from evoring.launch.process import PeerCommand, find_holder, spawn
 from evoring.launch.retry import Backoff, Refusals
 from evoring.launch.takeover import life_lock
 
@@ -22,9 +22,7 @@ ADOPTED_LOOK_S = 10.0  # its lock has the last word, as a pid can outlive its pr
 
 
 class Slot:
-    def __init__(
-        self, folder: RingFolder, peer: PeerName, host: str, ports: tuple[int, int], patience_s: float
-    ) -> None:
+    def __init__(self, folder: RingFolder, peer: PeerName, ports: tuple[int, int], patience_s: float) -> None:
         """`ports` are for peers and for HTTP; 0 asks for a free one."""
         self.peer = peer
         self.data = folder.data(peer)
@@ -34,7 +32,7 @@ class Slot:
         self.child: subprocess.Popen[bytes] | None = None
         self.standby: Thread | None = None  # waits for a lock that is held elsewhere
         self.ended = False  # for good
-        self._folder, self._host, self._ports = folder, host, ports
+        self._folder, self._ports = folder, ports
         self._backoff = Backoff()
         self._adopted: int | None = None
         self._born = self._due = 0.0
@@ -59,12 +57,12 @@ class Slot:
             self.refusals.clear()
         return self._adopted is not None
 
-    def choose_addresses(self) -> None:
+    def choose_addresses(self, host: str) -> None:
         """Keep the last ones while they are free, so that links to the dashboard go on working."""
         self.release()
         last = (port_of(self.where.listen), port_of(self.where.http)) if self.where else (0, 0)
         listen, http = (
-            address(self._host, fixed or reserve(self._host, wanted, self._held))
+            address(host, fixed or reserve(host, wanted, self._held))
             for fixed, wanted in zip(self._ports, last, strict=True)
         )
         self.where = Whereabouts(listen, http, socket.gethostname(), time.time(), boot=boot_id())
@@ -82,6 +80,12 @@ class Slot:
     def has_ended_unseen(self, event: str) -> bool:
         """For a process that was adopted, whose exit status nobody gets."""
         return self._adopted is not None and not self.pid() and self.output.saw(event)
+
+    def runs_in_a_copy(self) -> bool:
+        """Another machine has taken the peer over, and keeps it running."""
+        with suppress(OSError):
+            return self._folder.data(self.peer) != self.data and self._folder.is_running(self.peer)
+        return False
 
     def note_leaving(self) -> None:
         self.ended = True
@@ -102,7 +106,20 @@ class Slot:
             return self.child.pid if self.child.poll() is None else None
         where = self._folder.whereabouts(self.peer)
         pid = where.pid if where and where.is_here() else None
+        if not (where and where.pid) and self._folder.is_running(self.peer):
+            return self._find_unrecorded()
         return pid if pid and _exists(pid) and self._folder.is_running(self.peer) else None
+
+    def _find_unrecorded(self) -> int | None:
+        """Its launcher was killed as it started it, or found the disk full."""
+        with suppress(OSError):
+            if found := find_holder(lock_file(self._folder.data(self.peer))):
+                pid, listen, http = found
+                self.where = Whereabouts(listen, http, socket.gethostname(), time.time(), pid, boot=boot_id())
+                with suppress(OSError):
+                    self._folder.record(self.peer, self.where)
+                return pid
+        return None
 
     def signal(self, number: int) -> None:
         if pid := self.pid():

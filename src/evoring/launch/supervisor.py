@@ -15,6 +15,7 @@ from threading import Event, Thread
 from typing import BinaryIO
 
 from evoring.host.folder import id_in
+from evoring.launch.fence import gone_on
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.slot import Slot
 from evoring.launch.takeover import await_vacancy
@@ -46,6 +47,7 @@ class Plan:
     patience_s: float = PATIENCE_S  # with peers that refuse to run from the first
     options: tuple[str, ...] = ()  # further ones for `evoring peer`
     is_local: bool = False  # these peers are the whole ring
+    resolve: Callable[[], str] | None = None  # gives `host` anew for each start, as a name's address may change
 
 
 class Supervisor:
@@ -54,12 +56,12 @@ class Supervisor:
         self.refusals: dict[PeerName, str] = {}  # that have lasted, by peer
         self.idle = Event()  # no peer is left to look after
         self._plan, self._report, self._say = plan, report, say
-        self._leaving = Event()
+        self._leaving, self._last_host = Event(), plan.host
         self._stop_signal = signal.SIGTERM
         self._slots = []
         for at, peer in enumerate(plan.peers):
             ports = (plan.port and plan.port + at, plan.http_port and plan.http_port + at)
-            self._slots.append(Slot(plan.folder, peer, plan.host, ports, plan.patience_s))
+            self._slots.append(Slot(plan.folder, peer, ports, plan.patience_s))
 
     def http_addresses(self) -> dict[PeerName, str]:
         return {slot.peer: slot.where.http for slot in self._slots if slot.where and not slot.ended}
@@ -151,6 +153,10 @@ class Supervisor:
 
     def _on_exit(self, slot: Slot, code: int) -> None:
         slot.child = None
+        if slot.runs_in_a_copy():
+            slot.ended = True
+            self._on_refusal(slot, gone_on(slot.data))
+            return
         if code in (EXIT_REFUSED, EXIT_REPLACED):
             slot.ended = code == EXIT_REPLACED  # starting it again could oust the newer process in turn
             self._on_refusal(slot, slot.output.last_words() or "it could not log why it stopped")
@@ -184,7 +190,7 @@ class Supervisor:
                 with self._trying(slot):
                     if lock := slot.lock():
                         locks.enter_context(lock)
-                        slot.choose_addresses()
+                        slot.choose_addresses(self._host())
                         vacant.append((slot, lock))
                     elif not slot.adopt():
                         waiting = (self._plan.folder, slot.peer, slot.data, self._leaving, self._report)
@@ -196,6 +202,11 @@ class Supervisor:
                     with self._trying(slot):
                         last_seen = last_seen or self._addresses()
                         self._spawn(slot, lock, last_seen)
+
+    def _host(self) -> str:
+        with suppress(EvoringError, OSError):  # the name server may be away
+            self._last_host = self._plan.resolve() if self._plan.resolve else self._last_host
+        return self._last_host
 
     @contextmanager
     def _trying(self, slot: Slot) -> Iterator[None]:

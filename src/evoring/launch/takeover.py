@@ -2,8 +2,8 @@
 
 An NFSv3 server keeps a dead client's locks until that client is back, and a client that is only paused or cut off looks
 just the same. So no lock is ever broken. Once its holder has been silent for a while, the folder is copied to a new
-name and the peer starts there. If the old process lives after all, it still has the old folder to itself, and the ring
-settles the duplicate id as it does between any two machines. The wait only saves needless copies.
+name and the peer starts there. If the old process lives after all, it cancels the copy or exits; see fence.py. The wait
+only saves needless copies.
 """
 
 import fcntl
@@ -11,8 +11,8 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event
 from typing import BinaryIO
@@ -20,6 +20,7 @@ from typing import BinaryIO
 from evoring.client import Client
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.mark import pass_on
+from evoring.launch.fence import drafts_of
 from evoring.launch.folder import PeerName, RingFolder, lock_file, next_data, takeover_mark
 from evoring.model.errors import EvoringError
 from evoring.model.syncing import sync, sync_content
@@ -89,12 +90,13 @@ def _answers(folder: RingFolder, peer: PeerName) -> bool:
 def _copy(data: Path, versions: dict[Path, tuple[int, int]]) -> bool:
     """False if a file changed meanwhile. The rename is the commit point, and only one launcher's can succeed."""
     successor = next_data(data)
-    with tempfile.TemporaryDirectory(dir=data.parent, prefix=".evoring-") as scratch:
+    with _scratch_in(drafts_of(data)) as scratch:
         draft = Path(scratch, data.name)
         draft.mkdir(0o700)
         for path in versions:
             copy = draft / path.relative_to(data)
-            copy.parent.mkdir(parents=True, exist_ok=True)
+            for parent in reversed(path.relative_to(data).parents[:-1]):  # a cancelled draft must stay away
+                (draft / parent).mkdir(exist_ok=True)
             shutil.copy(path, copy)
         pass_on(data, draft)
         (draft / takeover_mark(successor).name).touch(0o600)
@@ -104,3 +106,14 @@ def _copy(data: Path, versions: dict[Path, tuple[int, int]]) -> bool:
         draft.rename(successor)
     sync(data.parent)
     return True
+
+
+@contextmanager
+def _scratch_in(drafts: Path) -> Iterator[str]:
+    drafts.mkdir(0o700, exist_ok=True)
+    try:
+        with tempfile.TemporaryDirectory(dir=drafts, ignore_cleanup_errors=True) as scratch:
+            yield scratch
+    finally:
+        with suppress(OSError):  # another launcher may have one there
+            drafts.rmdir()
