@@ -12,6 +12,7 @@ from cyclopts import Parameter
 
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial, with_operand
 from evoring.cli.words import candidate
+from evoring.client import Client
 from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.files import FILE_BYTES, read_text
@@ -22,7 +23,14 @@ from evoring.system.terminal import print_json, say, warn
 
 def best(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
     with target.read(run_file) as ring:
-        found = ring.best()
+        try:
+            found = ring.best()
+        except NotFound as error:
+            if not isinstance(ring, Client):
+                raise
+            if ring.status().state != "finished":
+                raise Unsure(f"{error} so far") from None
+            found = ring.best()  # the first result may have come just before the finish
     print_json(found) if json else say(candidate(found))
 
 

@@ -214,7 +214,13 @@ def _see_through(
             with ring.connect(patience_s=30.0) as client:
                 if gathered.is_needed(plan.folder, client):
                     gathered.gather(client, plan.folder, warn)
-                _conclude(client, status := client.status(), plan.folder)
+                status = client.status()
+                try:
+                    _conclude(client, status, plan.folder)
+                except EvoringError as error:
+                    if not keep_serving:
+                        raise
+                    warn(str(error))
                 if keep_serving:
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
                     _serve(ring, supervisor, plan.folder, status)

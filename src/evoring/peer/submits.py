@@ -29,6 +29,8 @@ def refuse_if_stopping(node: Node) -> None:
     if node.ctx.me not in node.register.unretired and not node.register.finished:
         raise Unsure("this peer is no member of the ring just now; try another")
     if reason := node.termination.reason():
+        if not (node.register.run_state.stop_reason or node.register.finished):
+            raise Unsure(f"this peer takes no more submits: {reason}. The run goes on, so try another")
         raise Conflict(f"this peer takes no more submits: {reason}. After the finish, `continue` takes it up")
     if not node.ctx.members.stays(node.ctx.me):
         raise Unsure("this peer is leaving the ring; try another")
