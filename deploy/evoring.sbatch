@@ -42,8 +42,10 @@ launcher=$!
 
 # USR1 warns of the time limit, at which Slurm would end the task for good. TERM comes with a preemption, a
 # requeue or a cancellation, and Slurm itself decides what follows.
-requeue=false preempted=false ended=false
-trap 'requeue=true; kill -TERM "$launcher"' USR1
+# A long --grace-s can outlast the warning, so the requeue waits for the launcher only until ALRM.
+requeue=false preempted=false ended=false overdue=false
+trap 'requeue=true; kill -TERM "$launcher"; timeout 75 tail --pid=$$ -f /dev/null || kill -ALRM $$ &' USR1
+trap 'overdue=true' ALRM
 trap 'kill -TERM "$launcher"; ended=true' TERM
 
 # Where a partition has a GraceTime, only steps hear of a preemption at once. This one passes that on, as USR2.
@@ -51,19 +53,26 @@ trap 'preempted=true; kill -TERM "$launcher"' USR2
 srun --overlap --ntasks=1 --job-name=notice \
     bash -c "trap 'kill -USR2 $$; exit' TERM; while kill -0 $$ 2>/dev/null; do sleep 1 & wait; done" &
 
+# All tasks ask at once, and one that exited after a refusal by a busy controller would never run again.
+ask_for_requeue() {
+    for _ in {1..12}; do
+        scontrol requeue "${SLURM_ARRAY_JOB_ID}_${SLURM_ARRAY_TASK_ID}" && return
+        sleep 3
+    done
+    return 1
+}
+
+requeued=false
 while kill -0 "$launcher" 2>/dev/null; do  # a signal interrupts `wait`
+    $overdue && ! $requeued && ask_for_requeue && requeued=true
     wait "$launcher"
 done
 wait "$launcher"
 code=$?
 
 if $requeue; then
-    # All tasks ask at once, and one that exited after a refusal by a busy controller would never run again.
-    for _ in {1..12}; do
-        scontrol requeue "${SLURM_ARRAY_JOB_ID}_${SLURM_ARRAY_TASK_ID}" && exit "$code"
-        sleep 3
-    done
-    exit 1
+    $requeued || ask_for_requeue || exit 1
+    exit "$code"
 fi
 # A task that exits by itself may count as complete, so a preempted one waits for Slurm to end it.
 while $preempted && ! $ended; do

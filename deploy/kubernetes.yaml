@@ -16,6 +16,8 @@ metadata:
 spec:
   serviceName: evoring
   podManagementPolicy: Parallel
+  # A rolling update would delete each pod's disk before the last one's successor had joined, and so lose the run.
+  updateStrategy: {type: OnDelete}
   replicas: 40
   selector:
     matchLabels: {app: evoring}

@@ -119,3 +119,10 @@ async def test_the_largest_evaluator_is_killed_before_its_whole_cgroup_would_be(
         await asyncio.wait_for(killed.wait(), 30)
         guard.cancel()
         assert (large.wait(30), small.poll(), peer.poll()) == (-signal.SIGKILL, None, None)
+
+
+def test_every_makers_variable_is_narrowed_but_the_list_that_others_count_in(driver, monkeypatch):
+    names = ["CUDA_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES", "ZE_AFFINITY_MASK"]
+    for name in (*names, "ROCR_VISIBLE_DEVICES"):
+        monkeypatch.setenv(name, "0,1")
+    assert devices.environment_of(1, 1) == dict.fromkeys([devices.SLOT, *names], "1")

@@ -69,3 +69,16 @@ def test_a_preemption_that_only_steps_hear_of_stops_the_launcher_and_leaves_the_
         task.terminate()
         assert task.wait(60) == 0
     assert not (tmp_path / "asked").exists()
+
+
+def test_a_launcher_with_a_long_grace_does_not_hold_up_the_requeue(tmp_path, monkeypatch):
+    monkeypatch.setitem(STAND_INS, "evoring", "trap '' TERM; echo >started; until [ -e done ]; do sleep 0.05; done")
+    monkeypatch.setitem(STAND_INS, "scontrol", "touch done")
+    monkeypatch.setitem(STAND_INS, "timeout", "echo $1 >waited; sleep 0.5; exit 124")
+    with a_task(tmp_path) as task:
+        try:
+            task.send_signal(signal.SIGUSR1)
+            assert task.wait(20) == 0
+        finally:
+            (tmp_path / "done").touch()
+    assert int((tmp_path / "waited").read_text()) + 12 * 3 < 120

@@ -172,3 +172,8 @@ def give_notice_with_and_without_a_majority(tmp_path, launch, cloud, *options):
     assert others[2].ask("m2", Client.status).up, "it answers clients for as long as it tries"
     said = others[2].wait(code=3)
     assert "did not leave the ring" in said and "`evoring retire`" in said
+
+
+def test_no_edit_of_the_manifest_replaces_pods_and_the_service_may_write_its_outputs():
+    assert "\n  updateStrategy: {type: OnDelete}\n" in (DEPLOY / "kubernetes.yaml").read_text()
+    assert "\nReadWritePaths=/etc/evoring\n" in (DEPLOY / "evoring.service").read_text()

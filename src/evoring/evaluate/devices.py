@@ -13,7 +13,8 @@ from evoring.model.errors import InvalidInput
 
 SLOT = "EVORING_SLOT"
 VISIBLE = "CUDA_VISIBLE_DEVICES"
-VARIABLES = (VISIBLE, "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK")  # of NVIDIA, AMD and Intel
+_HIP, _ROCR, _INTEL = "HIP_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "ZE_AFFINITY_MASK"
+VARIABLES = (VISIBLE, _HIP, _ROCR, _INTEL)
 SEVERAL_MIG_SINCE = 570  # under an earlier driver a process sees only one MIG instance
 ASK_S = 30.0
 _DEVICES = Path("/dev")
@@ -26,8 +27,7 @@ def visible_gpus(environment: Mapping[str, str] = os.environ, devices: Path = _D
     As in CUDA, the list ends before the first entry that names no device.
     """
     if (variable := _variable(environment)) in environment or "SLURM_JOB_ID" in environment:
-        names = (name.strip() for name in environment.get(variable, "").split(","))
-        return list(itertools.takewhile(_DEVICE.fullmatch, names))
+        return _named_in(environment.get(variable, ""))
     divided = _with_mig_instances() if (devices / "nvidia-caps").exists() else []
     return divided or [str(number) for number, _ in enumerate(devices.glob("nvidia[0-9]*"))]
 
@@ -52,7 +52,14 @@ def environment_of(slot: int, gpus: float) -> dict[str, str]:
             f"gpus = {gpus:g} would leave MIG instances idle, since under driver {driver} a process sees only one. "
             f"Set gpus = 1, make the instances larger, or install driver {SEVERAL_MIG_SINCE} or later"
         )
-    return {SLOT: str(slot), variable: shares[slot]}
+    # Slurm may set every maker's variable. CUDA's and HIP's count within ROCR's list, so beside them that stays whole.
+    others = {name: _shares(_named_in(os.environ.get(name, "")), gpus) for name in (_HIP, _INTEL)}
+    narrowed = {name: theirs[slot] for name, theirs in others.items() if slot < len(theirs)}
+    return {SLOT: str(slot), **narrowed, variable: shares[slot]}
+
+
+def _named_in(text: str) -> list[str]:
+    return list(itertools.takewhile(_DEVICE.fullmatch, map(str.strip, text.split(","))))
 
 
 def _variable(environment: Mapping[str, str]) -> str:

@@ -32,7 +32,7 @@ class CallersProblem(FunctionProblem):
 
     def random(self, rng: Random) -> Structure:
         seed = None if self._task.has_joined else self.identity.get("seed")
-        return super().random(rng if seed is None else randomness.next_draw(self._task.scratch, int(seed)))
+        return super().random(rng if seed is None else randomness.next_draw(self._task.scratch, int(seed)) or rng)
 
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         self._doubts.note(structure)

@@ -77,9 +77,24 @@ def server(given: Task, threads: int) -> Iterator[CallersServer]:
         try:
             has_threads = len(os.listdir("/proc/self/task")) > 1  # OpenBLAS's have ended at the fork
             is_whole = not (has_threads or has_connections)
-            yield CallersServer(pid, {FORK_SERVER: path}, ours.fileno(), is_whole, list(files.archives.values()))
+            with _lasting_name(path) as name:
+                yield CallersServer(pid, {FORK_SERVER: name}, ours.fileno(), is_whole, list(files.archives.values()))
         finally:
             _end(pid, ours)
+
+
+@contextmanager
+def _lasting_name(path: str) -> Iterator[str]:
+    """Leads to the socket even once its folder has been emptied, as systemd does to /dev/shm when the user logs out."""
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        with suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+            probe.connect(name := f"{os.path.realpath('/proc/self')}/fd/{descriptor}")
+            if os.lstat(name).st_uid == os.geteuid():  # a process that has changed its user hides these from others
+                path = name
+        yield path
+    finally:
+        os.close(descriptor)
 
 
 def _fork() -> int:
