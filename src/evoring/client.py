@@ -5,7 +5,7 @@ import numbers
 import os
 import secrets
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -91,17 +91,21 @@ class Client:
             raise InvalidInput("give the HTTP address of at least one peer, as HOST:PORT")
         if not timeout_s > 0:
             raise InvalidInput(f"timeout_s must be above 0, not {timeout_s}")
-        timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
-        self._links = [Link(self.run, Endpoint.parse(address), timeout_s) for address in listed]
-        self._current = 0
+        self._timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
+        self._point_at(listed)
         self._revision = 0  # any that the run has had is safe to name
         self._patience_s = patience_s
         self.command_id: int | None = None  # for a caller that itself repeats one command, with new clients
+        self.locate: Callable[[], Sequence[str]] | None = None  # gives the addresses anew before each further try
+
+    def _point_at(self, addresses: Sequence[str]) -> None:
+        self._links = [Link(self.run, Endpoint.parse(address), self._timeout_s) for address in addresses]
+        self._current = self._links[0]
 
     @property
     def address(self) -> str:
         """The peer that answered last, and will be asked first."""
-        return self._links[self._current].endpoint.address
+        return self._current.endpoint.address
 
     def ticket(self, min_peers: int | None = None) -> str:
         """Names the one process that may found the ring. Keep the first, and give it to every `start`."""
@@ -366,6 +370,10 @@ class Client:
                 if time.monotonic() >= deadline or isinstance(error, Deadly):
                     raise
             time.sleep(_RETRY_PAUSE_S)
+            if self.locate:
+                self.close()
+                with suppress(EvoringError):  # their folder may be away just now
+                    self._point_at(self.locate())
 
     def _exchange(self, link: Link, request: Request) -> tuple[int, bytes]:
         """A command names the revision that this client knows, so one that it gives up on is void after a later one."""
@@ -381,19 +389,20 @@ class Client:
 
     def _ask_each(self, request: Request, dropped_by: list[str]) -> bytes:
         failures: list[tuple[str, EvoringError]] = []
-        first = self._current
-        for index in (*range(first, len(self._links)), *range(first)):
-            link: Link = self._links[index]
+        links, current = self._links, self._current
+        first = links.index(current) if current in links else 0
+        for link in (*links[first:], *links[:first]):
             try:
                 status, body = self._exchange(link, request)
             except (Unsure, InvalidInput) as error:
                 failures.append((link.endpoint.address, error))
                 if isinstance(error, Dropped):
+                    self.close()  # only a new connection shows that a peer was up when it was sent the request
                     dropped_by.append(link.endpoint.address)
                     _refuse_if_deadly(request, dropped_by)
                 continue
             if status == 200:
-                self._current = index
+                self._current = link
                 return body
             refusal = _refusal(status, body)
             # A peer that is done refuses submits, and one that knows of no start refuses to stop. Another may not.
@@ -401,7 +410,7 @@ class Client:
                 request.evaluates or request.path.startswith(f"{_STOP.path}?")
             )
             if not isinstance(refusal, Unsure) and not is_local:
-                self._current = index
+                self._current = link
                 raise refusal
             failures.append((link.endpoint.address, refusal))
         raise _summary(failures)

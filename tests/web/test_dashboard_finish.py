@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from playwright.sync_api import expect
 
@@ -63,3 +64,23 @@ def test_a_best_that_is_slow_to_read_does_not_hold_that_answer_up():
         api.best = asyncio.Event().wait
         status = served.ask("GET", "/v1/overview?wait_s=1")[1]["status"]
         assert (status["state"], status["best"]) == ("finished", None)
+
+
+def test_a_slow_best_is_waited_for_while_the_peer_stays():
+    with serving(api := Finishing(), make_run(3)) as served:
+        api.has_finished.set()
+        api.delay_s = 0.4
+        assert served.ask("GET", "/v1/overview?wait_s=1")[1]["status"]["best"]["fitness"] == 0.38
+
+
+def test_a_peer_that_exits_during_that_read_still_tells_of_the_finish():
+    async def best():
+        is_reading.set()
+        await asyncio.Event().wait()
+
+    with ThreadPoolExecutor(1) as thread, serving(api := Finishing(), make_run(3)) as served:
+        api.has_finished.set()
+        is_reading, api.best = threading.Event(), best
+        answer = thread.submit(served.ask, "GET", "/v1/overview?wait_s=1")
+        assert is_reading.wait(60)
+    assert answer.result()[1]["status"]["state"] == "finished"

@@ -2,6 +2,8 @@
 
 from playwright.sync_api import expect
 
+from evoring.cli.history import _described
+from evoring.client import Client
 from evoring.launch.addresses import reserve
 from evoring.model import views
 from evoring.model.errors import Unsure
@@ -98,3 +100,13 @@ def test_a_majority_that_goes_in_the_middle_of_a_refresh_gives_one_story(page, s
     api.add("a record", 0.9)
     up, stale = page.evaluate(AFTER_A_REFRESH, ["up", "top-stale"])
     assert up == "1 / 12" and stale.startswith("Not current")
+
+
+def test_a_count_of_several_messages_says_so(page, small):
+    for error in ("KeyError: 'a'", "KeyError: 'b'", "KeyError: 'b'", "OSError: full", "OSError: full"):
+        small.api.fail(error)
+    visit(page, small)
+    expect(page.locator("#failures summary")).to_contain_text(["KeyError: 'b' (or a similar message) on", "full on"])
+    with Client(small.run, small.address) as client:
+        headings = [_described(each).splitlines()[0] for each in client.failures().causes]
+    assert headings == ["3 x KeyError: 'b' (or a similar message)", "2 x OSError: full"]

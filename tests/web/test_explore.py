@@ -234,3 +234,74 @@ def test_a_live_ring_its_folder_and_its_backup_show_the_same(page, tmp_path):
         [*evoring, "report", "--dir", "ring", "--out", "live.html"], cwd=tmp_path, capture_output=True
     )
     assert again.returncode == 2 and b"exists" in again.stderr
+
+
+def test_a_click_on_a_grey_dot_beside_a_member_picks_that_dot(page, tmp_path):
+    front = [point(at, at, at + 1.0, 9.0 - at) for at in range(5)]
+    visit(page, tmp_path, [point(9, 9, 3.05, 7.03)], ("error", "size"), front=front)
+    grey, member = dots(page, "#front .others")[0], dots(page, "#front .members")[2]
+    assert 5 < np.hypot(*(grey - member)) < 15
+    for x, y in (grey, member):
+        page.locator("#front svg").click(position={"x": x, "y": y})
+    assert compared(page)["structure"] == ["2", "9"]
+
+
+def test_an_id_that_names_no_candidate_or_two_shows_none(page, tmp_path):
+    visit(page, tmp_path, [point(at, at, at + 1.0) for at in range(3)])
+    for typed, shown in (("00000002", "2"), ("ffffffff", "\N{EN DASH}"), ("00000001", "1"), ("000000", "\N{EN DASH}")):
+        page.get_by_label("The id of candidate A").fill(typed)
+        assert compared(page)["structure"][0] == shown
+
+
+def test_the_short_id_of_a_leader_that_is_not_in_the_sample_is_found(page, served):
+    page.goto(dashboard_link(served.run, served.address))
+    entry = list(served.api.entries.values())[15]
+    expect(page.locator("#top")).to_contain_text(entry.id[:8])
+    page.get_by_label("The id of candidate A").fill(entry.id[:8])
+    expect(page.locator("#compare [data-key='layers.0'] td").nth(1)).to_have_text("31")
+
+
+def test_choosing_the_other_axis_swaps_them_and_the_share_of_cells_is_right(page, tmp_path):
+    cells = [Point(f"{at:032x}", float(at), niche=niche) for at, niche in enumerate(np.ndindex(4, 5, 5))]
+    visit(page, tmp_path, grid=(4, 5, 5), niches=cells[:29])
+    page.locator("#niches-across").select_option("Side 1 across")
+    axes = [page.locator(f"#niches-{axis} span").nth(1).inner_text() for axis in "xy"]
+    assert (axes, "(29%)" in page.inner_text("#niches-note")) == (["side 1", "side 0"], True)
+
+
+def test_an_integer_that_no_double_holds_is_shown(page, tmp_path):
+    visit(page, tmp_path, [point(at, {"mask": 2**1100 + at % 2}, float(at)) for at in range(50)])
+    assert compared(page)["mask"][0] == str(2**1100)
+
+
+@pytest.fixture
+def with_front(page):
+    run = replace(make_run(3), problem=ProblemSettings(objectives=dict.fromkeys("ab", "maximize")))
+    with serving(FakeApi(peers=3), run) as served:
+        page.goto(dashboard_link(run, served.address))
+        page.wait_for_function("() => Boolean(front.value && sample.value) && !isExploring")
+        expect(page.locator("#explore-stale")).to_be_hidden()
+        page.evaluate("() => { isExploring = true; }")  # as while the next read is on its way
+        yield served.api
+
+
+def doubts_after_a_refresh(page):
+    return page.evaluate("async () => { await refresh(); render(); return byId('explore-stale').textContent; }")
+
+
+def test_the_front_stays_marked_after_a_pause_until_it_is_read_again(page, with_front):
+    for with_front.error in (Unsure("it is paused"), None):
+        assert "The front is that of" in doubts_after_a_refresh(page)
+
+
+def test_a_front_and_a_sample_from_before_the_finish_have_their_date(page, with_front):
+    with_front.changes = {"state": "finished"}
+    doubts = doubts_after_a_refresh(page)
+    assert "The front is that of" in doubts and "The sample is that of" in doubts
+    assert "It was taken at" in page.inner_text("#parameter-note")
+
+
+def test_the_sample_is_drawn_anew_at_the_finish(served):
+    before = served.ask("GET", "/v1/sample")[1]
+    served.api.is_finished = True
+    assert served.ask("GET", "/v1/sample")[1]["time"] > before["time"]

@@ -7,6 +7,7 @@ import http.client
 import socket
 import struct
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -174,3 +175,17 @@ def test_a_door_that_fails_ends_the_server_with_its_error(monkeypatch):
     with pytest.raises(ExceptionGroup) as failure:
         asyncio.run(main())
     assert failure.group_contains(ZeroDivisionError)
+
+
+def test_old_connections_to_one_frozen_peer_are_not_three_crashes(served):
+    is_frozen = threading.Event()
+    with Client(served.run, served.address, timeout_s=0.3, patience_s=60) as client:
+        client.best()
+        (link,) = client._links
+        patient = Link(served.run, link.endpoint, 60)
+        for connection in [patient._connect() for _ in range(6)]:
+            connection.sock.settimeout(0.3)
+            link._idle.append(connection)
+        served.loop.call_soon_threadsafe(lambda: (is_frozen.set(), time.sleep(3)))
+        assert is_frozen.wait(60)
+        assert client.submit([1]).id in served.api.entries

@@ -82,4 +82,5 @@ def _described(failure: Failure) -> str:
         structure = "" if failure.structure is None else as_json(failure.structure)
         lines.append(f"Example {failure.id} {structure[:STRUCTURE_SHOWN]}{'...' * (len(structure) > STRUCTURE_SHOWN)}")
     details = textwrap.indent("\n".join([*lines, failure.traceback]).rstrip(), "  ")
-    return f"{failure.count + failure.vain_tries:,} x {failure.error}\n{details}"
+    similar = " (or a similar message)" * failure.varied
+    return f"{failure.count + failure.vain_tries:,} x {failure.error}{similar}\n{details}"

@@ -21,6 +21,7 @@ from evoring.system.terminal import print_json, say, warn
 
 LOOK_S = 1.0
 RECOVER_WAIT_S = 60.0
+EXIT_WAIT_S = 120.0  # for the processes of peers that have left
 KEEP = "Keep their folders: a peer that is started on one joins anew, and brings what it has"
 
 Hosts = Annotated[
@@ -79,7 +80,12 @@ def drain(
     if until_left:
         _await_leaving(run_file, target, ids)
         with target.connect(run_file) as client:
-            while client.answering([each for each in members if each.id in ids]):  # until they have exited
+            deadline = time.monotonic() + EXIT_WAIT_S
+            while alive := client.answering([each for each in members if each.id in ids]):
+                if time.monotonic() > deadline:
+                    raise Unsure(
+                        f"peer {alive.id} is no member now, but has not exited. Keep its folder, and see its log"
+                    )
                 time.sleep(LOOK_S / 4)
     _refuse_the_retired(ids, status)
     told = "Left: {}." if until_left else "Leaving: {}. They exit once they have handed everything over."

@@ -12,9 +12,10 @@ import msgspec
 
 from evoring.cli import words
 from evoring.cli.board import Board, full_report
-from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.cli.target import ANY, Json, RunFile, Target, WithOthers
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
+from evoring.launch.invitation import contacts_of
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.views import Status
 from evoring.results.ending import finish_on
@@ -57,11 +58,11 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
 
     Without their folder, only a request that waits at a peer can tell that from a crash.
     """
-    finish, answered_at = _Finish(), time.monotonic()
+    finish, answered_at = _Finish(run_file, target), time.monotonic()
     patience_s = math.inf if target.dir else WATCH_PATIENCE_S if target.wait is None else target.wait
-    if target.at:
-        waiter = Client(target.load_run(run_file), target.at, timeout_s=FINISH_WAIT_S + 15)
-        Thread(target=finish.keep_waiting, args=(waiter,), daemon=True).start()
+    is_invited = not (target.at or target.dir)
+    Thread(target=finish.keep_waiting, daemon=True).start()
+    if target.at or is_invited:
         target = replace(target, wait=0.0)
     with ExitStack() as shown:
         board = shown.enter_context(Board())
@@ -69,6 +70,10 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
             try:
                 with target.connect(run_file) as client:  # anew, as the peers of a --dir may have moved
                     while (found := client.status()).state != "finished":
+                        if is_invited and found.epoch != finish.running_in:  # those that it names may leave
+                            target = finish.target = WithOthers(
+                                wait=0.0, others=contacts_of(client.ring().members).http
+                            )
                         finish.running_in = found.epoch
                         print_json(found) if json else board.show(client, found)
                         time.sleep(WATCH_EVERY_S)
@@ -93,7 +98,8 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
 class _Finish:
     """A finish holds only until the run is seen to go on, as after `continue`."""
 
-    def __init__(self) -> None:
+    def __init__(self, run_file: str | None, target: Target) -> None:
+        self.target, self._run_file = target, run_file
         self.running_in: int | None = None  # the epoch of the last look
         self._finished_in = -1
 
@@ -101,14 +107,15 @@ class _Finish:
     def holds(self) -> bool:
         return self._finished_in >= (self.running_in or 0)
 
-    def keep_waiting(self, client: Client) -> None:
-        with client:
-            while True:
-                next_at = time.monotonic() + WATCH_EVERY_S
-                with suppress(EvoringError):  # the watch says it
+    def keep_waiting(self) -> None:
+        while True:
+            next_at = time.monotonic() + WATCH_EVERY_S
+            with suppress(EvoringError):  # the watch says it
+                run, addresses = self.target.load_run(self._run_file), self.target.addresses(self._run_file)
+                with Client(run, addresses, timeout_s=FINISH_WAIT_S + 15) as client:
                     found = client.status_at_the_finish(FINISH_WAIT_S)
-                    self._finished_in = found.epoch if found.state == "finished" else -1
-                time.sleep(max(0.0, next_at - time.monotonic()))
+                self._finished_in = found.epoch if found.state == "finished" else -1
+            time.sleep(max(0.0, next_at - time.monotonic()))
 
 
 def _finished_on_disk(run_file: str | None, target: Target, running_in: int | None, since: float) -> bool:

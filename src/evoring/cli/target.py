@@ -1,4 +1,4 @@
-"""Which ring a command talks to: `RUN.toml --at HOST:PORT`, or the `--dir` of a launcher.
+"""Which ring a command talks to: `RUN.toml --at HOST:PORT`, an invitation, or the `--dir` of a launcher.
 
 A command takes `run_file: RunFile = None, /, *, target: Target = ANY` and calls `target.connect(run_file)`.
 """
@@ -60,10 +60,12 @@ class Target:
             return RingFolder(self.dir).load_run()
         raise InvalidInput("say which ring: RUN.toml --at HOST:PORT, or --dir DIR")
 
-    def addresses(self) -> list[str]:
+    def addresses(self, run_file: str | None = None) -> list[str]:
         if self.at:
             return list(self.at)
         if not self.dir:
+            if invited := self.load_run(run_file).contacts.http:
+                return list(invited)
             raise InvalidInput("say where a peer is: --at HOST:PORT (its --http address), or --dir DIR")
         if self.backup:
             raise InvalidInput(f"{self.dir} {IS_NO_RING}")
@@ -76,8 +78,8 @@ class Target:
     def connect(self, run_file: str | None, usual_wait_s: float = 0.0) -> Iterator[Client]:
         patience_s = usual_wait_s if self.wait is None else self.wait
         self._await_launch()
-        invited = () if self.at or self.dir else self.load_run(run_file).contacts.http
-        with Client(self.load_run(run_file), invited or self.addresses(), patience_s=patience_s) as client:
+        with Client(self.load_run(run_file), self.addresses(run_file), patience_s=patience_s) as client:
+            client.locate = None if self.at else lambda: self.addresses(run_file)
             client.folder = Path(run_file).parent if run_file else self.dir
             try:
                 yield client
@@ -147,9 +149,9 @@ class WithOthers(Target):
 
     others: tuple[str, ...] = ()
 
-    def addresses(self) -> list[str]:
+    def addresses(self, run_file: str | None = None) -> list[str]:
         try:
-            return list(dict.fromkeys([*super().addresses(), *self.others]))
+            return list(dict.fromkeys([*super().addresses(run_file), *self.others]))
         except Unsure:
             if not self.others:
                 raise

@@ -49,14 +49,23 @@ def latest(causes: Iterable[C]) -> list[C]:
 
 def combined(failures: list[Failure]) -> list[Failure]:
     """Each cause with its latest example and the sum of its counts, the most frequent first."""
-    counts: dict[str, Counter[int]] = {}
-    vain = Counter[str]()
-    for each in failures:
-        vain[_key(each)] += each.vain_tries
-        counts.setdefault(_key(each), Counter()).update(each.peers)
-    totals = ((replace(each, vain_tries=vain[_key(each)]), counts[_key(each)]) for each in latest(failures))
-    summed = (replace(each, count=peers.total(), peers=dict(sorted(peers.items()))) for each, peers in totals)
-    return sorted(summed, key=lambda each: -each.count)
+    groups: dict[str, list[Failure]] = {}
+    for each in sorted(failures, key=lambda each: each.time):
+        groups.setdefault(_key(each), []).append(each)
+    return sorted(map(_summed, groups.values()), key=lambda each: (-each.count, -each.time))
+
+
+def _summed(group: list[Failure]) -> Failure:
+    last, peers = group[-1], Counter[int]()
+    for each in group:
+        peers.update(each.peers)
+    return replace(
+        last,
+        count=peers.total(),
+        peers=dict(sorted(peers.items())),
+        vain_tries=sum(each.vain_tries for each in group),
+        varied=any(each.varied or each.error != last.error for each in group),
+    )
 
 
 def decode_table(content: bytes) -> list[Failure]:

@@ -43,6 +43,7 @@ class Sample(msgspec.Struct):
     files: int = 0
     unread: int = 0  # files and peers
     unasked: int = 0  # peers
+    time: float | None = None  # when a peer began to draw it for its dashboard
 
     def plan(self, sizes: Mapping[str, int], most_files: int, rng: Random) -> dict[str, int]:
         """How many rows to take from which files."""

@@ -215,6 +215,7 @@ class Failure(Cause, frozen=True):
     id: str | None = None  # None if breeding failed, or starting an evaluator
     structure: Structure = None  # also None if it is large
     vain_tries: int = 0  # for which the machine was blamed. They are in no other count
+    varied: bool = False  # the counts include messages that differ from `error`
 
 
 class Failures(View, frozen=True):

@@ -109,8 +109,9 @@ class Link:
         return status, body
 
     def close(self) -> None:
-        while self._idle:
-            self._idle.pop().close()
+        with suppress(IndexError):  # another thread may take the last
+            while True:
+                self._idle.pop().close()
 
     def _take_idle(self) -> http.client.HTTPConnection | None:
         """One that can be read has been closed by its peer."""

@@ -41,7 +41,7 @@ _DEFAULT_TOP_K = 10
 _POLL_FAN_OUT = 24
 _USUAL_PAGE_ROWS = 2000
 _LONGEST_WAIT_S = 60
-_LAST_READ_S = 0.2  # less than a server that is closing gives its calls
+_LAST_READ_S = 4.0  # less than a page allows beyond its wait
 
 
 class _Submission(msgspec.Struct, forbid_unknown_fields=True):
@@ -60,6 +60,7 @@ class _Peers(msgspec.Struct, forbid_unknown_fields=True):
 
 class Routes:
     def __init__(self, api: "PeerApi", run: Run, budget: Budget, in_use: project.InUse) -> None:
+        self.closing = asyncio.Event()
         self._api = api
         self._in_use = in_use
         self._budget = budget
@@ -123,16 +124,24 @@ class Routes:
         return dashboard.page()
 
     async def _overview(self, request: web.BaseRequest) -> web.StreamResponse:
-        """One that has waited has the best only at the finish, and if that is quick: the peers may be about to exit."""
+        """One that has waited has the best only at the finish, and if that is read before this peer exits."""
         if not (wait_s := _number("wait_s", request.query.get("wait_s", "0"), 0, _LONGEST_WAIT_S)):
             return as_json(dashboard.overview(self._run, await self._api.status()))
         await self._api.wait_for_finish(wait_s)
         if (status := await self._api.status(read_best=False)).state == "finished":
-            with suppress(TimeoutError, EvoringError):
-                async with asyncio.timeout(_LAST_READ_S):
-                    best = await self._api.best()
-                status = msgspec.structs.replace(status, best=views.Ranked(best.id, best.fitness))
+            status = msgspec.structs.replace(status, best=await self._last_best())
         return as_json(dashboard.overview(self._run, status))
+
+    async def _last_best(self) -> views.Ranked | None:
+        reading, closing = asyncio.ensure_future(self._api.best()), asyncio.ensure_future(self.closing.wait())
+        try:
+            await asyncio.wait([reading, closing], timeout=_LAST_READ_S, return_when=asyncio.FIRST_COMPLETED)
+            return views.Ranked(reading.result().id, reading.result().fitness) if reading.done() else None
+        except EvoringError:
+            return None
+        finally:
+            reading.cancel()
+            closing.cancel()
 
     async def _metrics(self, request: web.BaseRequest) -> web.StreamResponse:
         await late.load("evoring.web.metrics")

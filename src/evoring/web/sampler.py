@@ -29,16 +29,18 @@ class Sampler:
         self._budget = budget
         self._drawing: asyncio.Task[bytes] | None = None
         self._stale_at = 0.0
+        self._was_finished = False  # when the last drawing began
 
     async def json(self) -> bytes:
-        if self._drawing is None or (self._drawing.done() and time.monotonic() > self._stale_at):
+        is_of_another_state, self._was_finished = self._was_finished != self._api.is_finished, self._api.is_finished
+        if self._drawing is None or is_of_another_state or (self._drawing.done() and time.monotonic() > self._stale_at):
             self._drawing = asyncio.create_task(self._draw())
         encoded = await asyncio.shield(self._drawing)
         self._budget.charge(len(encoded) * limits.BYTE_PRICE_S)
         return encoded
 
     async def _draw(self) -> bytes:
-        sample, rng, spent_s = Sample(), Random(0), 0.0
+        sample, rng, spent_s = Sample(time=time.time()), Random(0), 0.0
         copies = await self._largest_copies(sample, rng)
         ends = asyncio.get_running_loop().time() + GATHER_S
         for name, wanted in sample.plan({name: size for name, (size, _) in copies.items()}, FILES, rng).items():

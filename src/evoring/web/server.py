@@ -113,6 +113,7 @@ class _Gate:
     def close(self, within_s: float) -> None:
         """Calls that have not ended by then get 503, since a client takes a bare hang-up for a crash."""
         self._closes_at = asyncio.get_running_loop().time() + within_s
+        self._routes.closing.set()
         for deadline in self._in_flight:
             deadline.reschedule(self._closes_at)
 
@@ -179,7 +180,7 @@ class _Gate:
         elif refused:
             response = refuse(refused)
         elif (response := await self._call(request)).status == 200 and scrapes.HEADER in request.headers:
-            self._scraped.note(began)
+            self._scraped.note(began, *(request.get_extra_info("peername") or ("", 0))[:2])
         if (not is_proof and self._door.takes_a_place_back()) or not request.content.is_eof():
             response.force_close()
         return await send(request, response)

@@ -5,8 +5,10 @@ const OPTIONS_SHOWN = 12;
 const TREND_BINS = 10;
 const LEAST_EXPLAINED = 0.1;
 const POINTING_PX = 16;
+const DOT_PX = 3; // its radius, as in style.css
 const COMPARED_ROWS = 300;
 const PICKS = ["A", "B"];
+const OTHER_AXIS = { "niches-across": "niches-up", "niches-up": "niches-across" };
 
 const scoreOf = (point, objective) => point.objectives?.[objective] ?? point.fitness;
 const median = (values) => values.toSorted((one, other) => one - other)[values.length >> 1];
@@ -17,7 +19,7 @@ const pickMark = (at, x, y) => svg("g", { class: "pick" }, svg("circle", { cx: x
 function offer(id, options, usual) {
   show(id, options.map(([value, label]) => html("option", { value, "data-key": value }, label)));
   const chosen = [byId(id).dataset.chosen, String(usual)].find((each) => options.some(([value]) => String(value) === each));
-  byId(id).value = chosen;
+  byId(id).value = byId(id).dataset.shown = chosen;
   return chosen;
 }
 
@@ -27,12 +29,14 @@ class Explorer {
   #importances = [];
   #picked = [];
   #nextPick = 1;
+  #typed = new Map(); // the last text of each field
   #finders = new Map(); // for each chart, the result under the pointer
   #lookUp;
+  #listedIds;
 
-  // `lookUp` reads a candidate that the page has not got.
-  constructor(lookUp = async () => null) {
-    this.#lookUp = lookUp;
+  // `lookUp` reads a candidate that these cards have not got. `listedIds` gives those that the rest of the page names.
+  constructor(lookUp = async () => null, listedIds = () => []) {
+    [this.#lookUp, this.#listedIds] = [lookUp, listedIds];
     const under = (event) => this.#finders.get(event.target.closest("svg, canvas")?.id)?.(event);
     byId("explore").addEventListener("click", (event) => under(event) && this.#pick(this.#nextPick, under(event)));
     byId("explore").addEventListener("pointermove", (event) => {
@@ -41,6 +45,8 @@ class Explorer {
     });
     byId("explore").addEventListener("input", ({ target }) => {
       if (target.dataset.pick) return this.#pickById(target);
+      const other = byId(OTHER_AXIS[target.id]);
+      if (other?.value === target.value) other.dataset.chosen = target.dataset.shown;
       target.dataset.chosen = target.value;
       if (target.id === "parameter") delete byId("scale").dataset.chosen;
       this.#draw();
@@ -71,11 +77,19 @@ class Explorer {
   }
 
   async #pickById(input) {
-    const [id, { best, front, niches, sample }] = [input.value.trim(), this.#data];
-    const known = id.length >= 6 && [best, front, niches, sample?.points].flat().find((each) => each?.id.startsWith(id));
-    const point = known || (/^[0-9a-f]{32}$/.test(id) && (await this.#lookUp(id)));
-    input.setAttribute("aria-invalid", !point);
-    if (point) this.#pick(Number(input.dataset.pick), point);
+    const [typed, { best, front, niches, sample }] = [input.value.trim().toLowerCase(), this.#data];
+    this.#typed.set(input, typed);
+    const points = [best, front, niches, sample?.points].flat().filter(Boolean);
+    const ids = distinct([...points.map((each) => each.id), ...this.#listedIds(), typed.match(/^[0-9a-f]{32}$/)?.[0]]);
+    const [id, rival] = typed.length >= 6 ? ids.filter((each) => each.startsWith(typed)) : [];
+    const put = (point) => {
+      input.setAttribute("aria-invalid", !point);
+      this.#pick(Number(input.dataset.pick), point || false); // false leaves that side empty
+    };
+    const known = !rival && points.find((each) => each.id === id);
+    put(known);
+    const found = id && !rival && !known && (await this.#lookUp(id));
+    if (found && this.#typed.get(input) === typed && !this.#picked[input.dataset.pick]) put(found);
   }
 
   // Until the reader picks: the best, and the front's other end or a middling result.
@@ -112,8 +126,9 @@ class Explorer {
     this.#finders.set(id, ({ clientX, clientY }) => {
       const { left, top } = byId(id).getBoundingClientRect();
       const away = ([x, y]) => Math.hypot(clientX - left - x, clientY - top - y);
-      const near = placed.map(([, dots]) => dots.filter((dot) => away(dot) < POINTING_PX)).findLast((dots) => dots.length);
-      return near?.reduce((one, other) => (away(other) < away(one) ? other : one))[2];
+      const onTop = placed.at(-1)[1].filter((dot) => away(dot) <= DOT_PX);
+      const near = onTop.length ? onTop : all.filter((dot) => away(dot) < POINTING_PX);
+      return near.reduce((one, other) => (away(other) <= away(one) ? other : one), near[0])?.[2];
     });
     const marks = this.#pair().map((picked) => all.findLast(([, , point]) => point.id === picked?.id));
     return [
@@ -218,10 +233,11 @@ class Explorer {
   }
 }
 
-function describeSample({ points, listed, drawn, files, unread, unasked }) {
+function describeSample({ points, listed, drawn, files, unread, unasked, time }) {
   return [
     drawn < listed ? `The sample is ${count(drawn)} rows, drawn at random from ${counted(files, "file")} spread over about ${count(listed)} rows of history. `
       : `The sample is all ${counted(drawn, "row")} of history that were found. `,
+    time && `It was taken at ${moment(time)}, and lacks what came later. `,
     points.length < drawn && `Leaving out checks and what failed, was pruned or is infeasible gives ${counted(points.length, "result")}. `,
     unasked > 0 && `${counted(unasked, "peer")} went unasked; evoring report asks all. `,
     unread > 0 && `${count(unread)} of the files and peers could not be read.`,

@@ -4,7 +4,7 @@ const wholeNumbers = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 }
 const count = (value) => wholeNumbers.format(value);
 const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 const amount = (value) => (Math.abs(value) < 100 ? significant(value, 3) : count(value));
-const percent = (share) => (share > 0 && share < 0.01 ? "under 1%" : `${Math.floor(100 * share)}%`);
+const percent = (share) => (share > 0 && share < 0.01 ? "under 1%" : `${Math.floor(100 * share + 1e-9)}%`); // 100 * 0.29 is below 29
 
 function significant(value, digits = 6) {
   const rounded = Number(value.toPrecision(digits));

@@ -15,7 +15,9 @@ const SAMPLE_MS_A_RESULT = 12; // each new sample is fitted anew
 
 const overview = new Reading();
 let ring, best, leaders, lineages, failures, entries, progress, membership, sample, front, niches;
-const explorer = new Explorer((id) => entries.load(id));
+const linkedIds = () => Array.from(document.querySelectorAll("a[href^='#candidate=']"), (link) => link.getAttribute("href").split("=")[1]);
+const explorer = new Explorer((id) => entries.load(id), linkedIds);
+const versionOf = ({ state, epoch }) => `${state} ${epoch}`;
 const ringView = new RingView(byId("ring"));
 let panel = {}; // what the address's fragment has opened
 let finalEpoch; // in which the best was read after the finish, and so stays true without a majority
@@ -76,6 +78,7 @@ function doubtTheBest() {
   const status = overview.value?.status;
   const isOver = status?.state === "finished" && (!overview.error || hasExited(overview));
   const doubt = new Error(overview.error ? "there is no news from this peer" : "this peer cannot be sure of the best now");
+  for (const each of [sample, front, niches]) if (each.value && !(isOver && each.version === versionOf(status))) each.error = doubt;
   if (isOver && finalEpoch === status.epoch) return;
   leaders.error = lineages.error = doubt;
   if (!isOver || best.finalEpoch !== status.epoch) best.error = doubt;
@@ -153,8 +156,8 @@ async function gatherFailures({ peers, state, failures: total }) {
 }
 
 // These answers can be large and slow, so no refresh waits for them, and the larger they are the rarer.
-async function gatherInsights({ subject, status: { state, epoch } }) {
-  const gather = (reading, path, extraMs) => reading.refresh(() => readExactly(path, 1000 * WATCH_S), INSIGHT_MS + (extraMs || 0), `${state} ${epoch}`);
+async function gatherInsights({ subject, status }) {
+  const gather = (reading, path, extraMs) => reading.refresh(() => readExactly(path, 1000 * WATCH_S), INSIGHT_MS + (extraMs || 0), versionOf(status));
   isExploring = true;
   await Promise.all([
     gather(sample, "sample", SAMPLE_MS_A_RESULT * sample.value?.points.length),
@@ -166,14 +169,14 @@ async function gatherInsights({ subject, status: { state, epoch } }) {
 }
 
 function showInsights() {
-  const doubts = Object.entries({ front, "map of niches": niches, sample }).map(([name, { value, error, time }]) => {
+  const { subject, status } = overview.value;
+  const doubts = Object.entries({ front, "map of niches": niches, sample }).map(([name, { value, error, time, version }]) => {
     if (error) return value ? `The ${name} is that of ${moment(time)}: ${error.message}. ` : `The ${name} cannot be read: ${error.message}. `;
-    if (value && !overview.value.status.best) return `The ${name} is that of ${moment(time)}. `;
+    if (value && (!status.best || (status.state === "finished" && version !== versionOf(status)))) return `The ${name} is that of ${moment(time)}. `;
     return value?.complete === false && `Results may be missing from the ${name}. `;
   });
   byId("explore-stale").hidden = !doubts.some(Boolean);
   show("explore-stale", doubts);
-  const { subject } = overview.value;
   explorer.update({ subject, sample: sample.value, front: front.value?.candidates, niches: niches.value?.candidates, best: entries.get(best.value?.id).value });
 }
 

@@ -12,6 +12,7 @@ const asNumber = (value) => (typeof value === "number" ? value : JSON.isRawJSON(
 function optionOf(value) {
   if (value === undefined) return value;
   if (asNumber(value) !== undefined) return "a number";
+  if (JSON.isRawJSON(value)) return value.rawJSON; // no double holds it
   if (isTable(value)) return `{${Object.keys(value).sort().join(", ")}}`;
   return Array.isArray(value) ? "a list" : ["null", "true", "false", ""].includes(value) ? `"${value}"` : String(value);
 }

@@ -55,6 +55,7 @@ class Reading {
   value = null;
   time = null;
   error = null;
+  version = null; // that the value was asked for
   #asked = { at: -Infinity, version: null };
 
   // Asks again if the last try failed, is older than `maxAgeMs`, or was made for another `version`.
@@ -63,6 +64,7 @@ class Reading {
     this.#asked = { at: performance.now(), version };
     try {
       this.set(await question());
+      this.version = version;
     } catch (error) {
       this.error = error;
     }
