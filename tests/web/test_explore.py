@@ -305,3 +305,10 @@ def test_the_sample_is_drawn_anew_at_the_finish(served):
     before = served.ask("GET", "/v1/sample")[1]
     served.api.is_finished = True
     assert served.ask("GET", "/v1/sample")[1]["time"] > before["time"]
+
+
+def test_a_wide_choice_has_its_share_and_a_name_is_said_to_be_left_out(page, tmp_path):
+    structures = [{"net": f"n{at % 101}", "tag": f"t{at}", "rate": Random(at).random()} for at in range(808)]
+    visit(page, tmp_path, [point(at, each, at % 101 % 2 + 1.7 * each["rate"]) for at, each in enumerate(structures)])
+    assert shares(page).keys() == {"net", "rate"}
+    expect(page.locator("#importance-note")).to_contain_text("It leaves out tag")
