@@ -1,7 +1,10 @@
-"""`join` checks the packages of the code that it will run, which may be newer than its invitation."""
+"""What other machines and users need of an update: the packages that it adds, and the right to read it."""
 
 import os
 
+import pytest
+
+from evoring.evaluate.snapshot import STORE
 from tests.ring.harness import evoring, until, write_search
 
 
@@ -24,3 +27,14 @@ def test_join_names_a_package_that_an_update_has_added(tmp_path, launch, monkeyp
     joiner = launch("join", tmp_path / "invitation.toml", *options, dir=tmp_path / "joined")
     assert "has extra 2.0, not 1.0" in until(lambda: joiner.output, "its first words")
     joiner.wait(code=2)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_an_update_by_root_belongs_to_the_user_who_owns_the_snapshots(tmp_path, launch):
+    launcher = launch("run", write_search(tmp_path / "search"), "--peers", 1, dir=tmp_path / "ring")
+    until(lambda: launcher.ask(0, lambda client: client.top().candidates), "a leader")
+    os.chown(store := tmp_path / "ring" / STORE, 65534, 65534)
+    with (tmp_path / "search/hill.py").open("a") as module:
+        module.write("# edited\n")
+    evoring("update", "--dir", tmp_path / "ring", "--same-fitness")
+    assert {each.stat().st_uid for each in store.rglob("*") if each.suffix in (".json", ".py")} == {65534}

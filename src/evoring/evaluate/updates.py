@@ -70,9 +70,19 @@ def publish(run: Run, updated: Run, above: int = 0) -> None:
         try:
             snapshot.store(updated, Path(folder))
             _write(run, update, folder)
+            _give_to_the_owner(Path(folder, snapshot.STORE))
         except OSError as error:
             if folder == run.folder:  # the peers of any other will be found to lack it
                 raise InvalidInput(f"cannot store the snapshot in {run.folder}: {error.strerror}") from None
+
+
+def _give_to_the_owner(store: Path) -> None:
+    """The peers of a service run as the user who owns its project, and could not read root's private files."""
+    if os.geteuid() == 0 and (owner := store.stat()).st_uid != 0:
+        for _, folders, files, parent in os.fwalk(store):
+            for name in (*folders, *files):
+                with suppress(FileNotFoundError):
+                    os.chown(name, owner.st_uid, owner.st_gid, dir_fd=parent, follow_symlinks=False)
 
 
 def _holds_snapshots(run: Run, folder: str) -> bool:
