@@ -1,16 +1,20 @@
 """Locks that are held elsewhere. tests/ring/test_clusters.py has a whole takeover."""
 
+import os
 import shutil
 import subprocess
 import sys
+import time
+from contextlib import ExitStack
 from threading import Event, Thread
 
 import pytest
 
+from evoring.cli.launch import _pick
 from evoring.host.mark import mark_of, prepare
 from evoring.launch import takeover
 from evoring.launch.fence import is_taken_over
-from evoring.launch.folder import RingFolder
+from evoring.launch.folder import RingFolder, Whereabouts
 from evoring.model.errors import Conflict
 
 HOLD = "import fcntl, sys; f = open(sys.argv[1], 'r+b'); fcntl.lockf(f, fcntl.LOCK_EX); print(flush=True); input()"
@@ -129,3 +133,19 @@ def test_a_holder_that_writes_after_the_last_look_cancels_the_copy(folder, monke
         await_vacancy(folder)
     assert (folder.data(3) / "peer.db").read_text() == "confirmed"
     assert is_taken_over(data) and not is_taken_over(folder.data(3))
+
+
+def test_a_machine_without_a_number_takes_the_place_of_one_that_died_with_its_locks(folder, held, monkeypatch):
+    """m0 answers, m1 still loads the problem, and m2 is dead."""
+    monkeypatch.setattr(takeover, "_answers", lambda _, peer: peer == "m0")
+    for written_s in (5, -5, 5):
+        name = _pick(folder, "", held)
+        (data := folder.data(name)).mkdir()
+        (data / "peer.db").touch()
+        os.utime(data / "peer.db", (time.time() + written_s,) * 2)
+        held.enter_context(takeover.life_lock(data))
+        folder.record(name, Whereabouts("a:1", "a:2", "elsewhere", 0.0))
+    with ExitStack() as heir:
+        assert [_pick(folder, "", heir) for _ in range(2)] == ["m2", "m3"]
+        takeover.await_vacancy(folder, "m2", data, Event(), print)
+    assert _pick(folder, "", held) == "m2"

@@ -25,6 +25,7 @@ from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.share import evaluators_here, even_share, parse_ids, room_for, spell_ids
 from evoring.launch.silence import Silence
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
+from evoring.launch.takeover import silent_peers
 from evoring.model import limits
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft, Unsure
 from evoring.model.files import load_run, load_run_as_written, write_run
@@ -193,6 +194,9 @@ def _share(peers: int, machine: int | None, machines: int | None, ids: str | Non
 
 def _pick(folder: RingFolder, listen: str, held: ExitStack) -> str:
     name, lock = folder.pick()
+    if not (last := folder.whereabouts(name)) or last.left:  # a member's place comes before a new one
+        lock.close()
+        name, lock = folder.pick(silent_peers(folder))
     held.enter_context(lock)
     for other, where in folder.all_whereabouts().items():
         if other != name and where.listen == listen and where.is_here() and folder.is_running(other):

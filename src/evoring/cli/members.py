@@ -1,6 +1,5 @@
 """Commands that take members out of a ring. Each is durable once it has answered, and safe to repeat."""
 
-import socket
 import time
 from contextlib import suppress
 from typing import Annotated
@@ -8,10 +7,10 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from evoring.cli import words
+from evoring.cli.hosts import ids_on
 from evoring.cli.target import ANY, USUAL_WAIT_S, Json, RunFile, Target, WithOthers, with_operand
 from evoring.client import Client
 from evoring.host.folder import id_in
-from evoring.host.network.addresses import parse_address
 from evoring.launch.folder import RingFolder
 from evoring.launch.share import parse_ids, spell_ids
 from evoring.model import limits
@@ -178,7 +177,7 @@ def _chosen(
         raise InvalidInput("give the peers' ids or --host, not both")
     with target.connect(run_file) as client:
         members = client.ring(member=True).members
-    return run_file, sorted({id for host in hosts for id in _on_host(members, host)})
+    return run_file, sorted({id for host in hosts for id in ids_on(host, members, client.run.run_id)})
 
 
 def _members_with_addresses(run_file: str | None, target: Target, ids: list[int]) -> list[Member]:
@@ -204,20 +203,6 @@ def _left_already(run_file: str | None, peer: str | None, hosts: tuple[str, ...]
         return []
     ids = _chosen(run_file, peer, hosts, target)[1]
     return ids if {id_in(folder.data(each)) for each in known} >= set(ids) else []
-
-
-def _on_host(members: list[Member], host: str) -> list[int]:
-    names = {host}
-    if not any(each.host == host for each in members):
-        with suppress(OSError, UnicodeError):
-            names.update(str(found[4][0]) for found in socket.getaddrinfo(host, None))
-    ids = [m.id for m in members if m.host in names or (m.address and parse_address(m.address).host in names)]
-    if not ids:
-        raise InvalidInput(
-            f"no member is on the host {host!r}: its peers are out already, or it has another name. "
-            "`evoring status --peers` lists the members' hosts"
-        )
-    return ids
 
 
 def _refuse_the_retired(ids: list[int], status: Status) -> None:

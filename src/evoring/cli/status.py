@@ -15,7 +15,7 @@ from evoring.cli.board import Board, full_report
 from evoring.cli.target import ANY, Json, RunFile, Target, WithOthers
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
-from evoring.launch.invitation import contacts_of
+from evoring.launch.invitation import MOST_CONTACTS, contacts_of
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.views import Status
 from evoring.results.ending import finish_on
@@ -70,10 +70,8 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
             try:
                 with target.connect(run_file) as client:  # anew, as the peers of a --dir may have moved
                     while (found := client.status()).state != "finished":
-                        if is_invited and found.epoch != finish.running_in:  # those that it names may leave
-                            target = finish.target = WithOthers(
-                                wait=0.0, others=contacts_of(client.ring().members).http
-                            )
+                        if is_invited:
+                            target = finish.target = _following(target, client, found.epoch != finish.running_in)
                         finish.running_in = found.epoch
                         print_json(found) if json else board.show(client, found)
                         time.sleep(WATCH_EVERY_S)
@@ -93,6 +91,13 @@ def _watch(run_file: str | None, target: Target, json: bool, report: Callable[[C
                         "down. Name others with --at, or give --wait more seconds"
                     ) from None
                 (warn if json else board.show_text)(f"No answer, trying again: {error}")
+
+
+def _following(target: Target, client: Client, has_changed: bool) -> Target:
+    """The members that an invitation names may leave. A newcomer's address is known only a moment after it joined."""
+    if isinstance(target, WithOthers) and len(target.others) == MOST_CONTACTS and not has_changed:
+        return target
+    return WithOthers(wait=0.0, others=contacts_of(client.ring().members).http)
 
 
 class _Finish:

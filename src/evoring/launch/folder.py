@@ -17,7 +17,7 @@
     targets/peer-I.json  its address for Prometheus, until the run has finished
 
 I is the id that the launcher was given. A peer that gets its id from the ring is m0, m1 and so on instead, and
-peer-mK.launcher is locked by the launcher that has picked it.
+peer-mK.launcher is locked by the launcher that has picked it; likewise peer-mK.N.launcher.
 
 Locks die with their process, so a kill leaves nothing to clean up, and a process id is trusted only while its
 lock is held. Machines may share the folder; their peers then find each other through it.
@@ -29,7 +29,7 @@ import os
 import re
 import socket
 import zlib
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -205,11 +205,12 @@ class RingFolder:
                 raise InvalidInput(f"cannot lock files in {self.path}: {error.strerror}") from None
         return file
 
-    def pick(self) -> tuple[str, BinaryIO]:
+    def pick(self, silent: Container[PeerName] = ()) -> tuple[str, BinaryIO]:
         """A name for a peer that has no id, which is this launcher's until the returned file is closed.
 
         It is that of a peer that nobody looks after, if there is one: a member before one that has left, and this
         machine's own before another's. So whichever machine comes next takes the place of one that has gone.
+        The machines of the `silent` peers have gone with their locks held, so it locks their next folder's name.
         """
         known = {name: where for name, where in self.all_whereabouts(strict=True).items() if isinstance(name, str)}
         here = socket.gethostname()
@@ -217,11 +218,16 @@ class RingFolder:
         unused = (name for number in itertools.count() if (name := f"m{number}") not in known)
         for name in itertools.chain(used, unused):
             if not self.is_running(name) or (name in known and known[name].is_here()):
-                file = (self.path / f"peer-{name}.launcher").open("ab")
-                with suppress(BlockingIOError), ExitStack() as attempt:
-                    fcntl.flock(attempt.enter_context(file), fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    attempt.pop_all()
-                    return name, file
+                data = self.data(name)
+            elif name in silent:
+                data = next_data(self.data(name))
+            else:
+                continue
+            file = data.with_name(f"{data.name}.launcher").open("ab")
+            with suppress(BlockingIOError), ExitStack() as attempt:
+                fcntl.flock(attempt.enter_context(file), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                attempt.pop_all()
+                return name, file
         raise AssertionError("the names do not end")
 
     def is_running(self, peer: PeerName) -> bool:

@@ -12,6 +12,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event
@@ -28,6 +29,7 @@ from evoring.model.syncing import sync, sync_content
 SILENT_S = 15.0
 POLL_S = 2.5
 ANSWER_TIMEOUT_S = 2.0
+ASKED_AT_ONCE = 128
 
 
 def life_lock(data: Path) -> BinaryIO | None:
@@ -67,6 +69,27 @@ def await_vacancy(
             report(f"cannot take peer {peer} over yet: {error}")
             leaving.wait(SILENT_S)
     return None
+
+
+def silent_peers(folder: RingFolder) -> list[PeerName]:
+    """Those that have run on other machines and still hold their locks, but neither answer nor write for a while."""
+
+    def last_write(peer: PeerName) -> float | None:
+        """None unless it may be silent. One that loads the problem has not written since its start."""
+        where = folder.whereabouts(peer)
+        with suppress(OSError):
+            if where and not where.is_here() and folder.is_running(peer) and not _answers(folder, peer):
+                written = max((at / 1e9 for _, at in _versions(folder.data(peer)).values()), default=0.0)
+                return written if written > (folder.path / f"peer-{peer}.json").stat().st_mtime else None
+        return None
+
+    peers: list[PeerName] = [peer for peer in folder.all_whereabouts() if isinstance(peer, str)]
+    with ThreadPoolExecutor(ASKED_AT_ONCE) as threads:
+        suspects = {peer: at for peer, at in zip(peers, threads.map(last_write, peers), strict=True) if at}
+        time.sleep(SILENT_S if suspects else 0)
+        return [
+            peer for peer, at in zip(suspects, threads.map(last_write, suspects), strict=True) if at == suspects[peer]
+        ]
 
 
 def _versions(data: Path) -> dict[Path, tuple[int, int]]:
