@@ -25,6 +25,7 @@ from evoring.launch.folder import PeerName, RingFolder
 from evoring.launch.share import evaluators_here, even_share, parse_ids, room_for, spell_ids
 from evoring.launch.silence import Silence
 from evoring.launch.supervisor import PATIENCE_S, Plan, Supervisor, refusal_of
+from evoring.launch.takeover import silent_peers
 from evoring.model import limits
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotLeft, Unsure
 from evoring.model.files import load_run, load_run_as_written, write_run
@@ -116,13 +117,19 @@ def keep_running(
         run = _peers_run(run_file)
         share = _share(run.peers, given.machine, given.machines, given.ids, most := evaluators_here(run))
         check_ports(*ports, len(share) or 1)
-        folder, address = RingFolder(given.dir), own_address(given.host, "--host")
+        folder = RingFolder(given.dir)
+
+        def resolve() -> str:
+            return own_address(given.host, "--host", (*given.join, *run.contacts.peers, *recorded))
+
+        recorded = [each.listen for each in folder.all_whereabouts().values()]
+        address = resolve()
         _install(run_file, folder, given.old)
         share = share or [_pick(folder, spell_address(address, given.port), held)]
         held.enter_context(folder.claim(share))
         join, evaluators = (*given.join, *equip(folder)), given.evaluators or max(1, most // len(share))
         rest = evaluators, exiting.exit_when_finished, exiting.grace_s, patience_s, options
-        plan = Plan(folder, run.run_id, share, address, ports[0], ports[1], join, *rest)
+        plan = Plan(folder, run.run_id, share, address, ports[0], ports[1], join, *rest, resolve=resolve)
         _announce(run, plan, allowed_cores())
         return run, plan
 
@@ -187,6 +194,9 @@ def _share(peers: int, machine: int | None, machines: int | None, ids: str | Non
 
 def _pick(folder: RingFolder, listen: str, held: ExitStack) -> str:
     name, lock = folder.pick()
+    if not (last := folder.whereabouts(name)) or last.left:  # a member's place comes before a new one
+        lock.close()
+        name, lock = folder.pick(silent_peers(folder))
     held.enter_context(lock)
     for other, where in folder.all_whereabouts().items():
         if other != name and where.listen == listen and where.is_here() and folder.is_running(other):
