@@ -37,6 +37,7 @@ STALLED_S = 10.0
 LATE_S = 3.0  # without progress, after which another peer might as well stand in
 QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
 COURIER_S = 30.0
+SILENT_S = 15.0  # for which a peer that is believed down, and has left a fetch unanswered, is not asked again
 FETCHES = 6  # at once, not counting less urgent ones
 SYNCS = 256  # at once, beside those
 SMALL_BYTES = 128_000  # up to here a fetch costs more than its bytes do, so repair takes many in one batch
@@ -65,6 +66,7 @@ class _Want:
     asked_at: float = 0.0
     synced_by: float = math.inf
     sources: list[int] = field(default_factory=list)
+    doubted: set[int] = field(default_factory=set)  # sources that were believed down when they were named
     has_begun: bool = False
     has_room: bool = False
     is_fetching: bool = False
@@ -92,6 +94,7 @@ class Fetcher:
         self._numbers = itertools.count(session)
         self._wants: dict[bytes, _Want] = {}
         self._couriers: dict[str, float] = {}  # by address: when each last offered a state. No poll finds them
+        self._silent_at: dict[int, float] = {}  # by source
         self._taking_room = asyncio.Lock()
         self._held: Counter[bytes] = Counter()
         self._moved_at = -math.inf  # of any fetch
@@ -165,7 +168,7 @@ class Fetcher:
         want = self._wants.setdefault(bundle.name, new)
         want.priority, want.asked_at = min(want.priority, priority), now()
         likely = dict.fromkeys([*sources[:1], *filter(self._members.is_alive, sources[1:])])
-        want.sources += [peer for peer in likely if peer != self._members.me and peer not in want.sources]
+        self._add_sources(want, [peer for peer in likely if peer != self._members.me and peer not in want.sources])
         self._begin([want])
         while now() < want.synced_by and not (now() - want.moved_at > RENEW_S and self.deadlines.hangs):
             if (await asyncio.wait([want.got], timeout=RENEW_S))[0]:
@@ -215,6 +218,16 @@ class Fetcher:
     def has_all(self, bundles: Iterable[Bundle]) -> bool:
         return all(self.has(each.name) for each in bundles)
 
+    def _add_sources(self, want: _Want, sources: list[int]) -> None:
+        want.sources += sources
+        want.doubted.update(itertools.filterfalse(self._members.is_alive, sources))
+
+    def _is_gone(self, want: _Want, source: int) -> bool:
+        """Or each fetch of a long queue would wait for it in turn."""
+        if isinstance(source, Stranger) or self._members.is_alive(source):
+            return False
+        return source not in want.doubted or now() - self._silent_at.get(source, -math.inf) < SILENT_S
+
     def _begin(self, wants: Iterable[_Want]) -> None:
         begun = [each for each in self._wants.values() if each.has_begun]
         running = [each.priority for each in begun if len(begun) > SYNCS or not each.arrived.done()]
@@ -244,15 +257,16 @@ class Fetcher:
             if want.is_abandoned:
                 return Got.UNWANTED
             if want.sources:
-                turn = await self._borrow(want, want.sources[0])
-                source = want.sources.pop(0)
+                source, turn = want.sources[0], None
+                if not self._is_gone(want, source) and (turn := await self._borrow(want, source)) is None:
+                    self._silent_at[source] = now()
+                del want.sources[0]
                 want.sources += [source] * (turn == Turn.WAIT)
                 got = Got.UNREACHED if turn in (None, Turn.UNSURE) else got
             elif who_has:
                 (found, have_all_answered), who_has = await who_has(name), None
-                want.sources += found + [
-                    Stranger(at) for at, time in self._couriers.items() if now() - time < COURIER_S
-                ]
+                couriers = (Stranger(at) for at, time in self._couriers.items() if now() - time < COURIER_S)
+                self._add_sources(want, [*found, *couriers])
                 got = max(got, Got.LOST if have_all_answered else Got.ABSENT)
             else:
                 return Got.UNREACHED if self.port.is_unsure(name) else got
