@@ -110,15 +110,19 @@ class Stock:
         self._is_retrying = False
 
     async def _scrub(self, unread: set[bytes]) -> None:
-        """A file that was here at the start may be named only later, as after the loss of the database."""
+        """A file that was here at the start may be named only later, as after the loss of the database.
+
+        A damaged file passes for a copy until it is read. So once one is found, the rest are read without pauses.
+        """
         while True:
+            is_sound = True
             while unread := set(filter(self._port.has, unread)):
                 await asyncio.sleep(SCRUB_AFTER_S)
                 for bundle in [bundle for name, bundle in self._named().items() if name in unread]:
                     unread.remove(bundle.name)
                     if self._port.has(bundle.name):
-                        await self._port.verify(bundle)
-                        await asyncio.sleep(bundle.size / SCRUB_BYTES_PER_S)
+                        is_sound &= await self._port.verify(bundle)
+                        await asyncio.sleep(is_sound * bundle.size / SCRUB_BYTES_PER_S)
             await asyncio.sleep(SCRUB_EVERY_S)
             unread = set(self._named())
 
