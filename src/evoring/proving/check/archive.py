@@ -11,9 +11,10 @@ from itertools import islice, takewhile, tee
 from typing import NamedTuple
 
 from evoring.peer.membership.holders import Rule
-from evoring.proving.check.conditions import CANNOT_SAVE
+from evoring.proving.check.conditions import CANNOT_SAVE, MILD, REPAIRABLE, Limits
 from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.lineage import are_apart
+from evoring.proving.check.lost_entries import miscounted
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import low_points, may_have_lost_all_copies
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -60,6 +61,7 @@ def check_survival(facts: Facts) -> Verdict:
             by_id.setdefault(shown.id, []).insert(0, shown)
     losses = [*_missing_from_listings(facts, by_id), *_missing_from_reads(facts, by_id)]
     breaches = [*_too_few_holders(facts, everything), *(breach for _, breach in losses if breach)]
+    breaches += miscounted(facts, {id: (of_id[0].time, of_id[0].peer) for id, of_id in by_id.items()})
     last_failure = [max((p.exit.time for p in own if p.exit), default=0.0) for own in facts.machines.of_peer]
     audit = facts.mark("audit")
     tested = sum(
@@ -137,7 +139,7 @@ def _unexcused(
     if not first.holders and is_whole and not may_have_lost_all_copies(facts, end):
         message = f"{first.id} was shown as archived at {facts.when(first.time)}; peer {asked} {what}"
         return Breach(end, (asked, first.peer), message)
-    for copy in sure_copies(facts, owed, begin):
+    for copy in sure_copies(facts, owed, begin, REPAIRABLE):
         if (left := handed_over(facts, copy, end)) is not None:
             may_be_gone = may_have_lost_all_copies(facts, end, since=leaving_since(facts, left))
             if is_whole and not may_be_gone and not _has_lost_its_heirs(facts, left, end):
@@ -180,7 +182,7 @@ def leaving_since(facts: Facts, process: Process) -> float:
     return next((time for time, config in known if (process.id or 0) not in config.staying), process.begin) - WINDOW_S
 
 
-def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iterator[Copy]:
+def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float, limits: Limits = MILD) -> Iterator[Copy]:
     machines, id = facts.machines, owed[0].id
     evaluated = facts.shown[id][0].end - facts.skew_s if facts.shown[id] else facts.began
     copies = [Copy(peer, evaluated, each.time + facts.skew_s) for each in owed for peer in each.holders]
@@ -196,11 +198,12 @@ def sure_copies(facts: Facts, owed: list[Acknowledgement], until: float) -> Iter
         for copy in copies:
             if copy.peer not in sources and copy.last <= begin and machines.disk_keeps(*copy, end):
                 sources.add(copy.peer)
+        rule = Rule(facts.segment(id, begin), facts.setup.copies)
         supplied = {
             peer
             for source in sources
             if machines.running(source, begin, end)
-            for peer in facts.sure_holders(source, Rule(facts.segment(id, begin), facts.setup.copies), begin, end)
+            for peer in facts.sure_holders(source, rule, begin, end, limits)
         }
         for peer in sorted(supplied - sources):
             copies.append(Copy(peer, begin, end))

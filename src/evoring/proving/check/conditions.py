@@ -12,9 +12,23 @@ from typing import NamedTuple
 
 from evoring.proving.history import Fault, FaultKind, History, Lifted
 
-# Up to these, a fault excuses nothing.
-MILD_LOSS = 0.05
-MILD_DELAY_S = 0.25
+
+class Limits(NamedTuple):
+    """Up to these, a fault excuses nothing."""
+
+    loss: float
+    delay_s: float
+    sync_s: float
+
+    def admit(self, fault: Fault) -> bool:
+        if fault.kind == "slow_disk":
+            return fault.delay_s <= self.sync_s
+        is_gradual = fault.kind in ("network", "slow_peer")
+        return fault.kind in HARMLESS or (is_gradual and fault.loss <= self.loss and fault.delay_s <= self.delay_s)
+
+
+MILD = Limits(loss=0.05, delay_s=0.25, sync_s=0.25)  # for what is due within a few seconds
+REPAIRABLE = Limits(loss=0.4, delay_s=1.0, sync_s=15.0)  # for P1's 30 s, in which a disk must sync twice
 
 HARMLESS: tuple[FaultKind, ...] = ("flood", "clock_jump")
 CANNOT_SAVE: tuple[FaultKind, ...] = ("full_disk", "full_twin_disk", "stalled_disk", "unreadable_disk")
@@ -56,10 +70,7 @@ class Conditions:
     def on_links(self, begin: float, end: float) -> Iterator[Condition]:
         """The conditions that may have kept messages between live peers from getting through in good time."""
         for each in self.during(begin, end):
-            is_mild = each.fault.loss <= MILD_LOSS and each.fault.delay_s <= MILD_DELAY_S
-            if each.fault.kind in ("partition", "pause") or (
-                each.fault.kind in ("network", "slow_peer") and not is_mild
-            ):
+            if each.fault.kind in ("partition", "pause", "network", "slow_peer") and not MILD.admit(each.fault):
                 yield each
 
     def on(self, peer: int, begin: float, end: float, *kinds: FaultKind) -> Iterator[Condition]:
@@ -79,17 +90,19 @@ class Conditions:
         paused = sum(min(end, c.end) - max(begin, c.begin) for c in self.on(peer, begin, end, "pause"))
         return paused + sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer"))
 
-    def well(self, peer: int, begin: float, end: float) -> bool:
+    def well(self, peer: int, begin: float, end: float, limits: Limits = MILD) -> bool:
         """Nothing was much wrong with this peer's own machine."""
-        slowed_s = sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer", "slow_disk"))
-        return slowed_s <= MILD_DELAY_S and not self.suffers(peer, begin, end, "pause", *CANNOT_SAVE)
+        step_s = sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_peer"))
+        sync_s = step_s + sum(c.fault.delay_s for c in self.on(peer, begin, end, "slow_disk"))
+        is_quick = step_s <= limits.delay_s and sync_s <= limits.sync_s
+        return is_quick and not self.suffers(peer, begin, end, "pause", *CANNOT_SAVE)
 
-    def clear(self, one: int, other: int, begin: float, end: float) -> bool:
+    def clear(self, one: int, other: int, begin: float, end: float, limits: Limits = MILD) -> bool:
         """Both peers were well, and the link between them worked both ways, for the whole span."""
         for peer in (one, other):
             bad = [condition.fault for condition in self.on(peer, begin, end, "network")]
-            poor = sum(f.loss for f in bad) > MILD_LOSS or sum(f.delay_s for f in bad) > MILD_DELAY_S
-            if (poor and one != other) or not self.well(peer, begin, end):
+            poor = sum(f.loss for f in bad) > limits.loss or sum(f.delay_s for f in bad) > limits.delay_s
+            if (poor and one != other) or not self.well(peer, begin, end, limits):
                 return False
         during = (c for c in self.partitions if c.begin <= end and begin <= c.end)
         return not any(c.cuts(one, other) or c.cuts(other, one) for c in during)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from evoring.model.record import Traits
 from evoring.proving.check.facts import QUIET_S, Facts
 from evoring.proving.check.leaders import Truth, can_archive
-from evoring.proving.check.quorum import awaits_an_operator, may_have_lost_all_copies
+from evoring.proving.check.quorum import awaits_an_operator, can_read, may_have_lost_all_copies
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import OK, Call, Elite, Evaluation, Holdings, Inherited, Listing
 
@@ -141,7 +141,7 @@ def _needlessly_unsure(facts: Facts, truth: Truth, calls: list[Call]) -> Iterato
     if facts.setup.old_folders and any(call.begin < facts.mark("calm") for call in facts.calls("stop")):
         return
     for call in (each for each in calls if not each.complete and each.begin > is_whole_from):
-        if call.status == 503 and awaits_an_operator(facts, call.begin):
+        if call.status == 503 and (awaits_an_operator(facts, call.begin) or not can_read(facts, call.begin)):
             continue  # P4 demands this refusal
         is_a_member = facts.serving(call.peer, call.begin - QUIET_S, call.end)
         if is_a_member and truth.has_no_reason_to_doubt(call) and truth.best_lost(call) == -inf:
@@ -157,7 +157,7 @@ def _not_kept(facts: Facts, answer: _Answer) -> Iterator[Breach]:
         return
     copies = Counter(id for disk in disks for id in disk.ids)
     for each in call.elites:
-        is_repeat = each.proof not in ("", each.id)
+        is_repeat = each.proof != each.id if each.proof else not facts.results_of(each.id)
         if not (each.id in listed or (is_repeat and (copies[each.id] or not disks))):
             yield answer.breach(f"after the finish with {each.id}, whose weights are not kept")
         if not each.archived and can_archive(facts, call):

@@ -14,7 +14,7 @@ from evoring.peer.membership.config import Config, Phase, Version
 from evoring.peer.membership.holders import Holders, Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.placement import Placement
-from evoring.proving.check.conditions import HARMLESS, Conditions
+from evoring.proving.check.conditions import HARMLESS, MILD, Conditions, Limits
 from evoring.proving.check.epochs import NOWHERE, Epochs, Ids
 from evoring.proving.check.machines import Machines, Process
 from evoring.proving.check.verdict import Breach
@@ -318,10 +318,10 @@ class Facts:
             process is not None and self.epochs.known(process, begin).members == agreed.members
         )
 
-    def reachable(self, asker: int, peer: int, begin: float, end: float) -> bool:
+    def reachable(self, asker: int, peer: int, begin: float, end: float, limits: Limits = MILD) -> bool:
         """Whether `peer` surely could have answered `asker` at any moment of the span."""
         since = begin - SETTLE_S
-        return bool(self.serving(peer, since, end)) and self.conditions.clear(asker, peer, since, end)
+        return bool(self.serving(peer, since, end)) and self.conditions.clear(asker, peer, since, end, limits)
 
     def holders(self, rule: Rule, time: float, is_up: Callable[[int], object]) -> list[int]:
         """The places that should hold a set, if those places are up.
@@ -347,12 +347,12 @@ class Facts:
     def islands_rule(self, process: Process, time: float, copies: int) -> Rule:
         return Rule(self.position(process, time), copies, by_capacity=True, owner=process.id)
 
-    def sure_holders(self, source: int, rule: Rule, begin: float, end: float) -> list[int]:
+    def sure_holders(self, source: int, rule: Rule, begin: float, end: float, limits: Limits = MILD) -> list[int]:
         """The peers that were a set's holders throughout the span, whether `source` believed the doubtful ones to be
         up or down, and that it could reach."""
         if not self.knows_the_members(source, begin, end):
             return []
-        is_sure = cache(lambda peer: self.reachable(source, peer, begin, end))
+        is_sure = cache(lambda peer: self.reachable(source, peer, begin, end, limits))
         at_most = self.holders(rule, begin, lambda peer: self.machines.ran_within(peer, begin - SETTLE_S, end))
         return [peer for peer in self.holders(rule, begin, is_sure) if peer in at_most]
 

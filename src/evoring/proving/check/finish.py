@@ -16,7 +16,7 @@ from evoring.proving.check.facts import SETTLE_S, Facts
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import can_read, is_sure
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Evaluation, Event
+from evoring.proving.history import Evaluation, Event, Inherited
 
 # The longest time from the first answer to the last poll until the finish is declared.
 POLL_S = 5.0
@@ -107,8 +107,8 @@ def _work_after_done(facts: Facts, process: Process) -> Iterator[Breach]:
     when a `recover` has left only members that were retired.
     """
     for earlier in facts.machines.lives_of(process) if process.evaluations else ():
-        for done in (event.time for event in earlier.events.get("done", ())):
-            rules_version = facts.epochs.known(earlier, done).rules_version
+        for report in earlier.events.get("done", ()):
+            done, rules_version = report.time, facts.epochs.known_when_logged(earlier, report).rules_version
             woken = (
                 t
                 for t, c in facts.epochs.followed(process)
@@ -210,7 +210,12 @@ def _idle(
 
 
 def _has_run_out(facts: Facts, process: Process, time: float) -> bool:
-    """Every structure of a finite space had been begun, or the whole budget. A smaller side may not know that yet."""
+    """Every structure of a finite space had been begun, or the whole budget. A smaller side may not know that yet.
+
+    The search leaves enough of the budget for a fork to score every old result again.
+    """
     begun = [each for each in facts.history.all(Evaluation) if each.begin <= time]
     budget = (facts.epochs.known(process, time).stop or facts.setup.stop).evaluations or inf
+    read = {event.fields["folder"] for event in facts.events("import_read") if event.time <= time}
+    budget -= len(facts.history.all(Inherited)) if len(read) < facts.setup.old_folders else 0
     return len(begun) >= budget or 0 < facts.setup.space <= len({each.id for each in begun if each.kind != "submitted"})

@@ -13,7 +13,8 @@ from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.machines import Process
-from evoring.proving.check.spread import is_spread, only_zone, repaired
+from evoring.proving.check.repairs import repaired
+from evoring.proving.check.spread import is_spread, only_zone
 from evoring.proving.history import Event
 
 
@@ -167,8 +168,10 @@ def awaits_an_operator(facts: Facts, time: float) -> bool:
     shown = ("empty", "damaged", *["old"] * facts.setup.restores_show)
 
     def missed_the_start(before: Process, life: Process) -> bool:
-        """A founder has an empty disk if it crashed, or its backup was made, before it had heard of the start."""
-        if life.launch.disk == "old" and (life.launch.copied_at or -inf) < founded < life.begin:
+        """A peer has an empty disk if it crashed before it heard of the start, or its backup is older than its id."""
+        joined = min(each.first("boot") for each in facts.machines.of_peer[life.peer])
+        since = max(founded, joined) if joined < life.begin else founded
+        if life.launch.disk == "old" and (life.launch.copied_at or -inf) < since < life.begin:
             return True
         return before.first("applying") < founded < life.begin and "boot" not in before.events
 

@@ -5,7 +5,7 @@ that it lacks. A state that is too old is a breach if the peer kept quiet about 
 """
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from math import inf
 from typing import NamedTuple
 
@@ -68,6 +68,7 @@ def check_restarts(facts: Facts) -> Verdict:
             outcomes[outcome] = outcomes.get(outcome, 0) + 1
         stale = [r for r in rollbacks if outcome in ("new", "lost") or _age_s(facts, r, process) > FRESH_S]
         faults = [(each, fault) for each in stale if (fault := _fault(facts, process, report, each))]
+        faults += _stale_over_several_lives(facts, process, report, rollbacks)
         excused += bool(stale and not faults and first_report)
         faults += [(each, fault) for each in rollbacks if (fault := _never_saved(facts, process, report, each))]
         faults += [(each, fault) for each in rollbacks if (fault := _needlessly_lost(facts, process, report, each))]
@@ -167,6 +168,24 @@ def _fault(facts: Facts, process: Process, report: Event, rollback: Rollback) ->
     if outcome == "recovered" and true_clock and saved[1] < (claimed or 0.0) <= crash:
         return f"it understated the loss, dating its state {facts.when(claimed)}"
     return None
+
+
+def _stale_over_several_lives(
+    facts: Facts, process: Process, report: Event, rollbacks: list[Rollback]
+) -> Iterator[tuple[Rollback, str]]:
+    """The 15 s count all the time in which the peer ran, or each restart would allow another 15 s."""
+    peer, latest_first = process.peer, sorted(rollbacks, key=lambda each: -each.since)
+    ages = accumulate(_age_s(facts, each, process) for each in latest_first)
+    oldest = next((each for each, age_s in zip(latest_first, ages, strict=True) if age_s > FRESH_S), None)
+    if oldest is None or oldest is latest_first[0] or process.id not in facts.epochs.at(report.time).by_id:
+        return
+    begin, end = oldest.since, min(latest_first[0].process.end, process.begin)
+    ran = f"it ran for over {FRESH_S:g} s since, in several lives"
+    if facts.conditions.well(peer, begin, end) and facts.machines.disk_keeps(peer, begin, end, report.time):
+        yield oldest, f"{ran}, and its own disk must have had them"
+    for holder in facts.sure_holders(peer, facts.islands_rule(oldest.process, begin, STATE_COPIES), begin, end):
+        if _can_tell(facts, holder, begin, end, process, report):
+            yield oldest, f"{ran}, and its holder, peer {holder}, was in reach throughout"
 
 
 def _never_saved(facts: Facts, process: Process, report: Event, rollback: Rollback) -> str | None:
@@ -350,7 +369,7 @@ def _overstated(facts: Facts, process: Process, call: Call) -> Iterator[Breach]:
     kept = {int(life): int(count) for life, count in reports[-1].fields["lives"].items()}
     dropped = {each.id[: facts.id_digits] for each in given_up}  # `storage` judges these
     dropped |= {each.id[: facts.id_digits] for each in outdone if each.made <= kept.get(each.life, inf)}
-    scores = sorted((fitness * facts.sign for island in call.islands for _, fitness in island), reverse=True)
+    scores = sorted((_best_score(facts, call, *member) for island in call.islands for member in island), reverse=True)
     # A candidate that was given up as unreadable may have been one of those that outdid a result.
     told = (report for each in facts.machines.of_peer[process.peer] for report in each.events.get("restart", [])[-1:])
     rivals = int(min(facts.values_of("islands.population", facts.setup.population))) - sum(
@@ -379,6 +398,12 @@ def _lost_to_migrants(facts: Facts, result: Evaluation, population: int) -> bool
     crash = facts.machines.that_logged(result.peer, result.pid, result.end).end
     spans = (result.begin, result.end), (crash - SAVE_S, crash)
     return is_outdone and all(facts.conditions.suffers(result.peer, *span, *CANNOT_SAVE) for span in spans)
+
+
+def _best_score(facts: Facts, call: Call, id: str, fitness: float) -> float:
+    """Two versions of a state may each have a result of one id. A merge keeps one, and either may have outdone more."""
+    own = (each for each in facts.results_of(id) if each.peer == call.peer and each.end < call.end)
+    return max([fitness * facts.sign, *map(facts.score, own)])
 
 
 def _worst_score(facts: Facts, id: str) -> float:

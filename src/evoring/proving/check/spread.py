@@ -4,13 +4,12 @@ This follows from the promise and the recorded faults alone, and not from how th
 """
 
 from collections.abc import Iterable
-from itertools import pairwise
 from math import inf
 
 from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.repairs import REPAIR_S, repaired
 
-REPAIR_S = 30.0  # as in P1
 # Fewer of the peers than this, outside a zone, have no room for a copy of all that is inside it.
 LEAST_SHARE_OUTSIDE = 0.1
 
@@ -48,12 +47,3 @@ def is_spread(facts: Facts, zone: str, begin: float, end: float) -> bool:
     if begin < started + SETTLE_S or any(each.begin < begin < repaired(facts, each.end) for each in troubles):
         return False
     return has_room_outside(facts, zone, max(begin - REPAIR_S, started + 1), end)
-
-
-def repaired(facts: Facts, time: float) -> float:
-    """The 30 s count only while no link or disk is bad, and no machine is down that may have the last copy."""
-    troubles = [(each.begin, each.end) for each in facts.conditions.all if each.fault.kind not in HARMLESS]
-    troubles += [(one.end, other.begin) for own in facts.machines.of_peer for one, other in pairwise(own)]
-    for begin, end in sorted(troubles):
-        time = max(time, end) if begin <= time + REPAIR_S else time
-    return time + REPAIR_S

@@ -19,8 +19,9 @@ from evoring.proving.check.leaders import absent
 from evoring.proving.check.lineage import broken_from
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_disks
+from evoring.proving.check.repairs import REPAIR_S, repaired
 from evoring.proving.check.restarts import FRESH_S, STATE_COPIES
-from evoring.proving.check.spread import REPAIR_S, has_room_outside, is_spread, only_zone, repaired
+from evoring.proving.check.spread import has_room_outside, is_spread, only_zone
 from evoring.proving.check.storage import holders_of_everything
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.check.work import held
@@ -188,6 +189,8 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
             for event in (event for event in orders if time <= event.time < until):
                 id, heard = event.fields["peer"], in_reach_of(facts, event.peer, event.time)
                 for other, members in _zones(facts, then := facts.epochs.at(event.time - 0.001), event.time).items():
+                    if len(members) == len(then.members) and id not in then.staying | then.voters:
+                        continue  # it had resigned, from a ring that has no other zone to shrink to
                     away = sum(place not in heard for place in facts.places(members, event.time))
                     if other != zone and id in members and 2 * away > len(members) and not is_lone(then, members):
                         message = f"was retired with {other} by the standing order, which had already given up {zone}"
