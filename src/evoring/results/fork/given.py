@@ -41,6 +41,8 @@ class Batch(msgspec.Struct, frozen=True):
     given: list[Given]
     known: list[bytes] = []  # ids of other results, which are too poor to keep and need no evaluation
     folders: list[str] = []  # of the earlier search, which have the bundles
+    takers: list[int] = []  # the folder's peers that share it, by their numbers there; if none is named, all
+    seen: list[bytes] = []  # ids of the earlier search's results whose scores did not hold
 
 
 Batches = dict[str, Batch]  # by a name that no old peer's folder has
@@ -71,24 +73,34 @@ def without_the_taken(batches: Batches, ids: Container[bytes]) -> Batches:
             msgspec.structs.replace(each, weights=b"", is_taken=True) if structure_id(each.structure) in ids else each
         )
 
-    return {name: msgspec.structs.replace(each, given=list(map(marked, each.given))) for name, each in batches.items()}
+    return {
+        name: msgspec.structs.replace(each, given=list(map(marked, each.given)), takers=[])
+        for name, each in batches.items()
+    }
 
 
-def taking(batches: Batches) -> Callable[[Ports], Ports]:
-    """Adapts the ports of a peer."""
-    return lambda ports: dataclasses.replace(ports, on_evolving=lambda node: begin(batches, Intake(node)))
+def taking(batches: Batches, data: Path) -> Callable[[Ports], Ports]:
+    """Adapts the ports of the peer in this folder."""
+    return lambda ports: dataclasses.replace(ports, on_evolving=lambda node: begin(batches, Intake(node), data))
 
 
-def begin(batches: Batches, intake: Intake) -> None:
-    if left := [(name, _left(intake, name, batch), batch) for name, batch in batches.items()]:
+def begin(batches: Batches, intake: Intake, data: Path) -> None:
+    """The name of the peer's folder has its number. After a drain, its id is another."""
+    peer = int(number) if (number := data.name.removeprefix("peer-").partition(".")[0]).isdecimal() else intake.peer
+    if left := [(name, _left(intake, peer, name, batch), batch) for name, batch in batches.items()]:
         intake.reserve(sum(given.fitness is None for _, share, _ in left for given in share))
         intake.begin(lambda: asyncio.wait([intake.spawn(_take(intake, *each)) for each in left]), "given")
 
 
-def _left(intake: Intake, name: str, batch: Batch) -> list[Given]:
+def _left(intake: Intake, peer: int, name: str, batch: Batch) -> list[Given]:
     """Of this peer's share."""
-    share = [each for each in batch.given if not each.is_taken][intake.peer :: intake.run.peers]
-    left, _ = intake.progress.setdefault(name, (len(share), b""))
+    takers = batch.takers or list(range(intake.run.peers))
+    share = (
+        [each for each in batch.given if not each.is_taken][takers.index(peer) :: len(takers)] if peer in takers else []
+    )
+    has_rejoined = peer != intake.peer and len(takers) == 1  # so all progress on this disk was its own
+    earlier = [left for each, (left, _) in intake.earlier_progress if each == name and has_rejoined]
+    left, _ = intake.progress.setdefault(name, (min([len(share), *earlier]), b""))
     return share[len(share) - left :]
 
 
@@ -108,9 +120,13 @@ async def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> 
         intake.note_known([id])
         if given.fitness is not None:
             result = Result(given.fitness, given.weights, given.metrics)
+            rank = given.fitness * intake.run.problem.sign + 0.0, id
+            if WEIGHTS_NOT_KEPT in given.metrics:  # an exact rank has its weights
+                intake.doubt_up_to(rank)
             if await keep(seal(id, structure, (), result, traits=given.traits, bundle=given.bundle)):
                 return
             if given not in best:
+                intake.doubt_up_to(rank)
                 result = Result(given.fitness, metrics=given.without_weights().metrics)
                 await keep(seal(id, structure, (), result, traits=given.traits))
                 return
