@@ -38,7 +38,7 @@ def test_a_peer_goes_by_that_with_the_members_that_are_down(monkeypatch, linger_
     peer.node.register.unretired = members.up = peerset.of(range(3))
     members.is_majority = lambda peers: peerset.is_majority(peers, [peer.node.register.unretired])
     process._options.linger_s, process._scrapes.is_due_after.return_value = linger_s, False
-    peer.finished = asyncio.Event()
+    peer.finished, peer.node.inventories.is_being_read = asyncio.Event(), False
     peer.finished.set()
 
     async def sleep(seconds):
