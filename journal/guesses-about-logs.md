@@ -32,3 +32,6 @@ two SR22 logs whose rows omit their last empty cells.
 
 To spare those two logs, equal cells at the end of a row were first taken as no sign of a shift. They were still refused, and 6 of 30
 true shifts were then missed, where a wind of 0 stood beside a direction of 0.
+
+A run of 0.4.0 at first got its old rows and was still refused, as its identity also names the rule that had applied. Only resuming a run
+that the release itself had made showed that.

@@ -85,7 +85,9 @@ def test_a_small_mark_for_no_data_in_level_flight_is_named_in_an_input_and_refus
     assert seen in str(inputs(path).remarks.assumptions)
     with pytest.raises(InvalidInput, match=f"{seen}.*empty those cells"):
         read_log(path, "Roll")
-    assert read_log(path, "Roll", LogOptions(reader=2)).stretches == [(0, 100), (140, 400)]
+    earlier = read_log(path, "Roll", LogOptions(reader=2))
+    assert earlier.stretches == [(0, 100), (140, 400)]
+    assert earlier.remarks.column_changes == {"roll": "marks for no data are missing values"}  # as its identity says
     for first, end in ((0, 120), (120, 400)):  # the remedy if the values are real
         assert read_log(save(log(cut(made, slice(first, end)))), "Roll").stretches == [(0, end - first)]
 

@@ -23,6 +23,7 @@ from evoring.pitch.net.design import TO_TWO_DIGITS, same_rate
 from evoring.pitch.options import LogOptions, hint
 
 _DEFAULTS = LogOptions()
+_MARKS_CHANGED = "marks for no data are missing values"
 _BLURRED = "moves by too little for its size, as networks keep seven digits; subtract a constant from it in every log"
 
 
@@ -153,7 +154,7 @@ def _numbers(
         raise InvalidInput(f"its column {target!r} {rejected.get(target) or _void(columns[target])}")
     for name, marks in marked.items():
         remarks.add_caveat(name, f"{marks} in {name!r} is taken to mean no data")
-        remarks.column_changes[name.casefold()] = "marks for no data are missing values"
+        remarks.column_changes[name.casefold()] = _MARKS_CHANGED
     for name, mark in doubted.items():
         doubt = f"{name!r} leaps to {mark} and back, which is taken as a value; if it means no data, empty those cells"
         remarks.add_caveat(name, doubt)
@@ -179,6 +180,7 @@ def _judge_standstills(
             values[first:end] = np.nan
         if spans:
             remarks.add_caveat(name, f"a standstill at 0 or -1 in {name!r} is taken to mean no data")
+            remarks.column_changes[name.casefold()] = _MARKS_CHANGED  # which is a part of such a run's identity
     elif spans:
         suspects = [span for span in spans if is_target and is_amid_noise(values, *span)]
         first, end = (suspects or spans)[0]
