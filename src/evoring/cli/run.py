@@ -214,10 +214,18 @@ def _see_through(
             with ring.connect(patience_s=30.0) as client:
                 if gathered.is_needed(plan.folder, client):
                     gathered.gather(client, plan.folder, warn)
-                _conclude(client, status := client.status(), plan.folder)
+                status = client.status()
+                try:
+                    _conclude(client, status, plan.folder)
+                except EvoringError as error:
+                    if not keep_serving:
+                        raise
+                    warn(str(error))
                 if keep_serving:
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
                     _serve(ring, supervisor, plan.folder, status)
+    except _HeldTooLong as hold:
+        raise InvalidInput(str(hold)) from None
     except KeyboardInterrupt:
         options = f"--dir {plan.folder.path}" + f" --listen {address(plan.host, plan.port)}" * listening.is_open
         say(f"The peers have stopped. `evoring run {options}` starts them again where they were.")
@@ -242,6 +250,10 @@ def _is_any_refused(folder: RingFolder) -> bool:
     return any(recall(data, Passes).standing == Standing.REFUSED for data in folder.all_data())
 
 
+class _HeldTooLong(Exception):
+    """It is no error of ours yet, since `LocalRing.follow` waits for those to pass."""
+
+
 class _Progress:
     def __init__(self, board: Board, has_joiners: bool = False) -> None:
         self._board, self._has_joiners = board, has_joiners  # those go on in their own copies
@@ -264,7 +276,7 @@ class _Progress:
         if HELD not in cause or not failing or self._has_joiners or status.evaluations != self._evaluations:
             self._evaluations, self._moved = status.evaluations, time.monotonic()
         elif time.monotonic() - self._moved > HOLD_S:
-            raise InvalidInput(
+            raise _HeldTooLong(
                 f"{cause.partition('. ')[0]}. So the run stops, with nothing lost. `evoring failures` has the remedy, "
                 "and the same command then resumes"
             )

@@ -2,8 +2,8 @@
 
 An NFSv3 server keeps a dead client's locks until that client is back, and a client that is only paused or cut off looks
 just the same. So no lock is ever broken. Once its holder has been silent for a while, the folder is copied to a new
-name and the peer starts there. If the old process lives after all, it still has the old folder to itself, and the ring
-settles the duplicate id as it does between any two machines. The wait only saves needless copies.
+name and the peer starts there. If the old process lives after all, it cancels the copy or exits; see fence.py. The wait
+only saves needless copies.
 """
 
 import fcntl
@@ -11,8 +11,9 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event
 from typing import BinaryIO
@@ -20,6 +21,7 @@ from typing import BinaryIO
 from evoring.client import Client
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.mark import pass_on
+from evoring.launch.fence import drafts_of
 from evoring.launch.folder import PeerName, RingFolder, lock_file, next_data, takeover_mark
 from evoring.model.errors import EvoringError
 from evoring.model.syncing import sync, sync_content
@@ -27,6 +29,7 @@ from evoring.model.syncing import sync, sync_content
 SILENT_S = 15.0
 POLL_S = 2.5
 ANSWER_TIMEOUT_S = 2.0
+ASKED_AT_ONCE = 128
 
 
 def life_lock(data: Path) -> BinaryIO | None:
@@ -68,6 +71,27 @@ def await_vacancy(
     return None
 
 
+def silent_peers(folder: RingFolder) -> list[PeerName]:
+    """Those that have run on other machines and still hold their locks, but neither answer nor write for a while."""
+
+    def last_write(peer: PeerName) -> float | None:
+        """None unless it may be silent. One that loads the problem has not written since its start."""
+        where = folder.whereabouts(peer)
+        with suppress(OSError):
+            if where and not where.is_here() and folder.is_running(peer) and not _answers(folder, peer):
+                written = max((at / 1e9 for _, at in _versions(folder.data(peer)).values()), default=0.0)
+                return written if written > (folder.path / f"peer-{peer}.json").stat().st_mtime else None
+        return None
+
+    peers: list[PeerName] = [peer for peer in folder.all_whereabouts() if isinstance(peer, str)]
+    with ThreadPoolExecutor(ASKED_AT_ONCE) as threads:
+        suspects = {peer: at for peer, at in zip(peers, threads.map(last_write, peers), strict=True) if at}
+        time.sleep(SILENT_S if suspects else 0)
+        return [
+            peer for peer, at in zip(suspects, threads.map(last_write, suspects), strict=True) if at == suspects[peer]
+        ]
+
+
 def _versions(data: Path) -> dict[Path, tuple[int, int]]:
     """NFS asks its server when a file is opened, whereas a plain stat may be a minute old."""
     versions = {}
@@ -89,12 +113,13 @@ def _answers(folder: RingFolder, peer: PeerName) -> bool:
 def _copy(data: Path, versions: dict[Path, tuple[int, int]]) -> bool:
     """False if a file changed meanwhile. The rename is the commit point, and only one launcher's can succeed."""
     successor = next_data(data)
-    with tempfile.TemporaryDirectory(dir=data.parent, prefix=".evoring-") as scratch:
+    with _scratch_in(drafts_of(data)) as scratch:
         draft = Path(scratch, data.name)
         draft.mkdir(0o700)
         for path in versions:
             copy = draft / path.relative_to(data)
-            copy.parent.mkdir(parents=True, exist_ok=True)
+            for parent in reversed(path.relative_to(data).parents[:-1]):  # a cancelled draft must stay away
+                (draft / parent).mkdir(exist_ok=True)
             shutil.copy(path, copy)
         pass_on(data, draft)
         (draft / takeover_mark(successor).name).touch(0o600)
@@ -104,3 +129,14 @@ def _copy(data: Path, versions: dict[Path, tuple[int, int]]) -> bool:
         draft.rename(successor)
     sync(data.parent)
     return True
+
+
+@contextmanager
+def _scratch_in(drafts: Path) -> Iterator[str]:
+    drafts.mkdir(0o700, exist_ok=True)
+    try:
+        with tempfile.TemporaryDirectory(dir=drafts, ignore_cleanup_errors=True) as scratch:
+            yield scratch
+    finally:
+        with suppress(OSError):  # another launcher may have one there
+            drafts.rmdir()
