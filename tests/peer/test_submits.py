@@ -87,19 +87,24 @@ def test_each_submit_leads_a_lineage():
     assert follow(calm(4, ISLANDS, workload=QUICK, duration_s=15), script, Inheriting())[1] == [14, 13, 12, 11, 10]
 
 
-@pytest.mark.parametrize("stop", [StopRules(evaluations=200), StopRules(evaluations_per_peer=50)])
-def test_submits_come_first_and_stay_within_the_budget_of_evaluations(stop):
+@pytest.mark.parametrize(
+    ("stop", "refusal"), [(StopRules(evaluations=200), "Conflict"), (StopRules(evaluations_per_peer=50), "Unsure")]
+)
+def test_submits_come_first_and_stay_within_the_budget_of_evaluations(stop, refusal):
+    """A peer that has made its own share sends the client on, until the finish."""
+
     async def script(stage, machines):
         while len(list(stage.history.all(Evaluation))) < 150:
             await sleep(stage, 0.1)
         outcomes = await submit_all(machines, poor(200))
         await sleep(stage, 15)
+        assert await submit_all(machines, poor(4, late=True)) == {"Conflict": 4}
         return outcomes, await machines[0].request("status", None)
 
     scenario = calm(4, ISLANDS, stop=stop, workload=Shape(cost_s=0.5), duration_s=70)
     outcomes, status = follow(scenario, script, Inheriting())[1]
     assert (status.state, status.evaluations) == ("finished", 200)
-    assert outcomes.keys() == {"Acknowledged", "Conflict"} and outcomes["Acknowledged"] > 35
+    assert outcomes.keys() == {"Acknowledged", refusal} and outcomes["Acknowledged"] > 35
 
 
 def test_a_stop_refuses_the_submits_that_have_not_begun():
