@@ -232,7 +232,11 @@ class FakeApi:
         await self._note("history", peer, pattern)
         return {"failures": msgspec.json.encode(self.failed)} if peer == 1 and self.failed else {}
 
-    async def holdings(self, peer, refs):
+    async def files_of_the_call(self, peer):
+        await self._note("files_of_the_call", peer)
+        return msgspec.msgpack.encode({})
+
+    async def holdings(self, peer, refs, with_all_keys=False):
         await self._note("holdings", peer, refs)
         return msgspec.msgpack.encode([])
 
