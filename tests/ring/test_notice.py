@@ -144,14 +144,9 @@ def test_the_script_asks_no_address_that_it_is_not_given():
 
 @pytest.mark.deadline
 def test_a_launcher_leaves_on_notice_or_says_that_it_could_not(tmp_path, launch, cloud):
-    """A peer waits a second for results that no majority can archive, which a short grace cannot spare."""
-    give_notice_with_and_without_a_majority(tmp_path, launch, cloud)
-
-
-def give_notice_with_and_without_a_majority(tmp_path, launch, cloud, *options):
     run_file, folder = tmp_path / "run.toml", tmp_path / "ring"
     evoring("init", write_search(tmp_path), "--out", run_file)
-    leaving = (*ANYWHERE, "--leave-on-exit", *options)
+    leaving = (*ANYWHERE, "--leave-on-exit", "--grace-s", 6)
     others = [launch("launch", run_file, *leaving, "--machine", machine, dir=folder) for machine in range(3)]
     command = argv("launch", run_file, *ANYWHERE, "--machine", 3, "--dir", folder)
     spot = Launcher([DEPLOY / "spot.sh", "gcp", cloud.url, *command], RingFolder(folder), tmp_path / "out-spot")

@@ -140,7 +140,9 @@ class Lifecycle:
         node.register.exiting = True
         has_left = self.is_over.is_set() and self.next is None  # then nobody takes a copy from it
         if node.evolving and not has_left:
-            await within(DRAIN_S, self._finish_evaluating())
+            node.breeder.pause()
+            if not self.stays_a_member:  # or it has waited through its notice, and little of the grace is left
+                await within(DRAIN_S, self._finish_evaluating())
             if not node.detector.duplicate:  # the holders would fetch from the other process
                 await asyncio.gather(within(FLUSH_S, node.replicator.flush()), within(DRAIN_S, node.history.flush()))
         if node.serving and not self._ctx.is_applicant:
@@ -154,7 +156,6 @@ class Lifecycle:
         self._go_on_as(Admitted(ANYONE, 0, self._node.register.run_state, ctx.config, taken=(ctx.me,)))
 
     async def _finish_evaluating(self) -> None:
-        self._node.breeder.pause()
         while self._node.breeder.is_evaluating or self._node.outbox:
             await asyncio.sleep(0.05)
 

@@ -1,0 +1,15 @@
+"""A peer that has spent its notice in trying to leave has little of its grace left."""
+
+from evoring.proving.faults import Leave, Terminate
+from evoring.proving.history import Exit
+from evoring.proving.workload import Shape
+from tests.peer.test_history_copies import SMALL
+from tests.peer.watched import calm, events, watch
+
+
+def test_it_does_not_wait_again_for_results_that_it_could_not_archive():
+    faults = Leave(at_s=2, victims=(0, 1)), Terminate(at_s=8, victims=(2,), leave_within_s=4.2)
+    times = {"warm_up": 2, "duration_s": 16, "settle_s": 1, "finish_within_s": 1}
+    run = watch(calm(3, SMALL, workload=Shape(cost_s=0.1, trend=10), faults=faults, **times), must_pass=False)
+    exit = next(each for each in run.history.all(Exit) if each.peer == 2)
+    assert not exit.error and exit.time - events(run, "not_left")[0].time < 0.5
