@@ -187,3 +187,25 @@ def test_the_standing_order_may_retire_most_of_the_last_zone_only_if_they_had_re
     story.kill(31, 2, 3, 4)
     story.event(50, 0, "retired", peer=2, by="standing order")
     assert ("had already given up" in story.evidence("P9")) != have_resigned
+
+
+@pytest.mark.parametrize(("decided_at", "is_kept"), [(51, True), (60, False)])
+def test_the_audit_may_show_an_epoch_that_was_decided_during_it(decided_at, is_kept):
+    story = Story()
+    story.audit(50, [])
+    decide(story, decided_at, story.config.succeeding(story.config), 0)
+    story.call(52, 0, "status", epoch=2)
+    assert ("shows epoch" in story.evidence("members")) != is_kept
+
+
+@pytest.mark.parametrize("disk", ["damaged", "intact"])
+def test_exact_ranks_may_end_at_a_result_whose_only_weights_were_lost_with_their_disk(disk):
+    story = Story(archive_size=3)
+    for number, fitness in enumerate((9.0, 8.0, 7.0)):
+        story.evaluate(10, 0, key(number), fitness)
+    story.kill(10.1, 0)
+    story.launch(11, 0, disk)
+    story.report(12, 0, "recovered", {1: 3})
+    story.add(h.GivenUp(15, 0, key(1), ()))
+    story.call(60, 1, "top", [(key(0), 9.0), (key(2), 7.0)], exact_to=1)
+    assert ("ranks exact" in story.evidence("P8")) == (disk == "intact")

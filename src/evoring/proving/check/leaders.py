@@ -26,7 +26,7 @@ from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.quorum import first_loss, may_have_lost_all_copies
 from evoring.proving.check.restarts import is_in_state
 from evoring.proving.check.verdict import Breach, Verdict, verdict
-from evoring.proving.history import Call, Evaluation, Holdings, Inherited, Listing
+from evoring.proving.history import Call, Evaluation, GivenUp, Holdings, Inherited, Listing
 
 BEHIND_S = 5.0
 BUNDLE_S = 15.0
@@ -361,6 +361,17 @@ class Truth:
         return self._first_loss < until and self._facts.may_have_forgotten(since, until)
 
     def best_lost(self, call: Call) -> float:
+        return max([self._best_lost_with_its_copies(call), *self._lost_before_a_copy(call)])
+
+    def _lost_before_a_copy(self, call: Call) -> Iterator[float]:
+        """The scores of results whose weights were on their finder's disk alone when that was lost."""
+        facts = self._facts
+        for lost in (each for each in facts.history.all(GivenUp) if not each.holders and each.time < call.end):
+            for made in facts.results_of(lost.id) if lost.id not in self._copied else ():
+                if not facts.machines.disk_keeps(made.peer, made.end, made.end, lost.time):
+                    yield facts.score(made)
+
+    def _best_lost_with_its_copies(self, call: Call) -> float:
         """The score of a leader that may be lost with all its disks. Without the index, the ring cannot tell which."""
         facts = self._facts
         has_forgotten = self.may_have_lost_the_index(facts.began, call.end)

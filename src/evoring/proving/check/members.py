@@ -173,7 +173,8 @@ def _stale_status(facts: Facts, audit: float) -> Iterator[Breach]:
     for call in facts.answered("status", "top", "page"):
         if call.begin < audit or not facts.serving(call.peer, audit - QUIET_S, call.end):
             continue
-        if call.operation == "status" and (call.epoch, sorted(call.down)) != (config.epoch, sorted(down)):
+        is_current = call.epoch in (each.epoch for each in facts.epochs.during(audit, call.end))
+        if call.operation == "status" and not (is_current and sorted(call.down) == sorted(down)):
             message = f"shows epoch {call.epoch} with {list(call.down)} down; it is {config.epoch} with {down} down"
             yield facts.breach(call.end, call.peer, message)
         if call.unreachable > len(down):
