@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from evoring.proving.scenario import load
 from evoring.proving.sim import cpu, disk, network, simulate
-from tests.known_issues.verdict import demand, known
+from tests.known_issues.verdict import demand_no_breach, known
 
 COLD = 5  # times the simulator's usual costs
 
 
-@known("a ring that fills its core when calm is not back to normal in time", strict=False)
+@known("a ring that fills its core when calm is not back to normal in time")
 @pytest.mark.parametrize("seed", [0, 3, 7])
 def test_a_ring_on_one_slow_core_is_soon_back_to_normal(monkeypatch, seed):
     for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
@@ -30,5 +30,6 @@ def test_a_ring_on_one_slow_core_is_soon_back_to_normal(monkeypatch, seed):
             clients=replace(scenario.clients, per_second=10),
         )
     )
-    assert not run.errors, run.errors[0]
-    demand(run.passed, run.failure)
+    demand_no_breach(
+        run, progress="TimeoutError|with 503|never logged|after the last fault", remedies="has not finished"
+    )

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from evoring.proving.scenario import load
-from tests.known_issues.verdict import demand, known
+from tests.known_issues.verdict import demand, demand_no_breach, known
 from tests.peer.watched import events, watch
 
 
@@ -13,5 +13,5 @@ def test_half_of_a_ring_with_weights_of_100_mb_leaves_within_its_notice():
     (wave,) = (replace(fault, at_s=5) for fault in scenario.faults if fault.kind == "preempt")
     scenario = replace(scenario, ring=replace(scenario.ring, peers=12), clients=replace(scenario.clients, per_second=0))
     run = watch(replace(scenario, seed=1, warm_up=120, duration_s=75, settle_s=5, faults=(wave,)), must_pass=False)
-    assert run.passed or run.failure.startswith("departures"), run.failure
+    demand_no_breach(run, departures="did not leave")
     demand(not events(run, "not_left"), run.failure)

@@ -127,12 +127,17 @@ def test_a_peer_that_is_leaving_holds_nothing_and_its_islands_still_span_two_zon
     assert all(min(row[1:]) >= 30 and len(zones_of(config, row[1:])) > 1 for row in placement.islands)
 
 
-@pytest.mark.parametrize(("zones", "most"), [((100, 100, 100), 10), ((240, 30, 30), 27)])
-def test_a_join_changes_few_of_900_holders(zones, most):
+def holders_changed_by_a_join(zones):
     changed = 0
     for seed in SEEDS:
         before = grown(zones, seed)
         after = before.joined([Newcomer(None, -1, 0, Place("zone1", "", "new"))])
         old, new = ({(row[0], peer) for row in each.placement(3).entries for peer in row} for each in (before, after))
         changed += len(new - old)
-    assert changed / len(SEEDS) < most
+    return changed / len(SEEDS)
+
+
+@pytest.mark.parametrize(("zones", "most"), [((100, 100, 100), 10), ((240, 30, 30), 27)])
+def test_a_join_changes_few_of_900_holders(zones, most):
+    """That uneven zones miss the limit of 15 is a known issue."""
+    assert holders_changed_by_a_join(zones) < most
