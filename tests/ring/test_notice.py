@@ -167,3 +167,8 @@ def test_a_launcher_leaves_on_notice_or_says_that_it_could_not(tmp_path, launch,
     assert others[2].ask("m2", Client.status).up, "it answers clients for as long as it tries"
     said = others[2].wait(code=3)
     assert "did not leave the ring" in said and "`evoring retire`" in said
+
+
+def test_no_edit_of_the_manifest_replaces_pods_and_the_service_may_write_its_outputs():
+    assert "\n  updateStrategy: {type: OnDelete}\n" in (DEPLOY / "kubernetes.yaml").read_text()
+    assert "\nReadWritePaths=/etc/evoring\n" in (DEPLOY / "evoring.service").read_text()

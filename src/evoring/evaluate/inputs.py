@@ -36,6 +36,7 @@ RESTLESS_AFTER = 4  # tries of one job under which an undeclared file changes; t
 UNSURE_TEARS = 2  # evaluations that are made again for an unsure file; then it is watched no longer
 DECLARED = "\0declared"  # stands for all of them, in place of a path
 FOREIGN = "\0foreign"  # likewise, for files that may have been added to the project
+NOTHING_FOREIGN = fingerprint(FOREIGN, [])
 BUILT_IN_HASH = digest([], 8).hex()  # of a problem that has no code or data outside its snapshot
 
 
@@ -85,6 +86,7 @@ class Inputs:
         self._declared = Declared(settings, plan, self._note_declared)
         os.chdir(folder := os.fsdecode(plan.project) or self._project)
         self.project = Project(settings, plan) if plan.project else None
+        self._ledger = (os.path.join(os.fsdecode(plan.ledger), ""),) * bool(plan.ledger)  # each import asks it
         self._foreign: list[str] = []
         self._declared.look()
         self._declared_at_load, self._broken_at_load = self.states.get(DECLARED), self._declared.broken()
@@ -301,6 +303,8 @@ class Inputs:
             if path not in self._variables and path not in VOLATILE and path not in self._settings.environment:
                 self._variables, self._has_news = self._variables | {path}, True
             return
+        if path.startswith(self._ledger):
+            return
         if self.project and not (_serves_an_import() if use is Use.RUN else audit.is_installed(path)):
             self.project.note(use, path)
         self._declared.note(path)
@@ -318,6 +322,8 @@ class Inputs:
 
     def _note_reported(self, use: Use, path: str, is_chosen: bool) -> None:
         """It is noted late, so a file that has changed under the evaluation may have been read in either state."""
+        if path.startswith(self._ledger):
+            return
         if self.project:
             self.project.note(use, path)
         if (
