@@ -1,6 +1,6 @@
 """The CPU that the evaluator port costs, apart from the user's code: `python -m tests.host.bench_evaluator`.
 
-The worker has a private folder and every guard, and shares one core with the pool. The driver breeds 10 children for 7
+The worker has a snapshot and every guard, and shares one core with the pool. The driver breeds 10 children for 7
 evaluations, each from 2 of 800 members. A quarter of the results are kept, and take the place of a member.
 An evaluation of 50 ms sweeps 8 MB, so the caches are cold after it. Each figure is the least of many rounds.
 """

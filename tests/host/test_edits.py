@@ -71,6 +71,7 @@ def test_the_problems_own_breeding_and_comments_need_no_word(tmp_path, parts):
         {"breed": "self.scale = EDIT"},
         {"breed": "table = self.table; table['b'] = EDIT"},
         {"breed": "self.cool(EDIT)", "member": "def cool(self, by): self.scale /= by"},
+        {"breed": "weights = self.weights; weights /= EDIT"},
         {"breed": "CASES.append(EDIT)"},
         {"breed": "global SCALE; SCALE = EDIT"},
     ],

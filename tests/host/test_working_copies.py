@@ -54,3 +54,13 @@ async def test_a_commands_copy_goes_but_what_the_problem_has_put_there_stays(hom
             async with one_evaluator(run.problem, workspace) as (pool, _):
                 await do(pool, job(**structure))
         assert [each.name for each in temporary.glob("*/*")] == left and len(os.listdir(temporary)) == len(left)
+
+
+@on_uvloop
+async def test_another_run_takes_away_no_file_that_it_does_not_replace(home, tmp_path):
+    run = with_directory(await a_noisy_run(home, "1", outputs=["out/"]), str(there := tmp_path / "there"))
+    Workspace(run).close()
+    other = replace(run, run_id="other", problem=replace(run.problem, directory=str(home), inputs=("a",)))
+    snapshot.store(other := snapshot.with_snapshot(other), tmp_path)
+    Workspace(with_directory(replace(other, folder=str(tmp_path)), str(there))).close()
+    assert (there / "a").read_text() == "1"

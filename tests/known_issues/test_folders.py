@@ -1,5 +1,8 @@
 """What working in the project's own folder does not prevent."""
 
+import asyncio
+import fcntl
+import os
 import subprocess
 
 from tests.host.support import on_uvloop
@@ -32,3 +35,17 @@ async def test_an_edited_file_that_only_another_program_keeps_reading_holds_noth
         )
         held.callback(reader.kill)
         demand((found := await outcome(pool, code)) == 1, found)
+
+
+@known("a frozen evaluator may wake and write at any time, so nobody else can have its turn")
+@on_uvloop
+async def test_evaluations_with_scratch_files_go_on_while_the_holder_of_the_turn_is_frozen(home, held):  # noqa: F811
+    with a_pool(home) as pool:
+        code = "Path('x').write_text('1')"
+        assert await outcome(pool, code) == 1
+        held.callback(os.close, frozen := os.open(home, os.O_RDONLY))
+        fcntl.flock(frozen, fcntl.LOCK_EX)
+        done, _ = await asyncio.wait([result := asyncio.create_task(outcome(pool, code))], timeout=5)
+        fcntl.flock(frozen, fcntl.LOCK_UN)
+        assert await result == 1
+    demand(bool(done), "it waited")

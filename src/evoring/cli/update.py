@@ -1,5 +1,6 @@
 """`evoring update`, which gives a run an edited snapshot of its project."""
 
+import glob
 from collections.abc import Sequence
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -11,6 +12,7 @@ from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.edits import may_change_scores
 from evoring.evaluate.selection import with_later_ignores
 from evoring.evaluate.snapshot import STORE, with_snapshot
+from evoring.evaluate.workspace import products_of
 from evoring.launch.uptake import Uptake
 from evoring.model.candidate import Candidate
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
@@ -37,9 +39,12 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     ring = _ring(run_file, target)
     uses = list(ring.uses.values()) if ring else []
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))
-    present, edited = updates.latest(run), with_snapshot(with_later_ignores(run))
+    products = products_of(run) | products_of(present := updates.latest(run))
+    unpinned = (f"/{glob.escape(name)}" for name in sorted(products - present.project.files.keys()))
+    edited = with_snapshot(with_later_ignores(run, unpinned))
     if names := _edited_files(present, edited):
-        repeated = _check(present, edited, names, same_fitness, _leaders(run, run_file, target))
+        by_the_user = [name for name in names if name not in products]
+        repeated = _check(present, edited, by_the_user, same_fitness, _leaders(run, run_file, target))
         news = f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results."
     else:
         news = f"The project is as in the run's snapshot, {present.snapshot}."

@@ -4,6 +4,7 @@ inotify shows shell scripts and native code as well as Python, and in order. It 
 """
 
 import os
+import re
 import select
 import threading
 import time
@@ -19,6 +20,7 @@ from evoring.evaluate.watch import CLOSED_AFTER_WRITING, CREATED, IS_A_FOLDER, M
 
 DRAIN_EVERY_S = 0.02  # the kernel keeps only some thousands of events
 NAMES_REMEMBERED = 20_000
+_BYTECODE = "/__pycache__"  # a read there counts as one of the source
 _KINDS = OPENED | READ | MODIFIED | CLOSED_AFTER_WRITING | CREATED | REMOVED
 
 
@@ -85,11 +87,14 @@ class Activity:
 
     def _add(self, path: str) -> None:
         self._watch.add(path, _KINDS)
+        self._watch.add(path + _BYTECODE, OPENED | READ)
 
     def _take(self) -> dict[str, Traffic]:
         for path, kinds in self._watch.events():
             if path is None:
                 self._has_gaps = True
+            elif path.endswith(_BYTECODE):
+                self._watch.add(path, OPENED | READ)
             elif not (kinds & IS_A_FOLDER and kinds & (OPENED | READ)) and (name := self._name_of(path)):
                 self._note(name, kinds)
         return self._traffic
@@ -98,7 +103,8 @@ class Activity:
         if path not in self._names:
             if len(self._names) > NAMES_REMEMBERED:
                 self._names.clear()
-            self._names[path] = name if self._tree.is_watched(name := self._tree.name_of(path)) else None
+            name = self._tree.name_of(re.sub(rf"{_BYTECODE}(/[^./]+)\.[^/]+\.pyc$", r"\1.py", path))
+            self._names[path] = name if self._tree.is_watched(name) else None
         return self._names[path]
 
     def _note(self, name: str, kinds: int) -> None:

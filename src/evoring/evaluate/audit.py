@@ -33,7 +33,7 @@ _DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
 class Use(enum.Enum):
     READ = enum.auto()
     UPDATE = enum.auto()  # a file in mode "r+", which may be only read
-    CONNECT = enum.auto()  # likewise, a database
+    CONNECT = enum.auto()  # likewise, a database or a file in mode "a+"
     WRITE = enum.auto()
     APPEND = enum.auto()
     REPLACE = enum.auto()  # another file is renamed to it
@@ -43,6 +43,8 @@ class Use(enum.Enum):
     RUN = enum.auto()  # a program starts in this folder
     PASS = enum.auto()  # a word of its command, which may be a path
     MENTION = enum.auto()  # a file that a shell script of that command names
+    QUOTE = enum.auto()  # a program reads a module for a warning or a traceback
+    IMPORT_NEW = enum.auto()  # a module is imported after its file has changed during this call
     VARIABLE = enum.auto()
 
 
@@ -53,9 +55,13 @@ class Unwatched(str):
 
 
 _PLAIN = {"os.listdir": Use.LIST, "os.scandir": Use.LIST, "os.chdir": Use.ENTER, "sqlite3.connect": Use.CONNECT}
-_EVENTS = frozenset(("open", "os.rename", "os.remove", "shutil.rmtree", *_PLAIN, *_COMMANDS))
+_REPORTED = _PLAIN | {"run": Use.PASS, "quote": Use.QUOTE, sitecustomize.IMPORT: Use.IMPORT_NEW}
+_EVENTS = frozenset(
+    ("open", "os.link", sitecustomize.IMPORT, "os.rename", "os.remove", "shutil.rmtree", *_PLAIN, *_COMMANDS)
+)
 _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
+call_began_ns = 0  # by the clock of files
 
 
 def listen(listener: Callable[[Use, str], None]) -> None:
@@ -92,7 +98,9 @@ def _hook(event: str, arguments: tuple[Any, ...]) -> None:
 
 def reported(event: str, name: str, flags: int) -> tuple[Use, str] | None:
     """The use that another process has reported, if it counts."""
-    use = _mode(flags) if event == "open" else Use.PASS if event == "run" else _PLAIN.get(event, Use.REMOVE)
+    if event == sitecustomize.IMPORT and flags < call_began_ns:
+        return None
+    use = _mode(flags) if event == "open" else _REPORTED.get(event, Use.REMOVE)
     return (use, path) if (path := _path_of(use, name)) else None
 
 
@@ -120,6 +128,12 @@ def is_chosen(path: str) -> bool:
 def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
     if event == "open":
         yield _mode(arguments[2]), arguments[0]
+        if arguments[2] & os.O_APPEND and arguments[2] & os.O_RDWR:
+            yield Use.CONNECT, arguments[0]
+    elif event == sitecustomize.IMPORT:
+        yield from [(Use.IMPORT_NEW, arguments[0])] * (arguments[1] >= call_began_ns)
+    elif event == "os.link":  # what is read by the new name makes no event under the old
+        yield from [(Use.READ, arguments[0])] * (arguments[2] == -1)
     elif event == "os.rename":
         yield Use.REPLACE, arguments[1]
         if arguments[2] == -1:  # otherwise the name leads from a folder's descriptor

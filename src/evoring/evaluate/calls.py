@@ -23,6 +23,8 @@ class Call:
         self.is_a_load, self.is_alone = is_a_load, is_alone
         self.began_ns = time.time_ns()
         self.runs_programs = False  # this call or an earlier one, whose program may still be there
+        self.is_first = False  # on this machine
+        self.logs: set[str] = set()  # earlier calls have only appended to them through Python
         self.reads_code = ""  # see `ledger.READS_CODE`
         self.uses: dict[str, list[Use]] = {}  # in the order of their first times
         self.changed_before: set[str] = set()  # since the last call began
@@ -42,7 +44,10 @@ class Call:
             uses.append(use)
 
     def has_used(self, name: str) -> bool:
-        return name in self.uses or name in self.held
+        return name in self.held or (name in self.uses and not self.is_a_log(name))
+
+    def is_a_log(self, name: str) -> bool:
+        return self.uses[name] == [Use.APPEND] if name in self.uses else name in self.logs
 
     def has_written(self, name: str) -> bool:
         return not _WRITES.isdisjoint(self.uses.get(name, ()))
@@ -53,9 +58,9 @@ class Call:
 
     def may_have_used(self, name: str) -> bool:
         """An editor and a program of the problem's make the same events, so only a file's kind can rule it out."""
-        if self.has_used(name) or not (is_text(name) or name.endswith(_FOR_PROGRAMS)):
+        if self.has_used(name) or not (is_text(name) or self.is_a_log(name) or name.endswith(_FOR_PROGRAMS)):
             return True
-        if _NOTES.search(name) or not self.runs_programs:
+        if _NOTES.search(name) or not self.runs_programs or (self.is_a_log(name) and is_text(name)):
             return False
         if name.endswith(".py"):  # other Pythons report what they read
             return self.reads_code == "yes" or not (self.reads_code or self.is_slow)

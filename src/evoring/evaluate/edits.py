@@ -141,6 +141,8 @@ def _alters_state(method: ast.FunctionDef, helpers: set[str]) -> bool:
         match node:
             case ast.Subscript(value=owner, ctx=ast.Store() | ast.Del()):
                 return lasts(owner)
+            case ast.AugAssign(target=ast.Name() as alias):
+                return lasts(alias)
             case ast.Call(func=ast.Attribute(attr="shuffle"), args=[owner, *_]):
                 return lasts(owner)
             case ast.Call(func=ast.Attribute(value=owner, attr=name)):

@@ -17,6 +17,8 @@ _NEEDED = "evoring", "msgspec", "__main__", "encodings", "sitecustomize"
 def redirect_imports(plan: Plan) -> None:
     places = [os.fsdecode(each) for each in (plan.project, plan.store, plan.ledger)]
     os.environ.update(zip(sitecustomize.PLACES, places, strict=True))
+    # numba stamps its cache with the real file's time, and would give the snapshot's code to the edited module.
+    os.environ["NUMBA_CACHE_DIR"] = os.path.join(places[2], "numba")
     source_of, open_source = sitecustomize.import_from_snapshot(*places), tokenize.open
     tokenize.open = lambda filename: open_source(source_of(filename))  # type: ignore[arg-type]  # as `inspect` reads it
     _forget_namesakes(places[1])

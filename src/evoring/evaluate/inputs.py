@@ -98,6 +98,8 @@ class Inputs:
         self._loader = os.getpid()
         self._scripts = Scripts(self._note_reported)
         audit.listen(self._note)
+        if self.project:
+            os.register_at_fork(before=self.project.note_fork, after_in_child=self._scripts.report_to_the_parent)
 
     def enter_worker(self) -> None:
         self._unread.resume()
@@ -118,7 +120,8 @@ class Inputs:
         return self.project.end(has_failed)
 
     def _read_scripts(self) -> None:
-        if self._runs_programs or "multiprocessing.spawn" in sys.modules:  # it starts Pythons with no audit event
+        has_children = self._runs_programs or (self.project and self.project.runs_programs)
+        if has_children or "multiprocessing.spawn" in sys.modules:  # it starts Pythons with no audit event
             self._scripts.finish()
 
     def loaded(self) -> Fingerprints:
@@ -325,6 +328,7 @@ class Inputs:
         if path.startswith(self._ledger):
             return
         if self.project:
+            self.project.note_fork()
             self.project.note(use, path)
         if (
             (name := self._files.name_of(path)) in self.states

@@ -15,9 +15,11 @@ import msgspec
 from evoring.evaluate.audit import Unwatched
 from evoring.evaluate.contents import State
 
+MOST_NAMES = 1000
 WHOLE = "whole"  # the folder has once held the whole snapshot, and so is the project itself
 TURNS, LOADS_IN_TURN = "turns", "loads-in-turn"  # evaluations, or loads, write these files in the project
 SCRATCH = "scratch"  # the names of files through which evaluation after evaluation passes its data
+PRODUCTS = "products"  # the names of undeclared files that the problem was seen to write
 UNTRIED = "untried"  # no evaluation has shown yet whether they write, so the first runs alone if it can
 WARNED = "warned"  # a slow evaluation has met a change, and is made again beside the others: the time of that
 READS_CODE = "reads-code"  # whether the last evaluation read Python files unseen, as `python -I` does
@@ -50,6 +52,13 @@ class Ledger:
 
     def keep(self, name: str, note: Note) -> None:
         self.write(f"files/{name}", msgspec.json.encode(note).decode())
+
+    def names(self, mark: str) -> set[str]:
+        return set(self.read(mark).split("\0")) - {""}
+
+    def add_names(self, mark: str, names: set[str]) -> None:
+        if not names <= (known := self.names(mark)):
+            self.write(mark, "\0".join([*names, *known - names][:MOST_NAMES]))
 
     def read(self, mark: str) -> str:
         """Empty if there is none."""

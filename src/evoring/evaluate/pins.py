@@ -24,6 +24,8 @@ from evoring.evaluate.snapshot import EXECUTABLE
 from evoring.evaluate.tree import Tree, parents
 
 STRIKES = 3  # calls during which a file is read unseen, before that is put down to the problem
+MANY_READS = 20  # by programs, make a file an input even if most calls do not read it
+LINK_NS, TICK_NS = 10**6, 10**7
 STRIKE_LASTS_NS = 60 * 10**9
 _UNTOUCHED = Traffic()
 
@@ -39,6 +41,11 @@ class Pins:
         self._plan, self._tree, self._ledger = plan, tree, ledger
         self._sound: dict[str, State] = {}
         self._reads = Counter[str]()
+        self._streaks: dict[str, tuple[int, int]] = {}  # the last evaluation that read it, and how many in a row had
+        self._calls, self._is_swept = 0, False
+        store = os.fsdecode(plan.store)
+        pairs = ((name, state_of(tree.path_of(name)), state_of(f"{store}/{name}")) for name in tree.entries)
+        self._touched = {name for name, real, copy in pairs if real and copy and real[:2] != copy[:2]}
         self._modules: set[str] = set()
         self._missing = {name for name in tree.entries if not os.path.exists(tree.path_of(name))}
         self._kinds = {(folder, _kind_of(name)) for name in tree.entries for folder in ("", *parents(name))}
@@ -48,14 +55,17 @@ class Pins:
         if name in self._tree.entries and (note := self._ledger.note_on(name)).role != Role.OWN:
             self._ledger.keep(name, Note(Role.OWN, note.state, note.is_sound))
 
-    def judge(self, call: Call, traffic: dict[str, Traffic]) -> Findings:
+    def judge(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> Findings:
         """At the end of a call."""
         found, entries = Findings(), self._tree.entries
+        self._calls += is_an_evaluation
+        self._is_swept = call.reads_code != "yes" and bool(self._modules & (traffic.keys() - call.uses.keys()))
         for name in (*call.changed_before, *(name for name, file in traffic.items() if file.is_changed)):
             if name in self._tree.folders:
                 self._missing |= {each for each in entries if each.startswith(f"{name}/")}
             elif name in entries:
                 self._missing.add(name)
+                self._touched.add(name)
             if (name in entries or name in self._tree.folders) and os.path.islink(self._tree.path_of(name)):
                 self._tree.links.setdefault(name, self._tree.path_of(name))
         for name in call.imported:
@@ -65,10 +75,15 @@ class Pins:
             if name in entries:
                 self._judge_file(name, call, file, found)
             elif name not in self._tree.links and self._is_an_addition(name, call, traffic):
-                self._strike(name, call, found)
+                self._judge_addition(name, call, file, found)
         for name, target in self._tree.links.items() if self._links_may_differ(call, traffic) else ():
             if os.path.realpath(self._tree.path_of(name)) != target:
                 self._strike(name, call, found, is_sure=False)  # a new process follows it
+        for name in tuple(self._touched) if call.runs_programs else ():
+            if name in self._sound and self._sound[name] == state_of(self._tree.path_of(name)):
+                self._touched.remove(name)
+            elif call.may_have_used(name) and self._was_linked(name, call):
+                self._strike(name, call, found, is_sure=False)
         if self._missing:
             self._missing = {name for name in self._missing if not os.path.exists(self._tree.path_of(name))}
             found.edited.update(name for name in self._missing if self._is_missed(name, call))
@@ -102,17 +117,18 @@ class Pins:
             is_as_before = self._sound.get(name) == state_of(self._tree.path_of(name))
             if is_as_before or self._ledger.note_on(name).role >= Role.SUSPECT:
                 return False
-        if name in self._modules or name in call.imported:  # Python reads their files for its tracebacks
-            return file.is_read and call.may_have_used(name) and (Use.READ not in uses or Use.PASS in uses)
+        if name.endswith(".py") and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
+            return False
         is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
         return name in call.held or Use.READ in uses or (file.is_read and not is_a_log and call.may_have_used(name))
 
     def _judge_module(self, name: str, call: Call, file: Traffic, found: Findings) -> None:
         """The snapshot's text is the wrong one only for a module that the problem generates."""
-        if file.is_written and call.runs_programs and (note := self._ledger.note_on(name)).role != Role.INPUT:
+        is_new = file.is_written and Use.IMPORT_NEW in call.uses.get(name, ())
+        if is_new and call.runs_programs and (note := self._ledger.note_on(name)).role != Role.INPUT:
             self._is_confirmed(name, note, call)
             found.contested.add(name)
-        elif name not in self._modules and not file.is_changed:
+        elif name not in self._modules:
             self._modules.add(name)
             if (state := state_of(self._tree.path_of(name))) and self._is_sound(name, state):
                 self._take_for_an_input(name)
@@ -134,7 +150,7 @@ class Pins:
         elif file.is_written and (
             is_read or (call.is_a_load and call.may_have_used(name) and name not in self._modules)
         ):
-            if (note := self._ledger.note_on(name)).role == Role.INPUT:
+            if (note := self._ledger.note_on(name)).role == Role.INPUT or (name in self._modules and not note.role):
                 if is_read:
                     self._strike(name, call, found, is_sure=False)
             elif not self._is_confirmed(name, note, call):
@@ -148,10 +164,23 @@ class Pins:
                 self._strike(name, call, found)
 
     def _count_read(self, name: str, call: Call, file: Traffic) -> None:
-        if self._reads[name] < STRIKES and not file.is_guessed:
-            self._reads[name] += STRIKES if call.has_used(name) or (call.is_a_load and call.runs_programs) else 1
-            if self._reads[name] >= STRIKES:
-                self._take_for_an_input(name)
+        """Whoever searches the whole project reads a file only now and then, and reads the modules too."""
+        if self._reads[name] >= MANY_READS or file.is_guessed or (self._is_swept and not call.has_used(name)):
+            return
+        last, streak = self._streaks.get(name, (0, 0))
+        self._streaks[name] = self._calls, (streak := streak + self._calls - last if last >= self._calls - 1 else 1)
+        self._reads[name] += call.runs_programs or not self._reads[name]
+        if call.has_used(name) or (call.is_a_load and call.runs_programs) or streak >= STRIKES:
+            self._reads[name] = MANY_READS
+        if self._reads[name] >= MANY_READS:
+            self._take_for_an_input(name)
+
+    def _was_linked(self, name: str, call: Call) -> bool:
+        """A program's hard link makes no event in the file's folder, but it moves the ctime alone."""
+        if not (state := state_of(self._tree.path_of(name))):
+            return False
+        has_moved = state[2] > max(state[1] + LINK_NS, call.began_ns - TICK_NS)
+        return has_moved and not self._is_sound(name, state) and self._ledger.note_on(name).role < Role.SUSPECT
 
     def _take_for_an_input(self, name: str) -> None:
         if (note := self._ledger.note_on(name)).role == Role.UNKNOWN:
@@ -214,20 +243,37 @@ class Pins:
         if name.endswith("-wal") and name.removesuffix("-wal") in self._tree.entries:  # it holds a database's edits
             is_used = call.has_used(name.removesuffix("-wal"))
             return is_used and bool((state := state_of(self._tree.path_of(name))) and state[0])
-        home = next((each for each in parents(name) if each in self._tree.folders), "")
+        home = self._home_of(name)
         if (home, kind := _kind_of(name)) not in self._kinds or not os.path.isfile(self._tree.path_of(name)):
             return False
         file, uses = traffic.get(name, _UNTOUCHED), call.uses.get(name, ())
-        if call.has_written(name) or Use.APPEND in uses or (file.is_written and (call.is_alone or call.is_a_load)):
+        if call.has_written(name) or Use.APPEND in uses or (file.is_written and (call.is_first or call.is_a_load)):
             if self._ledger.note_on(name).role != Role.OWN:
                 self._ledger.keep(name, Note(Role.OWN))
             return False
-        if file.is_changed or not (Use.READ in uses or (file.is_read and call.may_have_used(name))):
+        if (file.is_changed and not call.is_alone) or not (
+            Use.READ in uses or (file.is_read and call.may_have_used(name))
+        ):
             return False
         if not (Use.LIST in call.uses.get(home, ()) or not uses) or kind == ".py":
             return False
         others = (each for each in traffic if each in self._tree.entries and _kind_of(each) == kind)
         return any(not home or each.startswith(f"{home}/") for each in others) and self.is_foreign(name)
+
+    def _judge_addition(self, name: str, call: Call, file: Traffic, found: Findings) -> None:
+        """One that came during a turn is the problem's own if the repeat makes one of its kind too."""
+        if not file.is_changed:
+            self._strike(name, call, found)
+            return
+        kind = os.path.join(self._home_of(name), f"*{_kind_of(name)}")
+        if self._is_confirmed(kind, self._ledger.note_on(kind), call):
+            self._ledger.keep(name, Note(Role.OWN))
+        else:
+            found.contested.add(name)
+
+    def _home_of(self, name: str) -> str:
+        """The nearest folder of the snapshot."""
+        return next((each for each in parents(name) if each in self._tree.folders), "")
 
     def _listed_additions(self, folder: str, traffic: dict[str, Traffic]) -> list[str]:
         with suppress(OSError):

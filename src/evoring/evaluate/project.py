@@ -10,17 +10,18 @@ Any other is made again. That takes a new process if it has read something wrong
 
 import enum
 import os
+import resource
 import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple
 
-from evoring.evaluate import ledger
+from evoring.evaluate import audit, ledger
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
-from evoring.evaluate.contents import held_by_family, is_an_idle_journal, some_of
+from evoring.evaluate.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of
 from evoring.evaluate.pins import Pins
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.stale import StaleFiles
@@ -73,11 +74,13 @@ class Project:
         self._stale = StaleFiles(plan, self._ledger)
         self._call: Call | None = None
         self._kind, self._pid = Kind.LOAD, os.getpid()
-        self._runs_programs = self._wants_a_turn = False
+        self.runs_programs = self._wants_a_turn = False
         self._takes_turns: bool | None = None  # None: the ledger knows
         self._quiet_turns = 0.0  # as a share of those that end the turns
         self._reads_code = self._ledger.read(ledger.READS_CODE)
         self._may_be_first = True
+        self._programs = 0
+        self._products: set[str] = set()
         self._held: set[str] = set()
         self._openings = Counter[str]()
         self._logs: set[str] = set()  # Python has only appended to them
@@ -103,8 +106,10 @@ class Project:
                     self._turns.leave()
                     continue
                 self._call = Call(kind is Kind.LOAD, self._wants_a_turn and has_lock)
-                self._call.runs_programs, self._call.held = self._runs_programs, self._held
+                self._call.runs_programs, self._call.held = self.runs_programs, self._held
                 self._call.changed_before, self._call.reads_code = changed, self._reads_code
+                self._call.logs, self._call.is_first = self._logs, self._may_be_first and self._call.is_alone
+                audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
                 return
 
     def _is_first(self) -> bool:
@@ -116,7 +121,7 @@ class Project:
             return
         with self._activity.lock:
             if use is Use.RUN:
-                call.runs_programs = self._runs_programs = True
+                call.runs_programs = self.runs_programs = True
             elif path.startswith(self._store):
                 if name := self._name_of(self._tree.path_of(path.removeprefix(self._store))):
                     call.imported.update({name} & self._tree.entries.keys())
@@ -126,6 +131,11 @@ class Project:
                     self._pins.note_write(name)
                 elif name in self._tree.entries:
                     self.look()
+
+    def note_fork(self) -> None:
+        self.runs_programs = True
+        if call := self._call:
+            call.runs_programs = True
 
     def look(self) -> None:
         """During a call."""
@@ -140,6 +150,8 @@ class Project:
         """None if the call counts."""
         if self._call is None or os.getpid() != self._pid:
             return None
+        if not (self.runs_programs or self._call.is_a_load) and _ended_programs() != self._programs:
+            self.note_fork()  # native code has started one
         self.look()
         with self._activity.lock:
             call, self._call, self.on_edit = self._call, None, None
@@ -156,7 +168,7 @@ class Project:
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
         self._find_held(call, traffic)
-        found = self._pins.judge(call, traffic)
+        found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
             if not self._wants_a_turn:  # the reader may have been another evaluator
                 return self._ask_for_turns(stale, needs_a_new_process=True)
@@ -167,6 +179,8 @@ class Project:
             read = (name for name in call.uses if name in traffic and not traffic[name].is_changed)
             self.foreign.update(name for name in read if traffic[name].is_read and self._pins.is_foreign(name))
         written = self._written(call, traffic) - found.doubted
+        if call.uses:
+            self._note_products(call, written)
         used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
         if self._kind is Kind.EVALUATION:
             verdict = self._judge_evaluation(call, written | used, bool(used))
@@ -182,6 +196,16 @@ class Project:
             verdict = None
         is_doubted = found.doubted or (found.contested and self._kind is not Kind.BREEDING)
         return Verdict(True) if is_doubted and not (verdict and verdict.error) else verdict
+
+    def _note_products(self, call: Call, written: set[str]) -> None:
+        """`evoring update` must not take them for edits."""
+        own = (name for name, uses in call.uses.items() if call.has_written(name) or Use.APPEND in uses)
+        names = {*own, *(written & call.uses.keys() if call.is_alone and call.runs_programs else ())} - self._products
+        if len(self._products) < ledger.MOST_NAMES:
+            names = {name for name in names if name not in self._tree.entries or call.is_a_log(name)}
+            self._products |= (names := {name for name in names if os.path.isfile(self._tree.path_of(name))})
+            if names:
+                self._ledger.add_names(ledger.PRODUCTS, names)
 
     def _written(self, call: Call, traffic: dict[str, Traffic]) -> set[str]:
         """The files whose change may have reached the call. Nothing reaches it through a log that nobody reads."""
@@ -260,6 +284,10 @@ class Project:
         if any(self._openings[name].bit_count() == 1 for name in opened):
             names = filter(self._tree.is_watched, map(self._tree.name_of, held_by_family()))
             call.held = self._held = {name for name in names if os.path.isfile(self._tree.path_of(name))}
+
+
+def _ended_programs() -> int:
+    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
 
 
 def _in_words(names: set[str]) -> str:

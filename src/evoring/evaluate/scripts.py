@@ -27,6 +27,10 @@ class Scripts:
         """The follower may hold the lock at the moment of a fork."""
         self._lock, self._follower = threading.Lock(), None
 
+    def report_to_the_parent(self) -> None:
+        """In a fork that the problem has made."""
+        sitecustomize.report_to(self._path, self._identity)
+
     def open(self) -> None:
         """The log has no name, so it ends with this process. Each fork needs its own."""
         self._path, self._identity, self._place = audit.Unwatched(), "", 0

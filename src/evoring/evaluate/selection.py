@@ -130,15 +130,17 @@ class Selection:
         return stat.S_ISREG(mode) and os.access(path, os.R_OK) and os.path.realpath(path) not in self._own_logs
 
 
-def with_later_ignores(run: Run) -> Run:
+def with_later_ignores(run: Run, further: Iterable[str] = ()) -> Run:
     """Adds what the project's search file has gained under `ignore` since the run was made from it."""
-    problem, patterns = run.problem, dict.fromkeys(run.problem.ignore)
+    problem, searches = run.problem, []
     for name in (each for each in run.project.left_out if each.endswith(".toml")):
         with suppress(InvalidInput):  # it is gone, or is no search file
-            now = load_search(Path(problem.path_of(name))).problem
-            if (now.factory, now.options) == (problem.factory, problem.options) and {*now.ignore} >= {*problem.ignore}:
-                patterns |= dict.fromkeys(now.ignore)
-    return replace(run, problem=replace(problem, ignore=tuple(patterns)))
+            searches.append(load_search(Path(problem.path_of(name))).problem)
+    searches = [each for each in searches if each.factory == problem.factory]
+    searches = [each for each in searches if each.options == problem.options] or searches
+    searches = [each for each in searches if {*each.ignore} >= {*problem.ignore}] or searches
+    patterns = (*problem.ignore, *(pattern for each in searches for pattern in each.ignore), *further)
+    return replace(run, problem=replace(problem, ignore=tuple(dict.fromkeys(patterns))))
 
 
 def _spellings(settings: ProblemSettings, pattern: str) -> Iterator[str]:

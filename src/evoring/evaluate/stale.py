@@ -8,10 +8,9 @@ from collections import Counter
 from evoring.evaluate.activity import Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call
-from evoring.evaluate.ledger import SCRATCH, Ledger
+from evoring.evaluate.ledger import MOST_NAMES, SCRATCH, Ledger
 from evoring.evaluate.plan import Plan
 
-MOST_NAMES = 1000
 _READS = frozenset((Use.READ, Use.PASS, Use.MENTION))  # `make` reads what is up to date, but names none of it
 
 
@@ -25,7 +24,7 @@ class StaleFiles:
         unwritten = {name for name in read if traffic[name].is_read and not traffic[name].is_changed}
         if not call.is_alone:  # then `pins` answers for those of the snapshot, at less cost
             unwritten = {name for name in unwritten if name not in self._plan.files}
-        return unwritten and unwritten & self._scratch()
+        return unwritten and unwritten & self._ledger.names(SCRATCH)
 
     def learn_from(self, call: Call, traffic: dict[str, Traffic]) -> None:
         """An evaluation that had the folder to itself."""
@@ -36,7 +35,4 @@ class StaleFiles:
             if file and file.is_written and file.is_read_after and not (file.is_read_first or Use.APPEND in uses):
                 self._passages[name] += not file.is_guessed
                 if self._passages[name] == 2 and not self._plan.leaves_out(name):
-                    self._ledger.write(SCRATCH, "\0".join([name, *self._scratch() - {name}][:MOST_NAMES]))
-
-    def _scratch(self) -> set[str]:
-        return set(self._ledger.read(SCRATCH).split("\0"))
+                    self._ledger.add_names(SCRATCH, {name})

@@ -19,10 +19,20 @@ from evoring.model.errors import InvalidInput
 from evoring.model.search import stays_inside
 from evoring.model.syncing import sync
 
-RECORD = ".evoring-copies"  # a line for each snapshot that has been copied there
+RECORD = ".evoring-copies"  # a line for each file and folder that evoring has put there
 
 
-def fill(folder: Path, store: Path, entries: Digests) -> None:
+class _Placed(msgspec.Struct, array_like=True, frozen=True, order=True):
+    name: str
+    entry: str
+    run_id: str
+    inode: int = 0
+
+    def is_still_in(self, folder: Path) -> bool:
+        return bool(self.entry) and holds(path := folder / self.name, self.entry) and path.lstat().st_ino == self.inode
+
+
+def fill(folder: Path, store: Path, entries: Digests, run_id: str) -> None:
     """Adds the snapshot's files that the folder lacks, and takes away the copies of an earlier one."""
     folder.mkdir(parents=True, exist_ok=True)
     present = (name for name, entry in entries.items() if entry and os.path.lexists(folder / name))
@@ -36,28 +46,29 @@ def fill(folder: Path, store: Path, entries: Digests) -> None:
         return
     with (folder / RECORD).open("ab") as record:
         fcntl.flock(record, fcntl.LOCK_EX)  # the peers of one launcher start together
-        for name, entry in _placed(folder):
-            if entries.get(name) != entry and holds(folder / name, entry):
-                (folder / name).unlink()
-        if lacking := {name: entry for name, entry in entries.items() if not os.path.lexists(folder / name)}:
-            record.write(b"\n" + msgspec.json.encode(lacking))
-            record.flush()
-            os.fsync(record.fileno())
-        for name, entry in lacking.items():
-            ((path := folder / name).parent if entry else folder / name).mkdir(parents=True, exist_ok=True)
+        for old in _placed(folder):
+            is_outdated = entries[old.name] != old.entry if old.name in entries else old.run_id == run_id
+            if is_outdated and old.is_still_in(folder):
+                (folder / old.name).unlink()
+        for name, entry in entries.items():
+            if os.path.lexists(path := folder / name):
+                continue
+            (path.parent if entry else path).mkdir(parents=True, exist_ok=True)
             if entry:
                 shutil.copy2(store / name, draft := path.with_name(f"{ADDED}{os.urandom(6).hex()}"))
                 draft.chmod(0o755 if entry.endswith(EXECUTABLE) else 0o644)
                 sync(draft)  # a copy that a power cut had emptied would pass for an edit
                 draft.rename(path)
+            record.write(b"\n" + msgspec.json.encode(_Placed(name, entry, run_id, path.stat().st_ino)))
+            record.flush()
 
 
 def remove(folder: Path) -> None:
     """A folder of evoring's own making. It stays if the problem has left anything in it."""
     with suppress(OSError):
-        for name, entry in sorted(_placed(folder), reverse=True):
+        for each in sorted(_placed(folder), reverse=True):
             with suppress(OSError):
-                (folder / name).unlink() if entry and holds(folder / name, entry) else (folder / name).rmdir()
+                (folder / each.name).unlink() if each.is_still_in(folder) else (folder / each.name).rmdir()
         (folder / RECORD).unlink(missing_ok=True)
         folder.rmdir()
 
@@ -66,10 +77,10 @@ def is_one(folder: str) -> bool:
     return os.path.exists(os.path.join(folder, RECORD))
 
 
-def _placed(folder: Path) -> set[tuple[str, str]]:
-    found: set[tuple[str, str]] = set()
+def _placed(folder: Path) -> set[_Placed]:
+    found: set[_Placed] = set()
     with suppress(FileNotFoundError):
         for line in (folder / RECORD).read_bytes().splitlines():
             with suppress(msgspec.DecodeError):
-                found.update(msgspec.json.decode(line, type=Digests).items())
-    return {(name, entry) for name, entry in found if stays_inside(name)}
+                found.add(msgspec.json.decode(line, type=_Placed))
+    return {each for each in found if stays_inside(each.name)}

@@ -7,7 +7,7 @@ That folder is the project itself, wherever a machine has it. Any other machine 
 import itertools
 import os
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -15,7 +15,7 @@ import msgspec
 from evoring.evaluate import snapshot, working_copy
 from evoring.evaluate.calls import is_text
 from evoring.evaluate.contents import Digests, differing, digest, own_cache, some_of, variable_digest
-from evoring.evaluate.ledger import TURNS, UNTRIED, WHOLE, Ledger
+from evoring.evaluate.ledger import PRODUCTS, TURNS, UNTRIED, WHOLE, Ledger
 from evoring.evaluate.plan import ADDED, VARIABLE, Plan
 from evoring.evaluate.tree import Listing, Tree
 from evoring.model.errors import InvalidInput, Unsure
@@ -67,9 +67,13 @@ class Workspace:
         entries = {name: entry for name, entry in run.project.files.items() if not name.startswith(ADDED)}
         files = {name: entry for name, entry in entries.items() if entry}
         folder = os.path.realpath(run.problem.path_of("."))
-        if not (is_the_project := self._is_the_project(folder, files)):
+        known = store.with_name(f"project-{os.path.basename(_ledger_of(run, folder))}")  # it outlasts the cache
+        if (is_the_project := known.exists() or self._is_the_project(folder, files)) and data:
+            with suppress(OSError):
+                known.touch(exist_ok=False)
+        if not is_the_project:
             folder = self._place_for_a_copy(folder, data)
-            working_copy.fill(Path(folder), store, entries)
+            working_copy.fill(Path(folder), store, entries, run.run_id)
         for name in run.problem.outputs:
             os.makedirs(run.problem.path_of(os.path.dirname(name)), exist_ok=True)
         place, mark = _ledger_of(run, folder), WHOLE if is_the_project else COPIES
@@ -106,6 +110,11 @@ class Workspace:
 
     def _temporary(self) -> str:
         return self._held.enter_context(tempfile.TemporaryDirectory(prefix=".evoring-", ignore_cleanup_errors=True))
+
+
+def products_of(run: Run) -> set[str]:
+    """The undeclared files in the project that this machine's evaluators were seen to write."""
+    return Ledger(_ledger_of(run, os.path.realpath(run.problem.path_of(".")))).names(PRODUCTS)
 
 
 def require_variables(run: Run) -> None:

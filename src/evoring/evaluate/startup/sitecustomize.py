@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 
 VARIABLE = "EVORING_USES"  # the path of the log, and its identity
 PLACES = "EVORING_PROJECT", "EVORING_SNAPSHOT", "EVORING_LEDGER"  # the arguments of `import_from_snapshot`
+IMPORT = "evoring.import"  # an audit event, with a module's real file and the time of its last change
 _OWN = b"[3,"  # so begins the ledger's note on a file that the problem writes
 _TAKES_ARGS, _TAKES_KEYWORDS = 4, 8  # flags of a code object
 
@@ -50,7 +51,7 @@ def identity(path: str) -> str:
     return f"{status.st_dev}:{status.st_ino}:{status.st_nlink}"
 
 
-def _report_to(log: str, expected: str) -> None:
+def report_to(log: str, expected: str) -> None:
     libraries = os.path.dirname(os.__file__), os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + "/"
     reported: set[tuple[str, int, str]] = set()
 
@@ -76,7 +77,12 @@ def _report_to(log: str, expected: str) -> None:
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         try:
             if event == "open":
-                report(event, arguments[0], arguments[2], sys._getframe(1))
+                is_quoted = sys._getframe(1).f_globals.get("__name__") == "tokenize"
+                report("quote" if is_quoted else event, arguments[0], arguments[2], sys._getframe(1))
+            elif event == IMPORT:
+                report(event, arguments[0], arguments[1], sys._getframe(1))
+            elif event == "os.link":
+                report("open", arguments[0], os.O_RDONLY, sys._getframe(1))
             elif event == "cpython.run_file":
                 report("run", arguments[0], 0, sys._getframe())
             elif event == "os.rename":
@@ -109,6 +115,7 @@ def import_from_snapshot(project: str, store: str, ledger: str) -> Callable[[str
         if not name or not os.path.isfile(f"{store}/{name}"):
             return path
         try:
+            sys.audit(IMPORT, path, os.stat(path).st_ctime_ns)
             with open(f"{ledger}/files/{name}", "rb") as note:
                 return path if note.read(len(_OWN)) == _OWN else f"{store}/{name}"
         except OSError:
@@ -178,7 +185,7 @@ if __name__ == "sitecustomize":
     if all(each in os.environ for each in PLACES):
         import_from_snapshot(*(os.environ[each] for each in PLACES))
     if VARIABLE in os.environ:
-        _report_to(*os.environ[VARIABLE].partition(" ")[::2])
+        report_to(*os.environ[VARIABLE].partition(" ")[::2])
     sys.path[:] = [each for each in sys.path if each != os.path.dirname(__file__)]
     _this = sys.modules.pop(__name__)
     try:

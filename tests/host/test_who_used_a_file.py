@@ -1,0 +1,109 @@
+"""The kernel does not say who has used a file, and evoring must not mistake the user for the problem."""
+
+import asyncio
+import shutil
+import subprocess
+
+import pytest
+
+from evoring.evaluate.project import HELD
+from evoring.evaluate.workspace import products_of
+from tests.host.support import on_uvloop, until
+from tests.host.test_fork_server import scores
+from tests.host.test_other_data import a_machine, put
+from tests.host.test_snapshot import a_noisy_run
+from tests.host.test_working_folder import a_pool, before_any_python, home, is_held_for, outcome
+
+__all__ = ["home"]
+
+WAIT = "open('out/calls', 'a').write('x'), [time.sleep(0.01) for _ in iter(Path('out/go').exists, True)]"
+FRESH = "(d := __import__('tempfile').mkdtemp(dir='..'))"
+
+
+async def during(pool, home, code, command):
+    result = asyncio.create_task(outcome(pool, code))
+    await until((home / "out/calls").exists)
+    subprocess.run(f"{command}; touch out/go", shell=True, cwd=home, check=True)
+    return await result
+
+
+@on_uvloop
+async def test_a_file_that_only_the_user_has_searched_can_be_removed(home):
+    with a_pool(home, outputs=("out/",)) as pool:
+        for _ in range(4):
+            assert await during(pool, home, f"{WAIT}, 1", "grep -r nothing . || :") == 1
+            subprocess.run("rm out/*", shell=True, cwd=home, check=True)
+        (home / "a").unlink()
+        assert await outcome(pool, "1") == 1
+
+
+@on_uvloop
+async def test_a_look_at_a_log_costs_no_evaluation(home):
+    put(home / "progress.log", "old\n")
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await during(pool, home, f"open('progress.log', 'a').write('x'), {WAIT}, 1", "tail progress.log") == 1
+    assert (home / "out/calls").read_text() == "x"
+
+
+@on_uvloop
+async def test_a_file_that_is_added_during_a_turn_is_in_no_score(home):
+    put(home / "data/1.csv", "1")
+    code = "Path('x').write_text('x'), {}, sum(int(each.read_text()) for each in Path('data').iterdir())"
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, code.format(0)) == 1
+        assert is_held_for("data/2.csv", await during(pool, home, code.format(WAIT), "echo 1 > data/2.csv"))
+
+
+@on_uvloop
+async def test_forks_that_share_a_scratch_file_take_turns(home):
+    fork = "(p := __import__('multiprocessing').get_context('fork').Pool(1)).apply"
+    code = (
+        fork + "(Path('s.out').write_text, ['{}']), time.sleep(0.05), (p.apply(Path('s.out').read_text), p.close())[0]"
+    )
+    with a_pool(home, slots=3) as pool:
+        assert sorted(await scores(pool, *map(code.format, range(9)))) == [*range(9)]
+
+
+@pytest.mark.parametrize(
+    ("name", "read"),
+    [
+        ("cost.py", "shell(os.sys.executable + ' -Ec \"import cost\"')"),
+        ("cost.py", "__import__('cost'), Path('cost.py').read_text()[6]"),
+        ("deck", f"os.link('deck', {FRESH} + '/x'), open(d + '/x').read()[6]"),
+        ("deck", f"shell('sleep 0.02; ln dec? ' + {FRESH}), open(d + '/deck').read()[6]"),
+    ],
+)
+@on_uvloop
+async def test_an_edit_that_arrives_by_bytecode_a_copy_or_a_hard_link_is_in_no_score(home, name, read):
+    put(home / name, "print(1)")
+    with a_pool(home) as pool:
+        assert await scores(pool, *[read] * 4) == [1] * 4
+        put(home / name, "print(2)")
+        assert str(await outcome(pool, read)).startswith(HELD)
+
+
+@on_uvloop
+async def test_a_module_that_is_saved_again_and_again_does_not_pass_for_a_generated_one(home, monkeypatch):
+    before_any_python(home, monkeypatch, "import evoring.evaluate.calls as c; c.SLOW_REFERENCE_S = 0")
+    put(home / "cost.py", "print(1)")
+    saved = "shell('echo \"print(2)\" | tee cos?.py')"  # unseen, and after the import, as the user would
+    with a_pool(home) as pool:
+        assert await scores(pool, *[f"(shell(os.sys.executable + ' -m cost'), {saved})[0]"] * 3) == [1] * 3
+
+
+@on_uvloop
+async def test_the_project_stays_the_working_folder_without_the_cache(home, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(cache := home.parent / "cache"))
+    run = await a_noisy_run(home, "open('a', 'a').write('x')")
+    for _ in range(2):
+        before = (home / "a").read_text()
+        with a_machine(run, home) as evaluate:
+            assert await evaluate() == 1 and (home / "a").read_text() == before + "x"
+        assert products_of(run) == {"a"}
+        shutil.rmtree(cache)
+
+
+@on_uvloop
+async def test_numba_keeps_no_code_of_the_snapshot_in_the_project(home):
+    with a_pool(home) as pool:
+        assert await outcome(pool, "Path(os.getenv('NUMBA_CACHE_DIR', HERE)).is_relative_to(HERE)") == 0
