@@ -302,6 +302,21 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [After 1,000 files, a function's own cache passes for data](writes-go-unnoted-after-many-files.md)
 - [Machines with another fitness function confirmed each other](wrong-fitness-wave-verifies-itself.md)
 - [0 and -1 for no data were read as values](zero-for-no-data-is-a-value.md)
+- [A day before a time, and points before three digits, were guessed in silence](ambiguous-cells-are-guessed.md)
+- [The average took networks that were good only on the training flights](average-is-worse-than-the-best.md)
+- [A column named I or °C refused its log](current-is-taken-for-labels.md)
+- [Flights of three days were read as one](date-does-not-part-flights.md)
+- [Words in other columns cost rows](event-is-taken-for-a-header.md)
+- [A fork tested on cut training flights](fork-tests-on-cut-flights.md)
+- [A network's error on a heading did not go round the circle](heading-errors-do-not-go-round.md)
+- [Joined spreadsheet files lost their later flights](joined-files-lose-flights.md)
+- [A file's second flight was read in the units of its first](later-flight-in-other-units.md)
+- [Level flight was taken for missing data](level-flight-is-no-data.md)
+- [A run of 0.3.0 was refused if its pattern matched a `.csv.gz`](old-run-reads-packed-logs.md)
+- [`plot` drew no prediction for a search that minimizes, and nothing for a fitness near 1e308](plot-lacks-its-prediction.md)
+- [`predict` took 10 ms for 10 s, and 24 Hz for 25 Hz](predict-takes-ms-for-s.md)
+- [Rows after the last GPS time were said to lack the target](rows-after-the-last-time.md)
+- [A push of the throttle was taken for a change of columns](throttle-push-cuts-the-log.md)
 - [The upgrade misjudged whether a fork's import had ended](upgrade-misjudges-a-forks-import.md)
 - [A grant whose answer was lost made a structure count as done](unheard-grant-makes-a-structure-count-as-done.md)
 - [Infeasible repeats decided the best of a noisy search](infeasible-repeats-decide-the-best.md)
