@@ -82,6 +82,8 @@ class Bundles(ports.Bundles):
         if (source := network.sockets.get(address)) is None:
             return False
         await asyncio.sleep(4 * network.latency_s(me.peer, source.peer))
+        if name in self._files and self._files[name].is_damaged and not self.has(name):  # a fetch checks what is here
+            del self._files[name]
         file, chunk_bytes = self._files.get(name, File(0)), int(CHUNK_S * 1e6 * network.machines.bandwidth_mb_s)
         while file.size < bundle.size:
             if source.refuses or (source.open and not source.serves(name)):
