@@ -93,11 +93,13 @@ def test_neither_small_candidates_nor_chosen_settings_are_fitted():
     assert changes.keys() == {"islands.count", "archive.size"}
 
 
-def test_the_disk_that_is_advised_holds_the_bests_of_dead_lineages():
+def test_the_disk_that_is_advised_holds_the_bests_of_dead_lineages(monkeypatch):
     def most(population):
         return footprint.disk_need(replace(HEAVY, islands=IslandSettings(count=1, population=population)), 1).most
 
-    assert most(8) - most(4) == pytest.approx(2 * (most(104) - most(100)))  # up to 16, each slot adds a lineage
+    with_them, each = most(4), most(101) - most(100)
+    monkeypatch.setattr(footprint, "LINEAGES", 0)
+    assert with_them - most(4) == pytest.approx(16 * each)  # however small the islands are
 
 
 def test_the_disk_that_is_advised_holds_the_known_ids_of_a_long_search():

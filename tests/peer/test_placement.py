@@ -46,7 +46,7 @@ def test_a_refusing_holder_stays_and_gets_a_stand_in_within_a_bound():
     assert with_fallbacks(count(), 3, refusing=()) == [0, 1, 2]
     assert with_fallbacks(count(), 3, refusing={1, 3}) == [0, 1, 2, 3, 4]
     assert with_fallbacks(iter([7, 8]), 3, refusing=()) == [7, 8]
-    assert len(with_fallbacks(count(), 3, refusing=range(100))) == 3 + FALLBACKS
+    assert with_fallbacks(count(), 3, refusing=range(100)) == [*range(3 + FALLBACKS), 100, 101, 102]
 
 
 def view(config, rows, copies=3):
