@@ -6,10 +6,13 @@ no score, and the caller raises. The names in those folders are kept for the nex
 """
 
 import os
+import sys
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from pathlib import Path
+from types import FrameType
 
 from evoring.evaluate import audit
 from evoring.evaluate.audit import Unwatched, Use
@@ -19,6 +22,8 @@ from evoring.model.errors import InvalidInput
 
 Listings = dict[str, list[str]]  # the names of files by their *kind*, which is a folder and a suffix, as in data/*.txt
 _KNOWN, _KINDS, _ADDED = "known-files", "kinds-of-data", "added-files"  # in the call's scratch folder
+_PATTERNS = "patterns"  # likewise
+_GLOBS = ("glob", "_glob1"), ("pathlib", "glob")  # functions that keep only the names which match their `pattern`
 
 
 class Additions:
@@ -31,6 +36,7 @@ class Additions:
         self._listed: dict[str, set[str]] = {}  # the names in each folder, when this evaluation first listed it
         self._new: list[str] = []  # files that this evaluation has read, and cannot have made
         self._known: set[str] = set()  # those of them that the log was found to have
+        self._patterns: set[str] = set()  # by which it has listed folders
         self._runs_programs = False
         audit.listen(self._note)
 
@@ -52,8 +58,12 @@ class Additions:
             self._runs_programs = True
         elif f"{path}/".startswith(self._declared) or audit.is_installed(path):
             return
-        elif use is Use.LIST and path not in self._listed:
-            self._listed[path] = set(os.listdir(Unwatched(path)))
+        elif use is Use.LIST:
+            if (pattern := os.path.join(path, _pattern_of_the_listing())) not in self._patterns:
+                self._patterns.add(pattern)
+                self._log(_PATTERNS, [os.fsencode(pattern) + b"\0"])
+            if path not in self._listed:
+                self._listed[path] = set(os.listdir(Unwatched(path)))
         elif use in (Use.WRITE, Use.APPEND, Use.REPLACE):
             self._log(_KNOWN, [digest(path, 8)])
         elif use is Use.READ and os.path.dirname(path) in self._listed and os.path.isfile(path):
@@ -94,11 +104,36 @@ def listings(scratch: Path, earlier: Listings) -> Listings:
     return {kind: sorted(map(os.path.basename, _files_of(kind) - added)) for kind in sorted(kinds)}
 
 
-def since(earlier: Listings, outputs: Iterable[str]) -> list[str]:
-    """The files that have come between two calls."""
+def patterns(scratch: Path, kinds: Listings, earlier_kinds: Listings, earlier: Listings) -> Listings:
+    """For each kind, all patterns by which its folder has been listed. Where that is unknown, any name may count."""
+    used = [os.path.split(os.path.relpath(each)) for each in _paths_in(scratch / _PATTERNS)]
+
+    def of(kind: str) -> list[str]:
+        before = earlier.get(kind, ["*"]) if kind in earlier_kinds else []
+        return sorted({*before, *(pattern for folder, pattern in used if folder == os.path.dirname(kind))}) or ["*"]
+
+    return {kind: of(kind) for kind in kinds}
+
+
+def _pattern_of_the_listing() -> str:
+    frame: FrameType | None = sys._getframe()
+    while frame and audit.is_installed(frame.f_code.co_filename):
+        if (frame.f_globals.get("__name__"), frame.f_code.co_name) in _GLOBS:
+            pattern = frame.f_locals.get("pattern")
+            return pattern if isinstance(pattern, str) and "/" not in pattern else "*"
+        frame = frame.f_back
+    return "*"
+
+
+def since(earlier: Listings, listed_by: Listings, outputs: Iterable[str]) -> list[str]:
+    """The files that have come between two calls, and that the function's patterns would have found."""
+
+    def is_new(kind: str, name: str) -> bool:
+        return name not in known[kind] and any(fnmatchcase(name, each) for each in listed_by.get(kind, ["*"]))
+
     declared = tuple(os.path.abspath(each) + "/" for each in outputs)
     known = {kind: set(names) for kind, names in earlier.items()}
-    added = (path for kind in known for path in _files_of(kind) if os.path.basename(path) not in known[kind])
+    added = (path for kind in known for path in _files_of(kind) if is_new(kind, os.path.basename(path)))
     return sorted(path for path in added if not f"{os.path.abspath(path)}/".startswith(declared))
 
 

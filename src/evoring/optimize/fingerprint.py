@@ -16,10 +16,12 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import PosixPath
-from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any
 
 from evoring.evaluate.audit import is_installed
+from evoring.evaluate.contents import variable_digest
+from evoring.evaluate.fingerprints import VOLATILE
 from evoring.optimize import states
 from evoring.optimize.digests import Digester, is_opaque, reduced
 from evoring.optimize.prints import Hashes, Prints
@@ -78,6 +80,7 @@ class Fingerprint(Digester):
         self._follow(self.prints.doubtful, self._records)
         self._follow(self.prints.loaded, self._records, self._caches)
         self._note_modules()
+        self._note_variables()
         self.seen.clear()
 
     def _follow(self, hashes: Hashes, *further: deque[tuple[str, object]]) -> None:
@@ -186,6 +189,12 @@ class Fingerprint(Digester):
             if isinstance(version, str) and package not in ("__main__", *sys.stdlib_module_names):
                 self.prints.packages[f"the version of {package}"] = str(version)
 
+    def _note_variables(self) -> None:
+        """The evaluators see no read from a copy of the environment, so any variable that the code names may count."""
+        if "environ" in self.names or any(each is os.environ for each, _ in self.seen.values()):
+            for name in sorted((self.strings | self._words).intersection(os.environ) - VOLATILE):
+                self.prints.doubtful[f"the variable {name}"] = variable_digest(name, os.environ[name])
+
     def _values_in_definitions(self) -> Settings:
         """The data that the code names in classes and functions of the user's other modules."""
         met: list[Any] = [each for each, _ in self.seen.values() if issubclass(type(each), type | FunctionType)]
@@ -265,6 +274,8 @@ class Fingerprint(Digester):
             parts = states.state_of(value, self._noisy)
         if parts is None and type(value) not in (dict, list, tuple) and "__wrapped__" in dir(value):
             parts = [type(value), value.__wrapped__]  # a static method, a cache or a compiled function
+            if isinstance(value, MethodType):  # it only passes on the attributes of its function
+                parts = [value.__func__, value.__self__]
         return reduced(value) if parts is None else parts
 
     def _of_a_library(self, value: FunctionType | type) -> list[object]:
@@ -341,6 +352,7 @@ class Fingerprint(Digester):
         if isinstance(value, type):
             module = value.__module__
             is_loose = module not in sys.modules and any(type(each) is FunctionType for each in vars(value).values())
+            is_loose |= module in ("types", "abc") and not _has_its_name(value)  # as `make_dataclass` leaves it
         elif value.__code__.co_filename.startswith("<") and _wraps_a_stranger(value):
             return False
         else:
@@ -376,4 +388,12 @@ def _names_in_formulas(code: CodeType) -> Iterator[str]:
         if isinstance(each, CodeType):
             yield from _names_in_formulas(each)
         elif isinstance(each, str):
-            yield from re.findall(r"\w+" if "~" in each[1:] else r"(?<=@)\w+", each)
+            yield from re.findall(r"\w+" if _is_a_formula(each) else r"(?<=@)\w+", each)
+
+
+def _is_a_formula(text: str) -> bool:
+    """Outside brackets and quotes, a formula has an operator between any two words, and prose does not."""
+    if "~" not in text[1:]:
+        return False
+    bare = re.sub(r"""\(.*\)|\{.*\}|`.*`|'.*'|".*"|\b(and|or|not|in|if|else)\b""", "+", text, flags=re.DOTALL)
+    return not re.search(r"\w[ \t]+\w|~/", bare)

@@ -291,7 +291,8 @@ def _require_unchanged(read: dict[str, str]) -> None:
 def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
     known, began_ns = outcome.saved_function(folder), file_clock_ns()
     prints = request.prints.after(known.prints) if request.prints else None
-    outcome.save_function(folder, outcome.Function(request.outline, {}, known.read, os.getcwd(), prints=prints))
+    begun = outcome.Function(request.outline, {}, known.read, os.getcwd(), prints=prints, listings=known.listings)
+    outcome.save_function(folder, begun)
     try:
         yield
     finally:
@@ -299,7 +300,8 @@ def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
             function = outcome.saved_function(folder)
             read = inputs.without_passing_files(function.read, known.read, began_ns)
             listings = additions.listings(Path(request.scratch), known.listings)
-            outcome.save_function(folder, replace(function, read=read, listings=listings))
+            patterns = additions.patterns(Path(request.scratch), listings, known.listings, known.patterns)
+            outcome.save_function(folder, replace(function, read=read, listings=listings, patterns=patterns))
 
 
 def _created(folder: RingFolder, request: Request, reason: str) -> Run:

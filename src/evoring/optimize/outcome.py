@@ -126,6 +126,7 @@ class Function(msgspec.Struct):
     mixture: str = ""  # why its scores are of two functions, if they are
     prints: Prints | None = None
     listings: dict[str, list[str]] = {}  # at the end of the last call; see `additions`
+    patterns: dict[str, list[str]] = {}  # likewise; a call that is killed leaves none
 
 
 def saved_function(folder: RingFolder) -> Function:

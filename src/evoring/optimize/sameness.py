@@ -142,7 +142,8 @@ def compare(folder: RingFolder, request: Request, excused: Container[str] = ()) 
         ]
         doubts += [] if known.outline else ["the folder has no record of the function"]
     doubts += [
-        f"{path} has come among its data" for path in additions.since(known.listings, request.search.problem.outputs)
+        f"{path} has come among its data"
+        for path in additions.since(known.listings, known.patterns, request.search.problem.outputs)
     ]
     if request.voucher == voucher_for(run):
         changed, doubts = changed if known.prints else [], []

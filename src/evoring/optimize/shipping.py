@@ -126,7 +126,8 @@ def _refuse_variables(path: str, named: set[str], at_start: list[bytes]) -> None
         def is_held(name: bytes, value: bytes) -> bool:
             """PATH's value alone gives away a copy whose names have been changed or dropped."""
             before = b"" if name == b"PATH" and b":" in value else re.escape(name) + b".{1,16}?"
-            return len(value) >= SECRET_BYTES and bool(re.search(before + re.escape(value), packed, re.DOTALL))
+            after = b"(?!/)" if before and value.startswith(b"/") else b""  # that would be a path below the folder
+            return len(value) >= SECRET_BYTES and bool(re.search(before + re.escape(value) + after, packed, re.DOTALL))
 
         held = {os.fsdecode(name) for name, value in variables if is_held(name, value)} - named
     if held:

@@ -25,8 +25,14 @@ _ADDRESS = "_stop_words_id"  # in scikit-learn's vectorizers
 _STATELESS = (  # the beginnings of the names of classes whose objects hold nothing that a score could depend on
     "_thread.lock", "_thread.RLock", "threading.", "concurrent.futures.", "multiprocessing.pool.", "_queue.",
     "multiprocessing.synchronize.", "asyncio.", "uvloop.", "socket.", "ssl.", "selectors.", "ipykernel.iostream.",
-    "logging.", "functools._lru_list_elem", "random.SystemRandom", "_csv.writer",
+    "logging.", "functools._lru_list_elem", "random.SystemRandom", "_csv.writer", "rich.console.Console",
+    "rich.progress.Progress",
 )  # fmt: skip
+_RESULTS = {  # those among them that do hold a value, and where
+    "concurrent.futures._base.Future": "_result",
+    "multiprocessing.pool.ApplyResult": "_value",
+    "multiprocessing.pool.MapResult": "_value",
+}
 _DERIVED = {  # members of a class that say where it is, or that are made from its other members
     "__dict__", "__weakref__", "__module__", "__doc__", "__firstlineno__", "__slotnames__", "__signature__",
     "_abc_impl", "__struct_config__", "__msgspec_cache__", "__annotations_cache__", "__annotate__",
@@ -74,6 +80,8 @@ def hides_a_state(value: Any) -> bool:
 def of_a_resource(value: Any) -> list[object] | None:
     """All the state of an object that no pickle holds, if that is known."""
     name = f"{type(value).__module__}.{type(value).__name__}"
+    if name in _RESULTS:
+        return [getattr(value, _RESULTS[name], None)]
     if name.startswith(_STATELESS):
         return []
     if isinstance(value, io.IOBase) or name == "tempfile._TemporaryFileWrapper":

@@ -18,6 +18,7 @@ from evoring.model.errors import Unsure
 from evoring.model.files import write_private
 from evoring.model.record import Bundle, Record, Traits, seal
 from evoring.peer.ports import Ports
+from evoring.peer.storage.leaders import LOWEST
 from evoring.results.fork.intake import RETRY_S, Intake
 
 WORTH_EVALUATING = 5  # of the best results, if their weights are gone. An export has that many by default
@@ -120,7 +121,8 @@ async def _take(intake: Intake, name: str, share: list[Given], batch: Batch) -> 
         intake.note_known([id])
         if given.fitness is not None:
             result = Result(given.fitness, given.weights, given.metrics)
-            rank = given.fitness * intake.run.problem.sign + 0.0, id
+            has_a_rank = not (given.traits and given.traits.violation)
+            rank = (given.fitness * intake.run.problem.sign + 0.0, id) if has_a_rank else LOWEST
             if WEIGHTS_NOT_KEPT in given.metrics:  # an exact rank has its weights
                 intake.doubt_up_to(rank)
             if await keep(seal(id, structure, (), result, traits=given.traits, bundle=given.bundle)):
