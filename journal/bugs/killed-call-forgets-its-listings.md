@@ -6,8 +6,8 @@
 
 **Cause.** A call dropped the listings at its start, and wrote them back at its end.
 
-**Fix.** It keeps them from its start.
+**Fix.** It keeps them from its start. That alone had the killed call's own outputs taken for added data. So the next call also reads the log that the killed one has left in its scratch folder.
 
 **Test.** `tests/optimize/test_hidden_values.py`.
 
-**Cost.** A search whose very first call is killed so still has none.
+**Cost.** If that folder has gone, as on another machine, undeclared outputs beside the data raise a doubt, and a search whose first call was killed has no listings.

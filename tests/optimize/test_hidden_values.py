@@ -11,9 +11,10 @@ import pytest
 
 import evoring
 from evoring import Float
+from evoring.evaluate.contents import digest
 from evoring.host.folder import SPOOL
 from evoring.launch.folder import RingFolder
-from evoring.optimize import outcome
+from evoring.optimize import additions, outcome
 from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.launcher import _recording_function
 from evoring.optimize.shipping import shipment
@@ -86,6 +87,14 @@ def test_a_call_that_is_killed_has_not_forgotten_the_listings(tmp_path):
     outcome.save_function(folder := RingFolder(tmp_path), outcome.Function(listings={"*.txt": ["a.txt"]}))
     with _recording_function(folder, SimpleNamespace(prints=None, outline=None, scratch=str(tmp_path))):
         assert outcome.saved_function(folder).listings == {"*.txt": ["a.txt"]}
+
+
+def test_the_outputs_of_a_killed_call_are_no_added_data(tmp_path):
+    Path("own.txt").touch()
+    Path("added.txt").touch()
+    (tmp_path / additions._KNOWN).write_bytes(digest(os.path.abspath("own.txt"), 8))
+    (tmp_path / additions._KINDS).write_text(os.path.abspath("*.txt") + "\0")
+    assert additions.since(additions.after_a_kill(str(tmp_path), {}), {}, []) == ["added.txt"]
 
 
 def constrained(x):

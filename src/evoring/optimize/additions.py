@@ -104,6 +104,19 @@ def listings(scratch: Path, earlier: Listings) -> Listings:
     return {kind: sorted(map(os.path.basename, _files_of(kind) - added)) for kind in sorted(kinds)}
 
 
+def after_a_kill(scratch: str, earlier: Listings) -> Listings:
+    """Adds the files that a killed call knew, if its scratch folder is still there. Otherwise they raise a doubt."""
+    if not (scratch and os.access(scratch, os.R_OK)):
+        return earlier
+    known = _read(Path(scratch, _KNOWN))
+
+    def names(kind: str) -> list[str]:
+        own = (path for path in _files_of(kind) if digest(os.path.abspath(path), 8) in known)
+        return sorted({*earlier.get(kind, ()), *map(os.path.basename, own)})
+
+    return {kind: names(kind) for kind in {*earlier, *map(os.path.relpath, _paths_in(Path(scratch, _KINDS)))}}
+
+
 def patterns(scratch: Path, kinds: Listings, earlier_kinds: Listings, earlier: Listings) -> Listings:
     """For each kind, all patterns by which its folder has been listed. Where that is unknown, any name may count."""
     used = [os.path.split(os.path.relpath(each)) for each in _paths_in(scratch / _PATTERNS)]

@@ -291,8 +291,9 @@ def _require_unchanged(read: dict[str, str]) -> None:
 def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
     known, began_ns = outcome.saved_function(folder), file_clock_ns()
     prints = request.prints.after(known.prints) if request.prints else None
+    known = replace(known, listings=additions.after_a_kill(known.scratch, known.listings))
     begun = outcome.Function(request.outline, {}, known.read, os.getcwd(), prints=prints, listings=known.listings)
-    outcome.save_function(folder, begun)
+    outcome.save_function(folder, replace(begun, scratch=request.scratch))
     try:
         yield
     finally:
@@ -301,7 +302,9 @@ def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
             read = inputs.without_passing_files(function.read, known.read, began_ns)
             listings = additions.listings(Path(request.scratch), known.listings)
             patterns = additions.patterns(Path(request.scratch), listings, known.listings, known.patterns)
-            outcome.save_function(folder, replace(function, read=read, listings=listings, patterns=patterns))
+            outcome.save_function(
+                folder, replace(function, read=read, listings=listings, patterns=patterns, scratch="")
+            )
 
 
 def _created(folder: RingFolder, request: Request, reason: str) -> Run:

@@ -141,9 +141,10 @@ def compare(folder: RingFolder, request: Request, excused: Container[str] = ()) 
             f"{name} cannot be compared" for name in (*sorted(known.imported - labels.keys()), *request.prints.unread)
         ]
         doubts += [] if known.outline else ["the folder has no record of the function"]
+    listings = additions.after_a_kill(known.scratch, known.listings)
     doubts += [
         f"{path} has come among its data"
-        for path in additions.since(known.listings, known.patterns, request.search.problem.outputs)
+        for path in additions.since(listings, known.patterns, request.search.problem.outputs)
     ]
     if request.voucher == voucher_for(run):
         changed, doubts = changed if known.prints else [], []
