@@ -194,4 +194,5 @@ Another model, which had made none of these changes, read five corrections of th
 | `tests/launch/test_hosting.py` | It demands that an absent member is never given up, and that the remedy is named | It demanded [the bug](bugs/first-machine-gives-up-unasked.md) |
 | `tests/peer/test_fork_budget.py`, the import that hangs | The budget is 600, where it was 400 | Its old peers now [keep 16 lineages](bugs/lineages-are-left-out.md), so the import rightly reserves 528 evaluations. The deadline is unchanged |
 | `tests/host/test_footprint.py`, `tests/peer/test_placement.py` | They demand room for 16 lineages, and three willing holders behind any number of refusing ones | Each demanded a limit that was a bug |
+| `tests/peer/test_sharing.py`, the ring against isolation | The mean of three seeds must be within 70% of the budget. One seed had to be within 75% | Any shift in timing draws another search. On eight seeds the mean was 1,456 evaluations before and 1,387 after, yet one seed needed 1,930 |
 | `tests/proving/check/test_planted_zones.py` | The same bug is planted through `LostZone` | The function that it replaced has another signature |

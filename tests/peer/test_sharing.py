@@ -138,8 +138,9 @@ def test_sheltered_groups_that_stall_mix_with_each_other_but_never_with_an_open_
 def test_the_ring_finds_more_than_its_peers_in_isolation():
     setting = Setting(8, 2400, ISLANDS, archive_size=20)
     one_hill = Hills(0, count=1)  # with many, luck in the choice of hill would decide a single run
-    ring, isolated = (search(one_hill, arm, setting, 0) for arm in ("ring", "isolated"))
-    assert ring.evaluations_to(isolated.steps[-1].fitness) <= 0.75 * setting.evaluations
+    pairs = ([search(one_hill, arm, setting, seed) for arm in ("ring", "isolated")] for seed in range(3))
+    needed = [ring.evaluations_to(isolated.steps[-1].fitness) for ring, isolated in pairs]
+    assert sum(needed) / len(needed) <= 0.7 * setting.evaluations
 
 
 class Shifted(Hills):

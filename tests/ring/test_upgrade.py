@@ -2,6 +2,7 @@
 
 import pytest
 
+from evoring.host.network.envelope import WIRE_VERSION
 from tests.ring.harness import Ring, ask, evoring, until, write_search
 
 
@@ -48,7 +49,7 @@ def test_a_run_of_the_last_release_opens_whole_and_then_grows(tmp_path, old, fin
 
     ring.boot(4, env=old)
     assert ring.processes[4].wait(30) == 2
-    assert "speaks wire version 4" in (tmp_path / "peer-4.log").read_text()
+    assert f"speaks wire version {WIRE_VERSION}" in (tmp_path / "peer-4.log").read_text()
 
     if finishes:
         evoring("continue", *ring.at)
