@@ -195,4 +195,5 @@ Another model, which had made none of these changes, read five corrections of th
 | `tests/peer/test_fork_budget.py`, the import that hangs | The budget is 600, where it was 400 | Its old peers now [keep 16 lineages](bugs/lineages-are-left-out.md), so the import rightly reserves 528 evaluations. The deadline is unchanged |
 | `tests/host/test_footprint.py`, `tests/peer/test_placement.py` | They demand room for 16 lineages, and three willing holders behind any number of refusing ones | Each demanded a limit that was a bug |
 | `tests/peer/test_sharing.py`, the ring against isolation | The mean of three seeds must be within 70% of the budget. One seed had to be within 75% | Any shift in timing draws another search. On eight seeds the mean was 1,456 evaluations before and 1,387 after, yet one seed needed 1,930 |
+| `tests/peer/test_lost_zones.py`, the worn zone | Each retirement must come within 1.1 s of its due time, counted from when the peer was declared down. It had to fall in a fixed span of 2 s | The span included the detection, which takes 2 to 4 s by chance. 0.4.0 missed it on one seed of six |
 | `tests/proving/check/test_planted_zones.py` | The same bug is planted through `LostZone` | The function that it replaced has another signature |
