@@ -1,8 +1,8 @@
-"""Flight logs that are misread in silence, or that mislead the average."""
+"""Flight logs that are misread in silence."""
 
 from tests.known_issues.verdict import demand, known
-from tests.pitch.test_misreadings import flight
-from tests.pitch.test_problem import misled_average_and_best
+from tests.pitch.test_misreadings import flight, inputs, log
+from tests.pitch.test_splits import LENGTHS, begin, interpolated, split, write
 from tests.pitch.test_unstated import doubted, each, without_a_clock
 
 
@@ -15,7 +15,21 @@ def test_an_averaged_part_of_a_flight_is_found(save):
     demand(doubted(path.parent), "none is named")
 
 
-@known("a retrained network needs only half of the best one's validation skill", strict=False)
-def test_the_average_takes_no_retrained_network_that_is_good_only_on_the_training_flights(tmp_path):
-    average, best = misled_average_and_best(tmp_path)
-    demand(average["test_mse"] < 1.02 * best.model, average)
+@known("flights that are all renamed and resampled look like new ones")
+def test_a_fork_holds_out_no_training_flight_though_all_are_renamed_and_resampled(tmp_path):
+    (logs := tmp_path / "logs").mkdir()
+    for rows in LENGTHS:
+        write(logs, rows, flight(rows, rows))
+    old = begin(logs)
+    for rows in LENGTHS:
+        (logs / f"{rows}.csv").unlink()
+        write(logs, f"again-{rows}", interpolated(flight(rows, rows), 400 - rows))
+    demand((found := split(begin(logs, old)))["training"] >= {100, 130, 140}, found)
+
+
+@known("a short dropout that is near its neighbours has the cells of level flight")
+def test_a_short_dropout_to_zero_is_named(save):
+    made = flight(0)
+    roll = (made["Roll"] - made["Roll"][99] + 0.1).round(2)
+    made["Roll"] = [*roll[:100], *[0] * 5, *roll[99:394]]
+    demand("roll" in inputs(save(log(made))).remarks.caveats, "it is read in silence")
