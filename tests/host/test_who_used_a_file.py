@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from evoring.evaluate.project import HELD
 from evoring.evaluate.workspace import products_of
 from tests.host.support import on_uvloop, until
+from tests.host.test_evaluator import collect, job
 from tests.host.test_fork_server import scores
 from tests.host.test_other_data import a_machine, put
 from tests.host.test_snapshot import a_noisy_run
@@ -107,3 +109,31 @@ async def test_the_project_stays_the_working_folder_without_the_cache(home, monk
 async def test_numba_keeps_no_code_of_the_snapshot_in_the_project(home):
     with a_pool(home) as pool:
         assert await outcome(pool, "Path(os.getenv('NUMBA_CACHE_DIR', HERE)).is_relative_to(HERE)") == 0
+
+
+@on_uvloop
+async def test_evaluators_may_link_the_data_side_by_side(home):
+    with a_pool(home, slots=3) as pool:
+        code = f"time.sleep(0.02), os.link('a', {FRESH} + '/x'), open(d + '/x').read()"
+        assert await scores(pool, *[code] * 12) == [1] * 12
+
+
+@on_uvloop
+async def test_a_log_that_the_constructor_would_begin_anew_keeps_its_lines_through_failures(home):
+    with a_pool(home, "logging.basicConfig(filename='log', filemode='w', format='%(message)s')", slots=2) as pool:
+        await scores(pool, *(f"logging.error({x}), 1 / {x % 2}" for x in range(6)))
+    assert set((home / "log").read_text().split()) == set("012345")
+
+
+@on_uvloop
+async def test_an_evaluator_that_is_stopped_during_its_turn_stops_no_other(home, monkeypatch):
+    before_any_python(home, monkeypatch, "import evoring.evaluate.frozen as f; f.LOOK_S = 0.02")
+    stop = f"Path('out/once').exists() or (Path('out/once').touch(), os.killpg(0, {signal.SIGSTOP:d}))"
+    with a_pool(home, slots=2, outputs=("out/",)) as pool:
+        write = "time.sleep(0.05), Path('x').write_text('1')"
+        assert await scores(pool, *[write] * 4) == [1] * 4
+        pool.submit([job(100, f"{stop}, {write}")])
+        await until((home / "out/once").exists)
+        pool.submit([job(101, write)])
+        async with asyncio.timeout(30):
+            assert [each.record.fitness for each in await collect(pool, 2)] == [1, 1]

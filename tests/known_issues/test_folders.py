@@ -1,11 +1,9 @@
 """What working in the project's own folder does not prevent."""
 
-import asyncio
-import fcntl
-import os
 import subprocess
 
 from tests.host.support import on_uvloop
+from tests.host.test_fork_server import scores
 from tests.host.test_other_data import a_machine, put
 from tests.host.test_snapshot import a_noisy_run
 from tests.host.test_working_folder import a_pool, home, outcome  # noqa: F401
@@ -37,15 +35,9 @@ async def test_an_edited_file_that_only_another_program_keeps_reading_holds_noth
         demand((found := await outcome(pool, code)) == 1, found)
 
 
-@known("a frozen evaluator may wake and write at any time, so nobody else can have its turn")
+@known("each evaluator runs the constructor, as separate programs would, and only `logging` is made to append")
 @on_uvloop
-async def test_evaluations_with_scratch_files_go_on_while_the_holder_of_the_turn_is_frozen(home, held):  # noqa: F811
-    with a_pool(home) as pool:
-        code = "Path('x').write_text('1')"
-        assert await outcome(pool, code) == 1
-        held.callback(os.close, frozen := os.open(home, os.O_RDONLY))
-        fcntl.flock(frozen, fcntl.LOCK_EX)
-        done, _ = await asyncio.wait([result := asyncio.create_task(outcome(pool, code))], timeout=5)
-        fcntl.flock(frozen, fcntl.LOCK_UN)
-        assert await result == 1
-    demand(bool(done), "it waited")
+async def test_a_table_that_the_constructor_begins_anew_keeps_its_rows_through_a_failure(home):  # noqa: F811
+    with a_pool(home, "self.table = open('table', 'w')", outputs=("table",)) as pool:
+        await scores(pool, "self.table.write('1') / 0", "self.table.write('2')")
+    demand((rows := (home / "table").read_text()) == "12", rows)

@@ -43,7 +43,7 @@ class Use(enum.Enum):
     RUN = enum.auto()  # a program starts in this folder
     PASS = enum.auto()  # a word of its command, which may be a path
     MENTION = enum.auto()  # a file that a shell script of that command names
-    QUOTE = enum.auto()  # a program reads a module for a warning or a traceback
+    QUOTE = enum.auto()  # a library reads a module by itself, as for a traceback or the key of a cache
     IMPORT_NEW = enum.auto()  # a module is imported after its file has changed during this call
     VARIABLE = enum.auto()
 

@@ -309,7 +309,7 @@ class Inputs:
         if path.startswith(self._ledger):
             return
         if self.project and not (_serves_an_import() if use is Use.RUN else audit.is_installed(path)):
-            self.project.note(use, path)
+            self.project.note(_or_a_quote(use, path, audit.is_chosen), path)
         self._declared.note(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:
             self._loading[path] = state_of(path)
@@ -329,7 +329,7 @@ class Inputs:
             return
         if self.project:
             self.project.note_fork()
-            self.project.note(use, path)
+            self.project.note(_or_a_quote(use, path, lambda _: is_chosen), path)
         if (
             (name := self._files.name_of(path)) in self.states
             and (state := state_of(path))
@@ -441,6 +441,10 @@ class Inputs:
             self.outputs.add(name)
             self._has_news |= self.states.pop(name, None) is not None
             self.on_output(name)
+
+
+def _or_a_quote(use: Use, path: str, is_chosen: Callable[[str], bool]) -> Use:
+    return Use.QUOTE if use is Use.READ and path.endswith(".py") and not is_chosen(path) else use
 
 
 def _serves_an_import() -> bool:

@@ -117,7 +117,7 @@ class Pins:
             is_as_before = self._sound.get(name) == state_of(self._tree.path_of(name))
             if is_as_before or self._ledger.note_on(name).role >= Role.SUSPECT:
                 return False
-        if name.endswith(".py") and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
+        if (name in self._modules or name in call.imported) and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
             return False
         is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
         return name in call.held or Use.READ in uses or (file.is_read and not is_a_log and call.may_have_used(name))
@@ -137,7 +137,9 @@ class Pins:
         is_read = self._is_read(name, call, file)
         if not (state := state_of(self._tree.path_of(name))):
             self._missing.add(name)
-        is_changed = file.is_changed or bool(state and state != self._sound.get(name) and state[2] > call.began_ns)
+        is_changed = file.is_changed or bool(
+            state and state != self._sound.get(name) and min(state[1:]) > call.began_ns
+        )
         if is_changed and is_read and (file.is_read_first or not file.is_written or self._has_only_grown(name, call)):
             if self._ledger.note_on(name).role >= Role.SUSPECT and not call.is_alone:
                 found.contested.add(name)
@@ -194,7 +196,10 @@ class Pins:
                     is_sound = file_digest(self._tree.path_of(name)) == self._digest_of(name)
                 except OSError:
                     return False
-                note.state, note.is_sound = state, is_sound and state == state_of(self._tree.path_of(name))
+                note.state, note.is_sound = (
+                    state,
+                    is_sound and state[:2] == (state_of(self._tree.path_of(name)) or ())[:2],
+                )
                 self._ledger.keep(name, note)
             if not note.is_sound:
                 return False

@@ -13,8 +13,8 @@ import os
 import resource
 import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
 from evoring.evaluate import audit, ledger
@@ -22,6 +22,7 @@ from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
 from evoring.evaluate.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of
+from evoring.evaluate.frozen import Frozen
 from evoring.evaluate.pins import Pins
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.stale import StaleFiles
@@ -69,6 +70,7 @@ class Project:
         self._store = os.path.join(os.fsdecode(plan.store), "")
         self._tree, self._ledger = Tree(settings, plan), ledger.Ledger(os.fsdecode(plan.ledger))
         self._turns, self._claim = Turns(self._tree.root), Claim(self._tree.root)
+        self._frozen = Frozen(os.fsdecode(plan.ledger), self._turns.descriptor)
         self._activity = Activity(self._tree)
         self._pins = Pins(plan, self._tree, self._ledger)
         self._stale = StaleFiles(plan, self._ledger)
@@ -98,7 +100,7 @@ class Project:
             if has_lock := kind is Kind.EVALUATION and self._is_first() and self._turns.try_alone():
                 self._wants_a_turn = True
             else:
-                has_lock = self._turns.enter(self._wants_a_turn, self.waiting)
+                has_lock = self._turns.enter(self._wants_a_turn, self._waiting)
             with self._activity.lock:
                 changed = self._activity.begin()
                 if changed and kind is Kind.EVALUATION and not self._wants_a_turn and self._ledger.read(ledger.TURNS):
@@ -111,6 +113,11 @@ class Project:
                 self._call.logs, self._call.is_first = self._logs, self._may_be_first and self._call.is_alone
                 audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
                 return
+
+    @contextmanager
+    def _waiting(self) -> Iterator[None]:
+        with self.waiting(), self._frozen.watching():
+            yield
 
     def _is_first(self) -> bool:
         self._may_be_first = self._may_be_first and bool(self._ledger.read(ledger.UNTRIED))

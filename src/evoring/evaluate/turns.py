@@ -23,15 +23,15 @@ _NETWORKED = tuple(b"nfs cifs smb lustre gpfs beegfs ceph fuse. 9p virtiofs panf
 
 class Turns:
     def __init__(self, folder: str) -> None:
-        self._folder = os.open(folder, os.O_RDONLY)
+        self.descriptor = os.open(folder, os.O_RDONLY)
 
     def enter(self, is_alone: bool, waiting: Callable[[], AbstractContextManager[object]]) -> bool:
         """Gives False if the file system has no locks."""
         kind = fcntl.LOCK_EX if is_alone else fcntl.LOCK_SH
         try:
             with suppress(BlockingIOError):
-                if not _is_locked(self._folder, 0, 0):
-                    fcntl.flock(self._folder, kind | fcntl.LOCK_NB)
+                if not _is_locked(self.descriptor, 0, 0):
+                    fcntl.flock(self.descriptor, kind | fcntl.LOCK_NB)
                     return True
             with waiting():
                 self._queue_for(kind)
@@ -41,23 +41,23 @@ class Turns:
 
     def try_alone(self) -> bool:
         with suppress(OSError):
-            fcntl.flock(self._folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return True
         return False
 
     def leave(self) -> None:
         with suppress(OSError):
-            fcntl.flock(self._folder, fcntl.LOCK_UN)
+            fcntl.flock(self.descriptor, fcntl.LOCK_UN)
 
     def _queue_for(self, kind: int) -> None:
-        _lock(self._folder, fcntl.F_RDLCK, ticket := time.time_ns())
+        _lock(self.descriptor, fcntl.F_RDLCK, ticket := time.time_ns())
         try:
             pause_s = FIRST_PAUSE_S
-            while _is_locked(self._folder, 0, ticket):
+            while _is_locked(self.descriptor, 0, ticket):
                 time.sleep(pause_s := min(1.1 * pause_s, LONGEST_PAUSE_S))
-            fcntl.flock(self._folder, kind)
+            fcntl.flock(self.descriptor, kind)
         finally:
-            _lock(self._folder, fcntl.F_UNLCK, ticket)
+            _lock(self.descriptor, fcntl.F_UNLCK, ticket)
 
 
 class Claim:

@@ -1,14 +1,32 @@
 """Flushes the files that the problem keeps open for writing, since a worker is killed when it is no longer needed."""
 
 import io
+import logging
 import stat
 import weakref
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
 from evoring.evaluate.inheritance import descriptors, instances, written_descriptor
+
+
+@contextmanager
+def appending_to_logs() -> Iterator[None]:
+    """For a load. A plain program has one, so its `filemode="w"` is not meant to wipe the lines of the same search."""
+
+    def appending(handler: logging.FileHandler) -> Any:
+        handler.mode = handler.mode.replace("w", "a")
+        return plain(handler)
+
+    plain = logging.FileHandler._open
+    logging.FileHandler._open = appending  # type: ignore[method-assign,assignment]
+    try:
+        yield
+    finally:
+        logging.FileHandler._open = plain  # type: ignore[method-assign]
 
 
 class Writers:

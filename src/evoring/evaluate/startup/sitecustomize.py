@@ -66,7 +66,7 @@ def report_to(log: str, expected: str) -> None:
             and (event, flags, path) not in reported
             and identity(log) == expected
         ):
-            is_own = "/." in path and is_chosen(path, frame, is_installed)
+            is_own = ("/." in path or path.endswith(".py")) and is_chosen(path, frame, is_installed)
             descriptor = os.open(log, os.O_WRONLY | os.O_APPEND)
             try:
                 os.write(descriptor, os.fsencode(f"{event} {flags} {is_own:d} {path}\0"))
