@@ -1,5 +1,7 @@
 # A clean folder for each evaluation
 
+Since [evaluations run in the real folder](real-folder.md), this no longer holds for a problem of the user's.
+
 ## The problem
 
 A private folder was restored only after a failure, so an evaluation [could score the output of the last](bugs/stale-files-in-a-private-folder.md).

@@ -1,5 +1,7 @@
 # One fork server for every worker
 
+Since [evaluations run in the real folder](real-folder.md), this no longer holds for a problem of the user's.
+
 In 0.3.0 each worker of a peer was a new interpreter that loaded the problem, and `minimize` had a fork server of its own. A worker was kept after a
 failure, since a new one cost a whole load. So one that an error had [left unusable](bugs/an-evaluation-leaves-things-for-the-next.md) failed everything after. And 192 workers held 192 copies of the data.
 

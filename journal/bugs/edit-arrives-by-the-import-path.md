@@ -8,4 +8,4 @@
 
 **Fix** Entries of `sys.path` and `PYTHONPATH` that the snapshot holds are redirected to the private folder before the load.
 
-**Test** `tests/host/test_private_folders.py::test_an_edit_does_not_arrive_by_the_import_path`
+**Test** `tests/host/test_working_folder.py::test_an_edit_does_not_arrive_by_the_import_path`

@@ -8,4 +8,4 @@
 
 **Fix** The whole tree is searched. Such files move to `written/`, and `try` and `run` name them with the line that declares them as outputs.
 
-**Test** `tests/host/test_private_folders.py::test_new_files_beside_the_project_are_kept`
+**Test** `tests/host/test_working_folder.py::test_new_files_beside_the_project_are_kept`

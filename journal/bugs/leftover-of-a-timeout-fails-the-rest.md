@@ -8,4 +8,4 @@
 
 **Fix** Each new worker restores the folder to its state after the load. New and changed files are set aside for `written/`, since a log cannot be told from a scratch file. They are dropped only if all equal those that were last set aside.
 
-**Test** `tests/host/test_private_folders.py::test_after_a_failure_the_folder_is_as_the_load_left_it_and_no_file_is_lost`
+**Test** None any more. Since [evaluations run in the real folder](../real-folder.md), a leftover stays, as in a plain loop.

@@ -8,4 +8,4 @@
 
 **Fix** A loaded problem never moves. Each slot loads it in its own copy, which has the project's real name and its own parents, and that slot's workers are forked there in turn. The detection is deleted. [The options and the price](../snapshot.md#one-load-for-each-slot).
 
-**Test** `tests/host/test_private_folders.py::test_every_path_to_the_project_leads_to_the_working_folder`
+**Test** `tests/host/test_working_folder.py::test_every_path_to_the_project_leads_to_the_working_folder`

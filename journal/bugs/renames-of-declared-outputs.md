@@ -8,4 +8,4 @@
 
 **Fix** In an evaluator with declared outputs, `os.rename` and `os.replace` move the output's own file, and cross file systems by a copy that is renamed into place. `mv` crosses them by itself. Native code still gets the error.
 
-**Test** `tests/host/test_private_folders.py::test_a_declared_log_that_is_rotated_loses_no_line`
+**Test** `tests/host/test_working_folder.py::test_a_declared_log_that_is_rotated_loses_no_line`

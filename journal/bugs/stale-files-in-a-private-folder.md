@@ -16,4 +16,4 @@
 
 [The options, the costs and what is left](../clean-folders.md).
 
-**Tests** `tests/host/test_private_folders.py`, `test_snapshot.py` and `tests/ring/test_snapshots.py`
+**Tests** `tests/host/test_working_folder.py`, `test_snapshot.py` and `tests/ring/test_snapshots.py`

@@ -8,4 +8,4 @@
 
 **Fix** It becomes a real folder with a link for each file. Up to 1,000 files, that happens before the load. A larger one is unfolded a level at a time, just before Python lists the folder above it, because a million links for each evaluator would be wasted on a problem that never walks from above. Another program that walks from above still meets a link there.
 
-**Test** `tests/host/test_private_folders.py::test_a_walk_enters_a_declared_folder`
+**Test** `tests/host/test_working_folder.py::test_a_walk_enters_a_declared_folder`
