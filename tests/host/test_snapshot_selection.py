@@ -73,6 +73,23 @@ def test_modules_from_elsewhere_are_ignored_too(home, pattern):
     assert held(run_of(home, ignore=(pattern, "src")), added=added) == {".evoring-modules/lab/model.py"}
 
 
+@pytest.mark.parametrize("cache", ["pro[j]ect/cache", "alias/cache"])
+def test_the_cache_of_evoring_stays_out_and_that_of_the_problem_does_not(home, monkeypatch, cache):
+    home.with_name("alias").symlink_to(home)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(home.parent / cache))
+    for name in ("cache/evoring/projects/1/files/other.py", "cache/table", "evoring/notes"):
+        put(home / name, "1")
+    assert held(run_of(home)) == {"cache/table", "evoring/notes"}
+    assert held(run_of(home / "cache/evoring/projects/1/files")) == {"other.py"}
+
+
+def test_the_first_use_of_a_cache_in_the_project_is_no_edit(home, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(home / "var/cache"))
+    before = snapshot.with_snapshot(run_of(home)).snapshot
+    put(home / "var/cache/evoring/digests/1", "1")
+    assert snapshot.with_snapshot(run_of(home)).snapshot == before
+
+
 def test_files_that_are_keys_histories_or_logs_of_a_run_stay_out(home, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(home / "config"))
     updates.operator_key()

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.contents import some_of, walk
+from evoring.evaluate.contents import own_cache, some_of, walk
 from evoring.model.errors import InvalidInput
 from evoring.model.files import STORE, load_search
 from evoring.model.search import ProblemSettings, Run, stays_inside
@@ -82,6 +82,7 @@ class Selection:
         self._withheld = Withheld(settings)
         self._is_a_ring = _is_a_ring(home, os.listdir(home))
         self._own_logs = set(map(os.path.realpath, ("/dev/stdout", "/dev/stderr")))
+        self._own_cache = os.path.realpath(own_cache())
         self._walked = Counter[str]()  # a part that is too large by itself is refused, so its walk is cut short
         self._by_pattern = defaultdict[str, list[str]](list)
         self.files = {os.path.relpath(path, home): Path(path) for path in walk(home, self._skips) if path != home}
@@ -122,7 +123,7 @@ class Selection:
             return False
         try:
             if stat.S_ISDIR(mode := os.stat(path).st_mode):
-                return not _is_made_by_a_tool(path, os.listdir(path))
+                return os.path.realpath(path) != self._own_cache and not _is_made_by_a_tool(path, os.listdir(path))
         except OSError as error:
             if error.errno in ABSENT:
                 return False
