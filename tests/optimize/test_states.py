@@ -140,3 +140,15 @@ def test_a_search_that_begins_anew_says_what_differs(capfd):
     second = search([0, 2])
     said = f"{first.dir} holds another search: function's table changed. Beginning anew in {second.dir}"
     assert said in capfd.readouterr().err
+
+
+def test_a_field_whose_type_is_defined_later_does_not_bring_in_every_global():
+    """From Python 3.14 on it needs no quotes, and what stands for it holds the globals."""
+    later = "Later" if sys.version_info >= (3, 14) else "'Later'"
+
+    def prints(default, unused):
+        members = {"__name__": "__main__", "unused": unused}
+        exec(f"import dataclasses\n@dataclasses.dataclass\nclass Row:\n    x: {later} = {default}", members)
+        return Fingerprint(len, {"row": members["Row"]}).prints
+
+    assert prints(1, 1) == prints(1, 2) != prints(2, 1) and not prints(1, 1).unread

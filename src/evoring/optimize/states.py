@@ -30,7 +30,7 @@ _STATELESS = (  # the beginnings of the names of classes whose objects hold noth
 _DERIVED = {  # members of a class that say where it is, or that are made from its other members
     "__dict__", "__weakref__", "__module__", "__doc__", "__firstlineno__", "__slotnames__", "__signature__",
     "_abc_impl", "__struct_config__", "__msgspec_cache__", "__annotations_cache__", "__annotate__",
-    "__annotate_func__",
+    "__annotate_func__", "__classdictcell__",
 }  # fmt: skip
 
 
@@ -85,6 +85,8 @@ def of_a_resource(value: Any) -> list[object] | None:
         return [value()]
     if name.startswith("numpy.") and name.endswith(".NpzFile"):
         return [value.zip and value.zip.fp]
+    if name == "annotationlib.ForwardRef":  # it holds all globals, in which to look this up
+        return [value.__forward_arg__]
     if name == "_thread._local":
         return [vars(value)]
     if name == "msgspec._core.Factory":
