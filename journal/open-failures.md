@@ -5,13 +5,15 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 
 ## After 0.4.0
 
-On `6b307f9d`, 14 of 3,799 fresh seeds failed. Each is 60048772 and the four digits below. Each mended one passes on that commit with the fixes of this table and no others.
+On `6b307f9d`, 14 of 3,799 fresh seeds failed. Each is 60048772 and the four digits below. Those of the first three rows pass on that commit with only the fixes of those rows.
 
 | Seed | Cause |
 |---|---|
 | 4633 with `--zones` | [A damaged disk's weights passed for copies](bugs/damaged-weights-are-found-too-slowly.md) |
 | 4714 with `--zones` | [Each fetch waited for the same dead sources](bugs/each-fetch-waits-for-a-dead-source.md) |
 | 0470; 4121 with `--zones`; 6180 and 6483 with `--elastic --zones` | [The checker was wrong](bugs/checker-excused-too-much.md#false-alarms) |
+| 2970 with `--elastic`; 4249 and 4505 with `--zones`; 6332 and 6339 with both | [Tiny bundles waited for each other's round trips](bugs/tiny-bundles-wait-for-round-trips.md). These were replayed on later code |
+| 2156 with `--elastic`; 6106 and 6371 with both | Peers miss their notice |
 
 ## Before 0.4.0
 
@@ -59,7 +61,7 @@ These are open:
 | 441001041 with `--elastic`, `54b449c2` | Probably the same. A peer with weights of 20 MB and round trips of 40 ms gets 14 s of notice, 2 s after another joined and while three earlier leavers are still members. It does not hand over all its copies of other peers' islands, stays a member, and says so. Its link was on average 38% full, and none was over 60%, so bandwidth alone does not explain it. Its fetches are not traced. The checker finds no lost result |
 | 441001443 with `--elastic`, `54b449c2` | A false alarm of P5. A peer reported done at 62 evaluations, and later in the same instant learned that the limit had been raised to 125. It went back to work, as [P5 says](../docs/guarantees.md#p5-the-run-ends-only-after-every-peer-is-done). The checker's `_work_after_done` looks up the peer's rules by time alone, so it takes the report for one under the new rules. With `known_when_logged` in place of `known`, which follows the order of the log, the seed passes every check. The checker has been [corrected since](bugs/checker-excused-too-much.md#false-alarms) |
 | 441002086 with `--elastic --zones`, `54b449c2` | A false alarm: the checker says that the weights of a niche's elite are not kept. All 11,229 elites are archived, and each is on three disks. That one is a repeat, a second result of one structure, which the archive's pages leave out. The checker's `_not_kept` knows a repeat by its structure, but a peer shows the structures of only the first 10,000 elites, and this is number 10,669. If the checker also looks on the disks for an elite without a structure, the saved history passes. The checker has been [corrected since](bugs/checker-excused-too-much.md#false-alarms). The audit did not read this repeat's weights back |
-| 441002203, `54b449c2` | Five peers with 64 evaluators each make 2,316 results with small bundles in the run's first second. About 300 that would be elites are still in outboxes after 2 s, and 25 after 10.7 s. So `niches` and `front` rightly say that they are incomplete 11.2 and 11.6 s after the start, where the checker allows a calm ring 10 s. Every list from 14 s on is complete, and the checker finds no lost result or wrong answer. The fault is the slow copying, at about 45 results a second in the whole ring. What limits that rate is not traced. `tests/known_issues/test_niches.py` replays it |
+| 441002203, `54b449c2` | Five peers with 64 evaluators each make 2,316 results with small bundles in the run's first second. About 300 that would be elites are still in outboxes after 2 s, and 25 after 10.7 s. So `niches` and `front` rightly say that they are incomplete 11.2 and 11.6 s after the start, where the checker allows a calm ring 10 s. Every list from 14 s on is complete, and the checker finds no lost result or wrong answer. The fault is the slow copying, at about 45 results a second in the whole ring. [Mended since](bugs/tiny-bundles-wait-for-round-trips.md) |
 
 Of the runs that were cut off, 440700293 with `--zones` had taken 220 s of CPU. It has 20,000 bundles, and was not run again.
 

@@ -9,6 +9,6 @@ Four ended in 15 s. All ten of its orders were waiting for their parents' weight
 
 **Fix.** A fetch passes over a source that has gone down since it was named. One that is named while it is believed down is still asked, since it may have just written to this peer, but not within 15 s of a silence.
 
-**Test.** `tests/peer/test_dead_sources.py`. Of 60 bundles that a peer in reach has, 0 and 12 arrived in 10 s, and now all do.
+**Test.** `tests/peer/test_queued_fetches.py`. Of 60 bundles that a peer in reach has, 0 and 12 arrived in 10 s, and now all do.
 
 **Cost.** A peer that is wrongly believed down, and misses eight requests in a row, is not asked until it has refuted that or 15 s have passed. It counts as unreached, so nothing is given up for it.

@@ -14,14 +14,14 @@ import contextlib
 import enum
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 from evoring.model.record import Bundle
 from evoring.peer.copies.deadlines import SYNC_BYTES_PER_S, Deadlines, DiskHangs
-from evoring.peer.copies.lending import ANSWER_S, Borrow, Lender, Return, Turn
+from evoring.peer.copies.lending import ANSWER_S, Borrow, Lender, Return, Turn, share_of_a_turn
 from evoring.peer.copies.priority import Priority
 from evoring.peer.membership.members import Members
 from evoring.peer.ports import Bundles, DiskError
@@ -230,12 +230,15 @@ class Fetcher:
 
     def _begin(self, wants: Iterable[_Want]) -> None:
         begun = [each for each in self._wants.values() if each.has_begun]
-        running = [each.priority for each in begun if len(begun) > SYNCS or not each.arrived.done()]
+        running = defaultdict[Priority, float](float)
+        for each in (each for each in begun if len(begun) > SYNCS or not each.arrived.done()):
+            running[each.priority] += share_of_a_turn(each.bundle.size)
         for want in sorted(wants, key=lambda want: want.priority):
             is_first_of_its_kind = want.priority not in running
-            if not want.has_begun and (is_first_of_its_kind or sum(p <= want.priority for p in running) < FETCHES):
+            as_urgent = (turns for priority, turns in running.items() if priority <= want.priority)
+            if not want.has_begun and (is_first_of_its_kind or sum(as_urgent) < FETCHES):
                 want.has_begun, want.moved_at = True, now()
-                running.append(want.priority)
+                running[want.priority] += share_of_a_turn(want.bundle.size)
                 self._spawn(self._satisfy(want))
 
     async def _satisfy(self, want: _Want) -> None:

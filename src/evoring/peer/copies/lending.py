@@ -26,8 +26,15 @@ STEP_S = 1.0
 LEAST_TURNS = 3  # so that a borrower whose own link or disk is slow leaves the link in use
 MOST_TURNS = 8
 TURNS_BYTES = 16_000_000  # small bundles wait mostly for syncs, so more of them go at once
+WHOLE_TURN_BYTES = 128_000
+LEAST_OF_A_TURN = 0.3  # so that all turns together need fewer connections than a host accepts
 FULL_SHARE = 0.75  # of the highest speed since a first copy became late
 HALF_LIFE_S = 3.0  # of the measured speed, while the link is in use
+
+
+def share_of_a_turn(size_bytes: int) -> float:
+    """A tiny bundle waits only for round trips, and hardly uses the link."""
+    return min(max(size_bytes / WHOLE_TURN_BYTES, LEAST_OF_A_TURN), 1.0)
 
 
 class Turn(enum.IntEnum):
@@ -113,13 +120,14 @@ class Lender:
         is_late = any(loan.priority == Priority.LATE_FIRST_COPY for loan in self._loans.values())
         self._full_bytes_per_s = max(self.bytes_per_s, self._full_bytes_per_s * is_late)
         goes_alone = is_late and self.bytes_per_s > FULL_SHARE * self._full_bytes_per_s
-        served, used_bytes = list[int](), 0
+        served, used_bytes, turns = list[int](), 0, 0.0
         for loan in sorted(self._loans.values(), key=lambda loan: loan.deadline):
-            fits = len(served) < MOST_TURNS and used_bytes + loan.size_bytes <= TURNS_BYTES
+            fits = turns < MOST_TURNS and used_bytes + loan.size_bytes <= TURNS_BYTES
             yields = goes_alone and loan.priority in (Priority.LATE_COPIES, Priority.FURTHER_COPIES)
             if not yields and (fits or (len(served) < LEAST_TURNS and loan.borrower not in served)):
                 served.append(loan.borrower)
                 used_bytes += loan.size_bytes
+                turns += share_of_a_turn(loan.size_bytes)
                 resolve(loan.turn, None)
             elif loan.turn.done():
                 loan.turn = asyncio.get_running_loop().create_future()
