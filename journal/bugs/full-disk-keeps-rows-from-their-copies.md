@@ -6,7 +6,7 @@
 
 **Cause.** Refused rows were offered to the holders only at an exit or a leave.
 
-**Fix.** They are offered at every look, as one growing file in memory, which is written once the disk has room.
+**Fix.** They are offered at every look, as one growing file in memory, which is written once the disk has room. At first the open segment then took the later rows, which put them out of order. It is now closed.
 
 **Test.** `tests/host/test_history_durability.py`.
 

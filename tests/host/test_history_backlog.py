@@ -51,4 +51,4 @@ def test_what_a_full_disk_has_refused_can_be_handed_over_and_is_written_later_on
         assert (await log.sizes())[segment] == sizes[segment]
 
     session(tmp_path, work)
-    assert sorted(row.number for row in read([tmp_path], {0: 51})[0]) == list(range(1, 52))
+    assert [row.number for row in read([tmp_path], {0: 51})[0]] == list(range(1, 52))

@@ -1,5 +1,6 @@
 """Appends a peer's own rows to its latest segment."""
 
+import contextlib
 import os
 import time
 from collections import deque
@@ -104,6 +105,9 @@ class Writer:
             rows += block.rows
         if frames:
             self._files.set_aside(name, content + segments.joined(frames))
+            if not content:  # later rows need a later name
+                with contextlib.suppress(OSError):
+                    self.close()
 
     def _sync(self, descriptor: int) -> None:
         os.fsync(descriptor)
