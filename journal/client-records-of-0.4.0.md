@@ -61,7 +61,7 @@ To show that the checker can fail, one record was doctored in 22 ways, with at l
 A peer on an empty disk that is cut off while it fetches its islands idles for 24 to 26 s. It then reports `lost`, and works. The checker allows 10 s for P7.
 A script that cuts a zone off 0.1 to 0.6 s after its peers boot showed this in 3 of 8 tries, two of them on `40698563`. With the cut 5 s later, no peer idled.
 
-By the code, the peer asks its holders in turn from a list that it made before the cut, and each pull may take 10 s to fail. It is a known issue, with a [simulated test](../tests/known_issues/test_cut_off_while_fetching.py) in which the peer idles for 15 s.
+By the code, the peer asks its holders in turn from a list that it made before the cut, and each pull may take 10 s to fail. It is a known issue, with a [simulated test](../tests/peer/test_cut_off_while_fetching.py) in which the peer idles for 15 s.
 
 ## What the checker flagged
 
