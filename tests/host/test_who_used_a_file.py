@@ -85,6 +85,15 @@ async def test_an_edit_that_arrives_by_bytecode_a_copy_or_a_hard_link_is_in_no_s
 
 
 @on_uvloop
+async def test_a_program_may_link_the_same_input_over_a_file_of_the_snapshot_twice_running(home):
+    put(home.parent / "data/2", "2"), put(home.parent / "data/3", "3")
+    code, cases = "shell('ln -f ../data/{} a; cat a')", [2, 2, 3, 3, 2]
+    with a_pool(home, slots=2, inputs=("../data",)) as pool:
+        assert [await outcome(pool, code.format(each)) for each in cases] == cases
+        assert sorted(await scores(pool, *map(code.format, cases))) == sorted(cases)
+
+
+@on_uvloop
 async def test_a_module_that_is_saved_again_and_again_does_not_pass_for_a_generated_one(home, monkeypatch):
     before_any_python(home, monkeypatch, "import evoring.evaluate.calls as c; c.SLOW_REFERENCE_S = 0")
     put(home / "cost.py", "print(1)")

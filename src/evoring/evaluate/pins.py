@@ -68,6 +68,9 @@ class Pins:
                 self._touched.add(name)
             if (name in entries or name in self._tree.folders) and os.path.islink(self._tree.path_of(name)):
                 self._tree.links.setdefault(name, self._tree.path_of(name))
+        for name in self._touched if call.runs_programs else ():
+            if self._was_linked_in(name, call, traffic.get(name, _UNTOUCHED)):
+                traffic[name] = Traffic(True, False, True, True, True)
         for name in call.imported:
             self._judge_module(name, call, traffic.get(name, _UNTOUCHED), found)
         for name in {*traffic, *call.uses, *call.held}:
@@ -183,6 +186,14 @@ class Pins:
             return False
         has_moved = state[2] > max(state[1] + LINK_NS, call.began_ns - TICK_NS)
         return has_moved and not self._is_sound(name, state) and self._ledger.note_on(name).role < Role.SUSPECT
+
+    def _was_linked_in(self, name: str, call: Call, file: Traffic) -> bool:
+        """`ln -f` of a declared input writes the file anew, but makes no event if that link is there already."""
+        state = state_of(self._tree.path_of(name))
+        if not state or state[2] <= call.began_ns - TICK_NS or (file.is_written and file.is_read_first):
+            return False
+        is_made_here = file.is_written or self._ledger.note_on(name).role >= Role.SUSPECT
+        return is_made_here and self._tree.is_a_link_to_an_input(name) and not self._is_sound(name, state)
 
     def _take_for_an_input(self, name: str) -> None:
         if (note := self._ledger.note_on(name)).role == Role.UNKNOWN:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from evoring.evaluate.audit import Unwatched
-from evoring.evaluate.contents import State, own_cache, state_of
+from evoring.evaluate.contents import State, own_cache, state_of, walk
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.protocol import DATA, SCRATCH, TRIALS
 from evoring.model.search import ProblemSettings
@@ -42,6 +42,7 @@ class Tree:
                 links = (each for each in (name, *parents(name)) if os.path.islink(self._prefix + each))
                 self.links |= {each: os.path.realpath(self._prefix + each) for each in links}
         self.folders = {each for name in (*self.entries, *self.links) for each in parents(name)}
+        self._inputs = list(map(settings.path_of, settings.inputs))
         ours = *(os.environ.get(each) for each in (DATA, SCRATCH, TRIALS)), own_cache(), tempfile.gettempdir()
         paths = (*map(settings.path_of, (*settings.inputs, *settings.outputs)), *filter(None, ours))
         self._exempt = {self.name_of(each) for path in paths for each in (path, os.path.realpath(path))}
@@ -53,6 +54,14 @@ class Tree:
 
     def path_of(self, name: str) -> str:
         return os.path.join(self.root, name) if name else self.root
+
+    def is_a_link_to_an_input(self, name: str) -> bool:
+        """A hard one, to a declared file."""
+        with suppress(OSError):
+            file = os.stat(self.path_of(name))
+            paths = (path for each in self._inputs for path in walk(each, lambda _: False) if os.path.isfile(path))
+            return file.st_nlink > 1 and any(os.path.samestat(file, os.stat(path)) for path in paths)
+        return False
 
     def is_watched(self, name: str) -> bool:
         if name.startswith("/"):
