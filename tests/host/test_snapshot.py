@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from evoring.cli.init import new_run, write_new_run
 from evoring.evaluate import snapshot, updates, workspace
-from evoring.evaluate.selection import with_later_ignores
+from evoring.evaluate.ignores import with_later_ignores
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, write_run
 from tests.host.support import a_run, on_uvloop
@@ -290,4 +290,4 @@ async def test_only_the_operators_key_can_change_the_code_of_a_run(home, monkeyp
 def test_patterns_that_are_added_to_ignore_count_even_if_an_old_one_is_respelt(home):
     run = taken(home, 'ignore = ["plot.png"]')
     write_search(home, problem='ignore = ["*.png", "password"]')
-    assert "password" in with_later_ignores(run).problem.ignore
+    assert "password" in with_later_ignores(run, run.project.files).problem.ignore

@@ -1,6 +1,8 @@
 """A machine that lacks the project works in a copy of the snapshot, and loses no file to it."""
 
+import asyncio
 import os
+import shutil
 from contextlib import closing
 
 from msgspec.structs import replace
@@ -63,4 +65,16 @@ async def test_another_run_takes_away_no_file_that_it_does_not_replace(home, tmp
     other = replace(run, run_id="other", problem=replace(run.problem, directory=str(home), inputs=("a",)))
     snapshot.store(other := snapshot.with_snapshot(other), tmp_path)
     Workspace(with_directory(replace(other, folder=str(tmp_path)), str(there))).close()
+    assert (there / "a").read_text() == "1"
+
+
+@on_uvloop
+async def test_a_file_that_the_user_has_copied_over_evorings_is_the_users(home, tmp_path):
+    run = await a_noisy_run(home, "1", outputs=["out/"])
+    Workspace(with_directory(run, str(there := tmp_path / "there"))).close()
+    await asyncio.sleep(0.02)  # the clock of files is coarse
+    shutil.copy2(home / "a", there / "a")
+    (home / "a").unlink()
+    snapshot.store(updated := snapshot.with_snapshot(run), tmp_path)
+    Workspace(with_directory(replace(updated, folder=str(tmp_path)), str(there))).close()
     assert (there / "a").read_text() == "1"

@@ -1,6 +1,5 @@
 """`evoring update`, which gives a run an edited snapshot of its project."""
 
-import glob
 from collections.abc import Sequence
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -10,8 +9,9 @@ from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.edits import may_change_scores
+from evoring.evaluate.ignores import with_later_ignores
 from evoring.evaluate.packages import requirements_of
-from evoring.evaluate.selection import with_later_ignores
+from evoring.evaluate.protocol import Rehearsed
 from evoring.evaluate.snapshot import STORE, with_snapshot
 from evoring.evaluate.workspace import products_of
 from evoring.launch.uptake import Uptake
@@ -41,8 +41,7 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     uses = list(ring.uses.values()) if ring else []
     run = updates.sharing(run, sorted({folder for each in uses for folder in each.folders}))
     products = products_of(run) | products_of(present := updates.latest(run))
-    unpinned = (f"/{glob.escape(name)}" for name in sorted(products - present.project.files.keys()))
-    edited = with_snapshot(with_later_ignores(run, unpinned))
+    edited = with_snapshot(with_later_ignores(run, present.project.files, products))
     if names := _edited_files(present, edited):
         by_the_user = [name for name in names if name not in products]
         repeated = _check(present, edited, by_the_user, same_fitness, leaders := _leaders(run, run_file, target))
@@ -89,8 +88,8 @@ def _leaders(run: Run, run_file: str | None, target: Target) -> Sequence[Candida
 
 def _check(present: Run, edited: Run, names: list[str], same_fitness: bool, leaders: Sequence[Candidate]) -> int:
     """Gives how many results it has repeated. Raises InvalidInput."""
-    repeated = 0 if edited.problem.noisy else refuse_other_scores(edited, leaders)
-    if not same_fitness and (doubted := may_change_scores(present, edited, names) if repeated else names):
+    repeated, rehearsed = (0, Rehearsed()) if edited.problem.noisy else refuse_other_scores(edited, leaders)
+    if not same_fitness and (doubted := may_change_scores(present, edited, names, rehearsed) if repeated else names):
         raise InvalidInput(
             f"no result of this run can show whether the edit of {some_of(doubted)} changes other scores. "
             "If it does not, give --same-fitness. Otherwise `evoring fork` the run"

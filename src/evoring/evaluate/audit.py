@@ -127,7 +127,8 @@ def is_chosen(path: str) -> bool:
 
 def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
     if event == "open":
-        yield _mode(arguments[2]), arguments[0]
+        is_a_stamp = str(arguments[0]).endswith(".py") and _caller() == sitecustomize.STAMPER
+        yield Use.QUOTE if is_a_stamp else _mode(arguments[2]), arguments[0]
         if arguments[2] & os.O_APPEND and arguments[2] & os.O_RDWR:
             yield Use.CONNECT, arguments[0]
     elif event == sitecustomize.IMPORT:
@@ -155,6 +156,12 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
             paths += [each for each in named if os.path.isfile(each) and each not in paths]
     elif not sitecustomize.looks_for_packages(sys._getframe(2)):
         yield _PLAIN[event], arguments[0] or "."
+
+
+def _caller() -> object:
+    """For `_uses`: the name of the module that has caused the event."""
+    frame = sys._getframe(2).f_back
+    return frame and frame.f_globals.get("__name__")
 
 
 def _script_at(path: str) -> str:

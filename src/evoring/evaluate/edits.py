@@ -1,7 +1,8 @@
 """Tells an edit that cannot change a score from one for which the user must vouch.
 
 That is an edit of comments, or of the bodies of the problem class's own `random` and `breed`, provided that no other
-code may call those two, and that they alter nothing which outlasts the call. Whatever is unsure needs the user's word.
+code may call those two, and that they alter nothing which outlasts the call. Both their text and a `rehearsal` must
+show that. Whatever is unsure needs the user's word.
 """
 
 import ast
@@ -11,9 +12,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from evoring.evaluate import snapshot
+from evoring.evaluate.protocol import Rehearsed
+from evoring.evaluate.rehearsal import METHODS
 from evoring.model.search import ProblemSettings, Run
 
-_METHODS = "random", "breed"
 _LOADERS = {"import_module", "__import__", "spec_from_file_location", "runpy", "pkgutil", "exec"}
 _REFLECTION = {"attrgetter", "methodcaller", "getmembers", "__getattribute__"}
 _MUTATORS = {
@@ -25,12 +27,13 @@ _PLAIN_BASES = {"object", "ABC", "Generic", "Protocol", "Problem", "FunctionProb
 Trees = dict[str, ast.Module]
 
 
-def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
+def may_change_scores(present: Run, edited: Run, names: list[str], rehearsed: Rehearsed) -> list[str]:
     """Those of the edited files that may."""
     projects = [_parsed(run) for run in (present, edited)]
     used = [_in_use(trees, edited.problem) for trees in projects]
     old, new = (dict(_breeding(trees, edited.problem)) for trees in used)
-    changed = [(old[key], new[key]) for key in old.keys() & new.keys() if ast.dump(old[key]) != ast.dump(new[key])]
+    keys = (key for key in old.keys() & new.keys() if ast.dump(old[key]) != ast.dump(new[key]))
+    changed = [(old[key], new[key]) for key in keys if _has_passed(key[0], old[key], new[key], rehearsed)]
     helpers = _altering([tree for trees in used for tree in trees.values()])
     harmless = [method for pair in changed if not any(_alters_state(each, helpers) for each in pair) for method in pair]
     if not any(_may_call(tree, {*old.values(), *new.values()}) for trees in used for tree in trees.values()):
@@ -38,6 +41,15 @@ def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
             method.body = []
     in_both = projects[0].keys() & projects[1].keys()
     return [name for name in names if name not in in_both or len({ast.dump(each[name]) for each in projects}) > 1]
+
+
+def _has_passed(file: str, old: ast.FunctionDef, new: ast.FunctionDef, rehearsed: Rehearsed) -> bool:
+    """The text of a call or of an operation in place does not show what it alters, so each new one must have run."""
+    known = set(map(ast.dump, ast.walk(old)))
+    ran = {line for name, line in rehearsed.lines if name == file.encode()}
+    steps = (each for each in ast.walk(new) if isinstance(each, ast.Call | ast.AugAssign))
+    spans = (range(each.lineno, (each.end_lineno or 0) + 1) for each in steps if ast.dump(each) not in known)
+    return rehearsed.is_harmless and not any(map(ran.isdisjoint, spans))
 
 
 def _parsed(run: Run) -> Trees:
@@ -68,7 +80,7 @@ def _breeding(trees: Trees, settings: ProblemSettings) -> Iterator[tuple[tuple[s
     if family <= _PLAIN_BASES.union(node.name for _, node in classes):
         for name, node in classes:
             for method in node.body if node.name in family else ():
-                if isinstance(method, ast.FunctionDef) and method.name in _METHODS and _needs_arguments(method):
+                if isinstance(method, ast.FunctionDef) and method.name in METHODS and _needs_arguments(method):
                     yield (name, node.name, method.name), method
 
 
@@ -96,13 +108,13 @@ def _may_call(tree: ast.Module, methods: set[ast.FunctionDef]) -> bool:
                 return False
             case ast.Call(func=ast.Name(id="getattr"), args=[owner, wanted, *_]):
                 is_elsewhere = ast.unparse(owner) in modules
-                if wanted.value in _METHODS if isinstance(wanted, ast.Constant) else not is_elsewhere:
+                if wanted.value in METHODS if isinstance(wanted, ast.Constant) else not is_elsewhere:
                     return True
-            case ast.Attribute(attr=name) if name in (*_METHODS, *_REFLECTION, "__dict__"):
+            case ast.Attribute(attr=name) if name in (*METHODS, *_REFLECTION, "__dict__"):
                 return True
             case ast.Name(id=name) if name in (*_REFLECTION, "eval", "exec", "vars"):
                 return True
-            case ast.Name(id=name, ctx=ast.Load()) if name in _METHODS:  # as in `fresh = random` in the class
+            case ast.Name(id=name, ctx=ast.Load()) if name in METHODS:  # as in `fresh = random` in the class
                 return name not in modules
         return node not in methods and any(map(reaches, ast.iter_child_nodes(node)))
 
@@ -112,7 +124,7 @@ def _may_call(tree: ast.Module, methods: set[ast.FunctionDef]) -> bool:
 def _altering(trees: list[ast.Module]) -> set[str]:
     """The names of the project's other functions that alter state, themselves or by those that they name."""
     nodes = (node for tree in trees for node in ast.walk(tree))
-    functions = [each for each in nodes if isinstance(each, ast.FunctionDef) and each.name not in _METHODS]
+    functions = [each for each in nodes if isinstance(each, ast.FunctionDef) and each.name not in METHODS]
     names: set[str] = set()
     while more := {each.name for each in functions if each.name not in names and _alters_state(each, names)}:
         names |= more
@@ -125,7 +137,7 @@ def _alters_state(method: ast.FunctionDef, helpers: set[str]) -> bool:
     own = {each.id for each in nodes if isinstance(each, ast.Name) and isinstance(each.ctx, ast.Store)}
     own |= {each.arg for each in nodes if isinstance(each, ast.arg)}
     own -= {"self", "cls"}
-    if method.name in _METHODS and not method.decorator_list:
+    if method.name in METHODS and not method.decorator_list:
         own.discard([*method.args.posonlyargs, *method.args.args][0].arg)
 
     def lasts(node: ast.expr) -> bool:

@@ -3,7 +3,8 @@
     files/NAME   a `Note` on that file of the project
     MARK         one of the marks below, with some words
 
-Losing it can cost a repeat, or hold the run until a file that the problem writes is declared.
+Losing it can cost a repeat, or hold the run until a file that the problem writes is declared. So a peer keeps `WHOLE`
+and `PRODUCTS`, which cannot be learnt again, in a second ledger beside the stored snapshot.
 """
 
 import enum

@@ -22,6 +22,7 @@ class Plan(msgspec.Struct, frozen=True):
     ledger: bytes = b""
     files: Digests = {}  # the snapshot's entries, without folders
     left_out: tuple[str, ...] = ()  # names and patterns
+    lasting_ledger: bytes = b""  # for what must outlast the cache
 
     def leaves_out(self, name: str) -> bool:
         if name == ".":

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
-from evoring.evaluate.check import Check, Subject
+from evoring.evaluate.check import Check
 from evoring.evaluate.child import WorkerProcess
 from evoring.evaluate.common import Common
 from evoring.evaluate.culprits import Culprits
@@ -77,7 +77,7 @@ class WorkerPool:
             self.ended_trials,
         )
         self._slots = [Slot(process, common) for process in loaded]
-        self.first_worker: Subject = self._slots[0].requests
+        self.first_worker = self._slots[0].requests
         self.has_passed = check.has_passed if check else asyncio.Event()
         self._check = check
         if check:

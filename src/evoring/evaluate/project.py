@@ -81,6 +81,7 @@ class Project:
         self._may_be_first = True
         self._programs = 0
         self._products: set[str] = set()
+        self._lasting = ledger.Ledger(os.fsdecode(plan.lasting_ledger or plan.ledger))
         self._held: set[str] = set()
         self._openings = Counter[str]()
         self._logs: set[str] = set()  # Python has only appended to them
@@ -205,7 +206,7 @@ class Project:
             names = {name for name in names if name not in self._tree.entries or call.is_a_log(name)}
             self._products |= (names := {name for name in names if os.path.isfile(self._tree.path_of(name))})
             if names:
-                self._ledger.add_names(ledger.PRODUCTS, names)
+                self._lasting.add_names(ledger.PRODUCTS, names)
 
     def _written(self, call: Call, traffic: dict[str, Traffic]) -> set[str]:
         """The files whose change may have reached the call. Nothing reaches it through a log that nobody reads."""

@@ -136,7 +136,7 @@ class Leave(Message, frozen=True):
 
 
 class Reproduce(Message, frozen=True):
-    """This and the next two are answered ahead of any job."""
+    """This and the next three are answered ahead of any job."""
 
     sample: tuple[Record, ...]  # a result, then its parents
     scale: float
@@ -146,6 +146,12 @@ class Invent(Message, frozen=True):
     """A random structure, for a check that has nothing to repeat."""
 
     seed: int
+
+
+class Rehearse(Message, frozen=True):
+    """See `rehearsal`."""
+
+    parents: tuple[Record, ...]
 
 
 class Hash(Message, frozen=True):
@@ -232,6 +238,11 @@ class Hashed(Message, frozen=True):
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 
+class Rehearsed(Message, frozen=True):
+    is_harmless: bool = False  # the state could be read, and no call has changed it
+    lines: frozenset[tuple[bytes, int]] = frozenset()  # of the two methods, that have run; each after its file's name
+
+
 class Wrote(Message, frozen=True):
     """A file that the run takes for an input. It is told at once, as others may meet the change before the job ends."""
 
@@ -253,8 +264,8 @@ class Raised(Message, frozen=True):
     lacks: Bundle | None = None  # a parent's, which was missing or damaged, and so interrupted the job
 
 
-Request = Start | Amend | Leave | Reproduce | Invent | Hash | Resume
-Reply = Loaded | Leaving | GivenBack | RowsUpTo | Children | Scored | Raised | Doubted | Hashed | Wrote
+Request = Start | Amend | Leave | Reproduce | Invent | Rehearse | Hash | Resume
+Reply = Loaded | Leaving | GivenBack | RowsUpTo | Children | Scored | Raised | Doubted | Hashed | Rehearsed | Wrote
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode
 decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode

@@ -12,12 +12,11 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from evoring.evaluate.contents import some_of, walk
 from evoring.model.errors import InvalidInput
-from evoring.model.files import STORE, load_search
-from evoring.model.search import ProblemSettings, Run, stays_inside
+from evoring.model.files import STORE
+from evoring.model.search import ProblemSettings, stays_inside
 
 MOST_FILES, MOST_BYTES = 5000, 256_000_000
 NAMES_FOR_A_PATTERN = 100  # one that leaves out more is recorded in place of their names
@@ -128,19 +127,6 @@ class Selection:
                 return False
             raise
         return stat.S_ISREG(mode) and os.access(path, os.R_OK) and os.path.realpath(path) not in self._own_logs
-
-
-def with_later_ignores(run: Run, further: Iterable[str] = ()) -> Run:
-    """Adds what the project's search file has gained under `ignore` since the run was made from it."""
-    problem, searches = run.problem, []
-    for name in (each for each in run.project.left_out if each.endswith(".toml")):
-        with suppress(InvalidInput):  # it is gone, or is no search file
-            searches.append(load_search(Path(problem.path_of(name))).problem)
-    searches = [each for each in searches if each.factory == problem.factory]
-    searches = [each for each in searches if each.options == problem.options] or searches
-    searches = [each for each in searches if {*each.ignore} >= {*problem.ignore}] or searches
-    patterns = (*problem.ignore, *(pattern for each in searches for pattern in each.ignore), *further)
-    return replace(run, problem=replace(problem, ignore=tuple(dict.fromkeys(patterns))))
 
 
 def _spellings(settings: ProblemSettings, pattern: str) -> Iterator[str]:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.credentials import key_file
+from evoring.evaluate.workspace import remember_the_project
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import write_private
 from evoring.model.search import Run, Snapshot
@@ -68,7 +69,7 @@ def publish(run: Run, updated: Run, above: int = 0) -> None:
     update = replace(update, signature=key.sign(update.signed_part))
     for folder in dict.fromkeys((run.folder, *(each for each in run.copied_from if _holds_snapshots(run, each)))):
         try:
-            snapshot.store(updated, Path(folder))
+            remember_the_project(updated, snapshot.store(updated, Path(folder)))
             _write(run, update, folder)
             _give_to_the_owner(Path(folder, snapshot.STORE))
         except OSError as error:

@@ -26,10 +26,11 @@ class _Placed(msgspec.Struct, array_like=True, frozen=True, order=True):
     name: str
     entry: str
     run_id: str
-    inode: int = 0
+    changed_ns: int = 0  # a user's file of the same contents may have the same inode too, but not this time
 
     def is_still_in(self, folder: Path) -> bool:
-        return bool(self.entry) and holds(path := folder / self.name, self.entry) and path.lstat().st_ino == self.inode
+        path = folder / self.name
+        return bool(self.entry) and holds(path, self.entry) and path.lstat().st_ctime_ns == self.changed_ns
 
 
 def fill(folder: Path, store: Path, entries: Digests, run_id: str) -> None:
@@ -59,7 +60,7 @@ def fill(folder: Path, store: Path, entries: Digests, run_id: str) -> None:
                 draft.chmod(0o755 if entry.endswith(EXECUTABLE) else 0o644)
                 sync(draft)  # a copy that a power cut had emptied would pass for an edit
                 draft.rename(path)
-            record.write(b"\n" + msgspec.json.encode(_Placed(name, entry, run_id, path.stat().st_ino)))
+            record.write(b"\n" + msgspec.json.encode(_Placed(name, entry, run_id, path.stat().st_ctime_ns)))
             record.flush()
 
 

@@ -4,10 +4,12 @@ That folder is the project itself, wherever a machine has it. Any other machine 
 `working_copy`. No link stands for a file, and nothing that a problem writes is ever moved or removed.
 """
 
+import glob
 import itertools
 import os
 import tempfile
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
@@ -67,10 +69,9 @@ class Workspace:
         entries = {name: entry for name, entry in run.project.files.items() if not name.startswith(ADDED)}
         files = {name: entry for name, entry in entries.items() if entry}
         folder = os.path.realpath(run.problem.path_of("."))
-        known = store.with_name(f"project-{os.path.basename(_ledger_of(run, folder))}")  # it outlasts the cache
-        if (is_the_project := known.exists() or self._is_the_project(folder, files)) and data:
-            with suppress(OSError):
-                known.touch(exist_ok=False)
+        is_the_project, lasting = self._is_the_project(folder, files), b""
+        if is_the_project and data:
+            lasting = os.fsencode(remember_the_project(run, store))
         if not is_the_project:
             folder = self._place_for_a_copy(folder, data)
             working_copy.fill(Path(folder), store, entries, run.run_id)
@@ -85,11 +86,11 @@ class Workspace:
             Ledger(place).write(UNTRIED, "yes")
         left_out = (*run.project.left_out, *map(os.path.normpath, run.problem.ignore))
         paths = os.fsencode(folder), bytes(store.resolve()), os.fsencode(place)
-        return Plan(run.snapshot, run.project.inputs, *paths, files, left_out)
+        return Plan(run.snapshot, run.project.inputs, *paths, files, left_out, lasting)
 
     def _is_the_project(self, folder: str, files: Digests) -> bool:
         """Once it has been, it stays so through every edit."""
-        if snapshot.is_a_draft(self._run) or Ledger(_ledger_of(self._run, folder)).read(WHOLE):
+        if snapshot.is_a_draft(self._run) or any(each.read(WHOLE) for each in _ledgers(self._run, self.snapshot)):
             return True
         edited = {name for name in files if not snapshot.holds(Path(folder, name), files[name])}
         has_the_code = any(name.endswith(".py") and os.path.exists(f"{folder}/{name}") for name in files)
@@ -114,7 +115,27 @@ class Workspace:
 
 def products_of(run: Run) -> set[str]:
     """The undeclared files in the project that this machine's evaluators were seen to write."""
-    return Ledger(_ledger_of(run, os.path.realpath(run.problem.path_of(".")))).names(PRODUCTS)
+    return {name for each in _ledgers(run, "*") for name in each.names(PRODUCTS)}
+
+
+def remember_the_project(run: Run, store: Path) -> str:
+    """Notes that the run's folder is the project of this stored snapshot. Gives that ledger, if it is writable."""
+    ledger = Ledger(place := str(store.with_name(_lasting_name(run))))
+    if not ledger.read(WHOLE):
+        ledger.write(WHOLE, "yes")
+    ledger.add_names(PRODUCTS, products_of(run))
+    return place if os.access(place, os.W_OK) else ""
+
+
+def _ledgers(run: Run, snapshots: str) -> Iterator[Ledger]:
+    """Of the project: the one in the cache, and those beside the stored snapshots whose names match."""
+    yield Ledger(_ledger_of(run, os.path.realpath(run.problem.path_of("."))))
+    for folder in filter(None, (run.folder, *run.copied_from)):
+        yield from map(Ledger, glob.glob(f"{glob.escape(folder)}/{snapshot.STORE}/{snapshots}/{_lasting_name(run)}"))
+
+
+def _lasting_name(run: Run) -> str:
+    return f"project-{digest((run.run_id, *_identity(os.path.realpath(run.problem.path_of('.')))), 12).hex()}"
 
 
 def require_variables(run: Run) -> None:
@@ -126,8 +147,11 @@ def require_variables(run: Run) -> None:
         )
 
 
+def _identity(folder: str) -> tuple[str, int]:
+    """Machines that share a ledger's place may each have a folder of that path."""
+    return folder, os.stat(folder).st_ino if os.path.isdir(folder) else 0
+
+
 def _ledger_of(run: Run, folder: str) -> str:
-    """Machines that share the cache may each have a folder of that path."""
-    inode = os.stat(folder).st_ino if os.path.isdir(folder) else 0
     declared = run.problem.inputs, run.problem.outputs
-    return os.path.join(own_cache(), "projects", digest((run.snapshot, declared, folder, inode), 12).hex())
+    return os.path.join(own_cache(), "projects", digest((run.snapshot, declared, *_identity(folder)), 12).hex())

@@ -19,7 +19,7 @@ from contextlib import suppress
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
-from evoring.optimize import states
+from evoring.evaluate.stateless import hides_a_state
 from evoring.optimize.digests import is_opaque
 from evoring.optimize.space import Choice, Float, Int, List, Space
 
@@ -41,7 +41,7 @@ class _Describer(pickle.Pickler):
         try:
             reduced = None if isinstance(value, type | FunctionType | ModuleType) else value.__reduce_ex__(5)
         except Exception:
-            reduced, self.is_unsure = None, self.is_unsure or is_opaque(value) or states.hides_a_state(value)
+            reduced, self.is_unsure = None, self.is_unsure or is_opaque(value) or hides_a_state(value)
         return reduced if isinstance(reduced, tuple) else (int, (id(value),))
 
 

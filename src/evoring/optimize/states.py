@@ -3,7 +3,6 @@
 Too little, and an edit goes unseen. Too much, such as an address, and an unchanged search does not resume.
 """
 
-import copyreg
 import functools
 import gc
 import io
@@ -15,18 +14,14 @@ import weakref
 from collections import defaultdict
 from collections.abc import ItemsView, KeysView, Mapping, ValuesView
 from contextlib import suppress
-from types import CodeType, FunctionType, MappingProxyType
+from types import FunctionType, MappingProxyType
 from typing import Any
 
 from evoring.evaluate.contents import data_digest
+from evoring.evaluate.stateless import STATELESS
 
 _CONTAINERS = dict, list, tuple, set, frozenset
 _ADDRESS = "_stop_words_id"  # in scikit-learn's vectorizers
-_STATELESS = (  # the beginnings of the names of classes whose objects hold nothing that a score could depend on
-    "_thread.lock", "_thread.RLock", "threading.", "concurrent.futures.", "multiprocessing.pool.", "_queue.",
-    "multiprocessing.synchronize.", "asyncio.", "uvloop.", "socket.", "ssl.", "selectors.", "ipykernel.iostream.",
-    "logging.", "functools._lru_list_elem", "random.SystemRandom", "_csv.writer",
-)  # fmt: skip
 _DERIVED = {  # members of a class that say where it is, or that are made from its other members
     "__dict__", "__weakref__", "__module__", "__doc__", "__firstlineno__", "__slotnames__", "__signature__",
     "_abc_impl", "__struct_config__", "__msgspec_cache__", "__annotations_cache__", "__annotate__",
@@ -62,19 +57,10 @@ def digest_of(path: str) -> str:
     return os.urandom(8).hex()
 
 
-def hides_a_state(value: Any) -> bool:
-    """For an object that refuses to be pickled: whether an evaluation could leave a change in it."""
-    is_known = (
-        isinstance(value, CodeType | MappingProxyType | property | weakref.ref) or type(value) in copyreg.dispatch_table
-    )
-    is_a_log = isinstance(value, io.IOBase) and (value.closed or not value.readable())
-    return not (is_known or is_a_log or f"{type(value).__module__}.{type(value).__name__}".startswith(_STATELESS))
-
-
 def of_a_resource(value: Any) -> list[object] | None:
     """All the state of an object that no pickle holds, if that is known."""
     name = f"{type(value).__module__}.{type(value).__name__}"
-    if name.startswith(_STATELESS):
+    if name.startswith(STATELESS):
         return []
     if isinstance(value, io.IOBase) or name == "tempfile._TemporaryFileWrapper":
         if value.closed or not value.readable() or value in (sys.stdout, sys.stderr):

@@ -22,7 +22,7 @@ from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which
 from evoring.evaluate.memory import recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
-from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash
+from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Rehearsed
 from evoring.evaluate.samples import BEST
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.workspace import Workspace
@@ -125,8 +125,11 @@ def evaluators(
         yield evaluate
 
 
-def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
-    """Repeats the reference, and the best leaders whose parents are at hand or not needed. Gives how many that were."""
+def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Rehearsed]:
+    """Repeats the reference, and the best leaders whose parents are at hand or not needed. Gives how many that were.
+
+    Breeding is rehearsed after the first, which fills the problem's caches. So the rest show what breeding leaves.
+    """
     by_id = {each.id: each for each in leaders[:LEADERS_WITH_PARENTS]}
     whole = [each for each in by_id.values() if by_id.keys() >= set(each.parents) or not _inherits(each)]
     families = ([each, *map(by_id.__getitem__, takewhile(by_id.get, each.parents))] for each in whole[:BEST])
@@ -136,6 +139,7 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
         samples = [tuple(_sealed(each, spool) for each in family) for family in families]
         samples += [(each,) for each in [run.reference.record()] if each]
         worker = runner.run(_pool(run, 1, spool, held)).first_worker
+        parents, rehearsed = tuple(_sealed(each, spool) for each in leaders[:BEST]), Rehearsed()
         for sample in samples:
             if isinstance(again := runner.run(worker.repeat(sample, scale)), Repeat) and again.agrees:
                 now = runner.run(other_traits(worker, sample, again.record, run.problem.tolerance))
@@ -146,7 +150,9 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
                     f"{sample[0].id.hex()} scored {sample[0].fitness!r} in this run, but the edited project {now}. "
                     "To change the fitness, `evoring fork` the run"
                 )
-    return len(samples)
+            if sample is samples[0]:
+                rehearsed = runner.run(worker.rehearse(parents or sample))
+    return len(samples), rehearsed
 
 
 def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> dict[str, str]:

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 VARIABLE = "EVORING_USES"  # the path of the log, and its identity
 PLACES = "EVORING_PROJECT", "EVORING_SNAPSHOT", "EVORING_LEDGER"  # the arguments of `import_from_snapshot`
 IMPORT = "evoring.import"  # an audit event, with a module's real file and the time of its last change
+STAMPER = "numba.core.caching"  # it reads a module only to stamp a cache, of which each snapshot has its own
 _OWN = b"[3,"  # so begins the ledger's note on a file that the problem writes
 _TAKES_ARGS, _TAKES_KEYWORDS = 4, 8  # flags of a code object
 
@@ -77,7 +78,7 @@ def report_to(log: str, expected: str) -> None:
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
         try:
             if event == "open":
-                is_quoted = sys._getframe(1).f_globals.get("__name__") == "tokenize"
+                is_quoted = sys._getframe(1).f_globals.get("__name__") in ("tokenize", STAMPER)
                 report("quote" if is_quoted else event, arguments[0], arguments[2], sys._getframe(1))
             elif event == IMPORT:
                 report(event, arguments[0], arguments[1], sys._getframe(1))
