@@ -8,6 +8,8 @@
 
 **Fix.** A peer always keeps 16. A read first gathers the bests, then waits up to 5 s for the highest to be confirmed, and otherwise refuses.
 
+**Tried and failed.** The first fix waited for the best to reach that result's rank, with its id. A model that tested it found `lineages` refused for ever on a plateau, where a tie never becomes the best. Only scores are compared now.
+
 **Test.** `tests/peer/test_lineages.py`.
 
 **Cost.** A peer with under 16 members stores up to 16 sets of weights for lineages, and a fork has as many more to import.

@@ -152,3 +152,20 @@ def test_a_lineage_that_has_just_improved_stays_listed():
 
     islands = IslandSettings(count=3, population=1, founders=1, draw_every=0)
     follow(calm(4, islands, workload=QUICK, duration_s=60), script, Rising(10**6))
+
+
+class Plateau(Rising):
+    def evaluate(self, structure, parents):
+        return Result(1.0)
+
+
+def test_lineages_that_tie_with_the_best_are_listed_after_it(monkeypatch):
+    monkeypatch.setattr(policy, "FIRST_REVIEW", 2)
+
+    async def script(stage, machines):
+        await sleep(stage, 20)
+        return await machines[0].request("best", None), (await machines[0].request("lineages", 16)).candidates
+
+    scenario = calm(4, ISLANDS, ArchiveSettings(size=1), workload=QUICK, duration_s=30)
+    best, listed = follow(scenario, script, Plateau(0))[1]
+    assert len(listed) == 16 and listed[0].id == best.id < listed[1].id

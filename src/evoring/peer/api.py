@@ -249,11 +249,11 @@ class PeerApi:
         check_k(k, self.node.ctx.run)
         register, replies = self._restored().register, await self.node.lineages.top(k)
         unreachable = self.node.listing.unreachable(replies.silent)
-        if (bests := replies.answer.bests) and not unreachable and register.run_state.best_rank < bests[0][:2]:
+        if (bests := replies.answer.bests) and not unreachable and register.run_state.best_rank[0] < bests[0].score:
             # A peer keeps one result for each lineage, so leaving that out would leave out the lineage.
-            await within(COPIES_S, until(register.listeners, lambda: register.run_state.best_rank >= bests[0][:2]))
+            await within(COPIES_S, until(register.listeners, lambda: register.run_state.best_rank[0] >= bests[0].score))
         best = await self.node.best.best()
-        if bests and not unreachable and (best is None or (best.score, best.id) < bests[0][:2]):
+        if bests and not unreachable and (best is None or best.score < bests[0].score):
             raise Unsure("the best of a lineage still waits for its copies; try again")
         if best is None:
             return views.Lineages([], unreachable)
@@ -262,7 +262,9 @@ class PeerApi:
         except NotFound:
             raise Unsure(f"no reachable peer holds the best, {best.id.hex()}") from None
         head = LineageBest(best.score, best.id, origin.lineage if origin else "")
-        found = best_of_each([head, *bests], head[:2])[:k]
+        # What is above the head does not have its copies yet, and naming it would break P4.
+        others = (each for each in bests if each.score <= head.score and each.lineage != head.lineage)
+        found = [head, *(each for each in best_of_each(others) if each.id != head.id)][:k]
         listed = [each.view(self.node.ctx.sign, each.lineage in replies.answer.alive) for each in found]
         return views.Lineages(listed, unreachable)
 

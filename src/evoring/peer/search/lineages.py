@@ -4,13 +4,11 @@ They are island state and no part of the leaderboard or the archive, so P2 cover
 """
 
 import itertools
-import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from evoring.model import views
 from evoring.model.record import Record
-from evoring.peer.archive.store import Rank
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Message
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
@@ -30,13 +28,9 @@ class LineageBest(NamedTuple):
         return views.LineageBest(self.id.hex(), self.score * sign + 0.0, self.lineage, alive)
 
 
-def best_of_each(found: Iterable[LineageBest], head: Rank = (math.inf, b"")) -> list[LineageBest]:
-    """Best first. Lineages that have arrived at one structure share one row (P3).
-
-    What is above the head does not have its copies yet, and naming it would break P4.
-    """
-    bests = _by_lineage(each for each in found if each[:2] <= head)
-    return sorted({each.id: each for each in reversed(bests)}.values(), reverse=True)
+def best_of_each(found: Iterable[LineageBest]) -> list[LineageBest]:
+    """Best first. Lineages that have arrived at one structure share one row (P3)."""
+    return sorted({each.id: each for each in reversed(_by_lineage(found))}.values(), reverse=True)
 
 
 def _by_lineage(found: Iterable[LineageBest]) -> list[LineageBest]:
