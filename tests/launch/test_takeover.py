@@ -149,3 +149,10 @@ def test_a_machine_without_a_number_takes_the_place_of_one_that_died_with_its_lo
         assert [_pick(folder, "", heir) for _ in range(2)] == ["m2", "m3"]
         takeover.await_vacancy(folder, "m2", data, Event(), print)
     assert _pick(folder, "", held) == "m2"
+
+
+def test_a_folder_stays_taken_over_when_the_next_one_has_been_deleted_in_its_turn(tmp_path):
+    for name in ("peer-m3", "peer-m3.2"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "peer-m3.2.lock").touch()
+    assert is_taken_over(tmp_path / "peer-m3") and not is_taken_over(tmp_path / "peer-m3.2")

@@ -155,6 +155,12 @@ def test_a_lineage_that_has_just_improved_stays_listed():
 
 
 class Plateau(Rising):
+    def random(self, rng):
+        """The later structures have the higher ids."""
+        while (structure_id(number := super().random(rng))[0] >= 128) != (number > 600):
+            pass
+        return number
+
     def evaluate(self, structure, parents):
         return Result(1.0)
 

@@ -11,7 +11,7 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.launch.folder import next_data
+from evoring.launch.folder import has_a_successor
 
 
 def drafts_of(data: Path) -> Path:
@@ -24,7 +24,7 @@ def is_taken_over(data: Path) -> bool:
     with suppress(FileNotFoundError):
         cancelled = drafts_of(data).rename(data.with_name(f".evoring-cancelled-{secrets.token_hex(8)}"))
         shutil.rmtree(cancelled, ignore_errors=True)
-    return next_data(data).exists()
+    return has_a_successor(data)
 
 
 def exit_if_taken_over(data: Path) -> None:

@@ -261,6 +261,12 @@ def next_data(data: Path) -> Path:
     return next(each for each in later if not os.path.lexists(each) or _is_a_takeover(each))
 
 
+def has_a_successor(data: Path) -> bool:
+    """Any folders in between may have been deleted."""
+    latest = RingFolder(data.parent).data(_name(data.stem.removeprefix("peer-")))
+    return _takeovers(latest) > _takeovers(data)
+
+
 def takeover_mark(data: Path) -> Path:
     """It holds the folder's name, so it means nothing in a copy of that folder."""
     return data / f"taken-over-as-{data.name}"

@@ -26,7 +26,7 @@ from evoring.peer.inventory import AskCall, AskInventory, AskRecords
 from evoring.peer.loans import Loans
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
-from evoring.peer.search.lineages import LineageBest, best_of_each
+from evoring.peer.search.lineages import LineageBest, led_by
 from evoring.peer.submits import Submit, refuse_if_stopping
 from evoring.peer.termination.progress import ProgressSnapshot
 from evoring.peer.waiting import in_turn, now, resolve, until, within
@@ -262,9 +262,7 @@ class PeerApi:
         except NotFound:
             raise Unsure(f"no reachable peer holds the best, {best.id.hex()}") from None
         head = LineageBest(best.score, best.id, origin.lineage if origin else "")
-        # What is above the head does not have its copies yet, and naming it would break P4.
-        others = (each for each in bests if each.score <= head.score and each.lineage != head.lineage)
-        found = [head, *(each for each in best_of_each(others) if each.id != head.id)][:k]
+        found = led_by(head, bests)[:k]
         listed = [each.view(self.node.ctx.sign, each.lineage in replies.answer.alive) for each in found]
         return views.Lineages(listed, unreachable)
 

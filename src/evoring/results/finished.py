@@ -17,7 +17,7 @@ from evoring.model.search import Run
 from evoring.peer.archive.store import label_of
 from evoring.peer.membership.config import Phase
 from evoring.peer.quorum.run_state import Best
-from evoring.peer.search.lineages import LineageBest, best_of_each
+from evoring.peer.search.lineages import LineageBest, led_by
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
 from evoring.results.collect import lineages_of, saved_records, top_of
@@ -90,7 +90,7 @@ class FinishedRing:
         with self._source() as source:
             kept = lineages_of(source, k)
             unread = len(source.seal.unread) or len(source.notes)  # a disk may fail after it has been listed
-        found = best_of_each([head, *(LineageBest.of(record, sign) for record in kept)], head[:2])
+        found = led_by(head, (LineageBest.of(record, sign) for record in kept))
         return views.Lineages([each.view(sign, alive=False) for each in found[:k]], unread)
 
     def get(self, id: str, local: bool = False) -> views.Entry:

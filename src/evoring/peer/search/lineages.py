@@ -33,6 +33,12 @@ def best_of_each(found: Iterable[LineageBest]) -> list[LineageBest]:
     return sorted({each.id: each for each in reversed(_by_lineage(found))}.values(), reverse=True)
 
 
+def led_by(head: LineageBest, found: Iterable[LineageBest]) -> list[LineageBest]:
+    """A higher score than that of the ring's best does not have its copies yet, and naming it would break P4."""
+    others = (each for each in found if each.score <= head.score and each.lineage != head.lineage)
+    return [head, *(each for each in best_of_each(others) if each.id != head.id)]
+
+
 def _by_lineage(found: Iterable[LineageBest]) -> list[LineageBest]:
     return sorted({each.lineage: each for each in sorted(found)}.values(), reverse=True)
 
