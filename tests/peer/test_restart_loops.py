@@ -11,12 +11,14 @@ from tests.peer.test_narrow_uplinks import busy_ring
 from tests.peer.watched import watch
 
 
-def last_outcome_and_work_lost_s(kills, every_s):
+def last_outcome_and_work_lost_s(kills, every_s, is_too_stale=False):
     disks = ["intact"] * kills + ["empty"]
     faults = [Kill(at_s=15 + at * every_s, for_s=1, victims=(0,), disk=disk) for at, disk in enumerate(disks)]
     search = IslandSettings(count=1, population=20, founders=20), ArchiveSettings(size=1)
     scenario = busy_ring(*search, *faults, duration_s=faults[-1].at_s + 20, mb_s=1.5)
-    facts = Facts(watch(replace(scenario, settle_s=1)).history)
+    run = watch(replace(scenario, settle_s=1), must_pass=not is_too_stale)
+    assert not is_too_stale or (run.report.breached == ["P2"] and "in several lives" in run.failure), run.failure
+    facts = Facts(run.history)
     _, report, rollbacks = [each for each in restarts(facts) if each[0].peer == 0][-1]
     return report.fields["outcome"], sum(each.process.end - each.since for each in rollbacks)
 
@@ -27,5 +29,5 @@ def test_the_work_that_no_copy_has_is_bounded_across_restarts():
 
 
 def test_holders_keep_an_old_copy_until_a_newer_one_has_arrived_somewhere(monkeypatch):
-    monkeypatch.setattr(Restart, "uncopied_commits", lambda _: 0)  # the peer keeps its link full
-    assert last_outcome_and_work_lost_s(kills=10, every_s=4)[0] == "recovered"
+    monkeypatch.setattr(Restart, "uncopied_commits", lambda _: 0)  # a bug that keeps the link full, and is caught
+    assert last_outcome_and_work_lost_s(kills=10, every_s=4, is_too_stale=True)[0] == "recovered"
