@@ -114,7 +114,7 @@ Hill.evaluate = evaluate
 LEAVES = """
 def evaluate(self, structure, parents):
     import os
-    is_used = hasattr(self, "is_spent") or "USED" in os.environ
+    is_used = hasattr(self, "is_spent") or os.path.exists("left") or "USED" in os.environ
     {}
     return Result(structure["x"] + 100 * is_used)
 
@@ -122,13 +122,20 @@ Hill.evaluate = evaluate
 """
 
 
-@pytest.mark.parametrize("mark", ["self.is_spent = True", "os.environ['USED'] = '1'"])
-def test_an_export_scores_no_candidate_with_what_another_has_left(tmp_path, mark):
+def rescored_wrongly(tmp_path, mark):
     search, ring = write_search(tmp_path, "evaluations = 5"), ("--dir", tmp_path / "ring")
     edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + LEAVES.format(mark))
     evoring("run", search, "--peers", 1, *ring)
     entries = ask("export", *ring, "--out", tmp_path / "out", "--top", 3)["candidates"]
-    assert [each["rescored"] for each in entries] == [each["structure"]["x"] for each in entries] and len(entries) == 3
+    assert len(entries) == 3
+    return [
+        (each["structure"]["x"], each["rescored"]) for each in entries if each["rescored"] != each["structure"]["x"]
+    ]
+
+
+@pytest.mark.parametrize("mark", ["self.is_spent = True", "os.environ['USED'] = '1'"])
+def test_an_export_scores_no_candidate_with_what_another_has_left(tmp_path, mark):
+    assert not rescored_wrongly(tmp_path, mark)
 
 
 def test_an_edit_of_data_stops_a_local_run_which_resumes_once_it_is_undone(tmp_path):
