@@ -52,6 +52,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Confirmed updates](confirmed-updates.md) | Every member is asked; a flag for whatever edit is in doubt |
 | | [A clean folder for each evaluation](clean-folders.md) | Learn of changes from inotify, and undo only those |
 | | [Evaluating in the real folder](real-folder.md) | Delete the private folders; compare what is read, and take turns for what is written |
+| | [Rehearsing an update](rehearsed-updates.md) | Compare the problem's state around real calls of `random` and `breed` |
 | | [The budget](budget.md) | Shares from a hub that first freezes the peers; credits for former members |
 | | [The census](census.md) | Rows stay in groups of 32, and their sums go through a tree |
 | | [The stall rule](stall-rule.md) | A count for each place on the ring; every awaited peer confirms |

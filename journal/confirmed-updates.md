@@ -25,6 +25,6 @@ A peer reports a snapshot once it has stored it and told its evaluators to load 
 Always demanding `--same-fitness` is the only fully sound rule, and is shorter. It breaks the documented use, and a flag that is always given vouches for nothing.
 So the comparison stays, and whatever it cannot rule out needs the flag: another class's method, a call or a computed `getattr` that may reach the two methods, a base class out of sight, and an assignment that outlasts the call.
 
-It follows the project's helpers by name, but not what a call does to its arguments. So `np.copyto(self.table, 2)` in `breed` passes (`tests/known_issues/test_unvouched_edit.py`).
+It follows the project's helpers by name, but not what a call does to its arguments. So `np.copyto(self.table, 2)` in `breed` passed, until updates were [rehearsed](rehearsed-updates.md).
 Doubting every call that gets an attribute would also doubt `rng.choice(self.options)`, and so nearly every edit.
 Such a fitness depends on what each evaluator happened to breed before, so it is no function of the structure, with or without an update.

@@ -1,4 +1,6 @@
-"""Which edits `evoring update` takes without the user's word."""
+"""Which edits `evoring update` takes without the user's word, if their rehearsal shows nothing."""
+
+import itertools
 
 import pytest
 
@@ -40,7 +42,7 @@ class Init:
     def random(self, size):
         {helper}
 """
-ALL_LINES = frozenset((name, line) for name in (b"helpers.py", b"hill.py") for line in range(99))
+ALL_STEPS = frozenset(itertools.product((b"helpers.py", b"hill.py"), range(40), range(80)))
 USUAL = dict.fromkeys(["random", "breed", "member", "evaluate", "inherited", "helper"], "0") | {"base": "Base"}
 
 
@@ -51,7 +53,7 @@ def needs_a_word(home, parts):
         for name, text in {"hill.py": HILL, "helpers.py": HELPERS}.items():
             put(home / name, text.format(**USUAL | parts).replace("EDIT", value))
         runs.append(snapshot.with_snapshot(run_of(home)))
-    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"], Rehearsed(True, ALL_LINES)))
+    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"], Rehearsed(True, ALL_STEPS)))
 
 
 @pytest.mark.parametrize(

@@ -83,6 +83,8 @@ def breed_with(home, step):
         ("cases().append(2)", "0"),
         ("if rng.random() < 0.05: heapq.heappush(TABLE, 2)", "0"),
         ("if parents[0].fitness > 1:\n            heapq.heappush(TABLE, 2)", "0"),
+        ("0 if parents[0].fitness < 1 else heapq.heappush(TABLE, 2)", "0"),
+        ("__import__('numpy').copyto(self.other, 2)", "__import__('numpy').ones(9)"),
         ("self.other.write(b'x'), self.other.seek(0)", "mmap.mmap(-1, 8)"),
     ],
 )

@@ -1,10 +1,19 @@
-"""An edit of `breed` that reaches the fitness in a way that no comparison of their text follows."""
+"""An edit of `breed` that reaches the fitness in a way that neither its text nor a rehearsal shows."""
 
-from tests.host.test_edits import needs_a_word
+from contextlib import suppress
+
+from evoring.model.errors import InvalidInput
+from tests.host.test_what_an_update_takes import begin, breed_with, home, update
 from tests.known_issues.verdict import demand, known
 
+__all__ = ["home", "update"]
 
-@known("what a call does to its arguments is not followed")
-def test_breeding_that_has_a_library_alter_the_fitness_needs_a_word(tmp_path):
-    parts = {"breed": "np.copyto(self.table, EDIT)", "evaluate": "self.table[structure['kind']]"}
-    demand(needs_a_word(tmp_path, parts), parts)
+
+@known("a rehearsal cannot reach every branch of the helpers and libraries that breeding calls")
+def test_a_new_call_of_a_helper_that_alters_the_fitness_only_late_in_the_search_needs_a_word(home, update):
+    begin(home, other="lambda best: best > 0.999999 and heapq.heappush(cases(), 0)")
+    breed_with(home, "self.other(parents[0].fitness)")
+    taken = {}
+    with suppress(InvalidInput):
+        taken = update()
+    demand(not taken, taken)

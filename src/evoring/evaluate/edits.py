@@ -46,10 +46,9 @@ def may_change_scores(present: Run, edited: Run, names: list[str], rehearsed: Re
 def _has_passed(file: str, old: ast.FunctionDef, new: ast.FunctionDef, rehearsed: Rehearsed) -> bool:
     """The text of a call or of an operation in place does not show what it alters, so each new one must have run."""
     known = set(map(ast.dump, ast.walk(old)))
-    ran = {line for name, line in rehearsed.lines if name == file.encode()}
     steps = (each for each in ast.walk(new) if isinstance(each, ast.Call | ast.AugAssign))
-    spans = (range(each.lineno, (each.end_lineno or 0) + 1) for each in steps if ast.dump(each) not in known)
-    return rehearsed.is_harmless and not any(map(ran.isdisjoint, spans))
+    ends = {(file.encode(), each.end_lineno, each.end_col_offset) for each in steps if ast.dump(each) not in known}
+    return rehearsed.is_harmless and ends <= rehearsed.steps
 
 
 def _parsed(run: Run) -> Trees:

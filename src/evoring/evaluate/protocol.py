@@ -238,9 +238,12 @@ class Hashed(Message, frozen=True):
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 
+Step = tuple[bytes, int | None, int | None]  # a file's name, and the line and column at which the step ends
+
+
 class Rehearsed(Message, frozen=True):
     is_harmless: bool = False  # the state could be read, and no call has changed it
-    lines: frozenset[tuple[bytes, int]] = frozenset()  # of the two methods, that have run; each after its file's name
+    steps: frozenset[Step] = frozenset()  # the calls and operations in the two methods that have run
 
 
 class Wrote(Message, frozen=True):

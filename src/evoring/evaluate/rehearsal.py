@@ -1,9 +1,10 @@
 """Calls `random` and `breed` many times, to see whether they change anything that an evaluation could read.
 
 That is the problem, the variables of the user's modules, and all that those lead to. What cannot be read counts as
-changed. `edits` judges the lines that no call has reached.
+changed. `edits` judges the steps that no call has reached.
 """
 
+import dis
 import functools
 import gc
 import hashlib
@@ -11,12 +12,12 @@ import os
 import pickle  # noqa: TID251 (nothing is ever loaded from these pickles)
 import sys
 import time
-from collections.abc import Callable, Sequence
-from types import CellType, FrameType, FunctionType, ModuleType
+from collections.abc import Callable, Iterator, Sequence
+from types import CellType, CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from evoring.evaluate.audit import is_installed
-from evoring.evaluate.protocol import Rehearsed
+from evoring.evaluate.protocol import Rehearsed, Step
 from evoring.evaluate.stateless import hides_a_state
 
 METHODS = "random", "breed"
@@ -26,13 +27,18 @@ _HOLDERS = CellType, staticmethod, classmethod, property, type(functools.cache(i
 
 def rehearse(problem: object, calls: Sequence[Callable[[], object]], timeout_s: float) -> Rehearsed:
     """A later call may undo a change, so the state is compared after each, for as long as that is cheap."""
-    lines: set[tuple[str, int]] = set()
+    reached: set[tuple[CodeType, int]] = set()
 
     def trace(frame: FrameType, event: str, argument: object) -> Any:
-        if event == "line":
-            lines.add((frame.f_code.co_filename, frame.f_lineno))
-        return trace if any(each in METHODS for each in frame.f_code.co_qualname.split(".")) else None
+        if not any(each in METHODS for each in frame.f_code.co_qualname.split(".")):
+            return None
+        if event == "call":
+            frame.f_trace, frame.f_trace_opcodes = trace, True
+        elif event == "opcode":
+            reached.add((frame.f_code, frame.f_lasti))
+        return trace
 
+    sys._getframe().f_trace_opcodes = True  # Python 3.12 traces none unless some frame has asked before
     roots = problem, [each for each in list(sys.modules.values()) if _is_the_users(each)]
     before, tracer = _digest(roots), sys.gettrace()
     calling_s = comparing_s = 0.0
@@ -48,7 +54,15 @@ def rehearse(problem: object, calls: Sequence[Callable[[], object]], timeout_s: 
         if count + 1 >= FEWEST_CALLS and calling_s > min(LONGEST_S, timeout_s / 4):
             break
     is_harmless = bool(before) and _digest(roots) == before
-    return Rehearsed(is_harmless, frozenset((os.fsencode(os.path.relpath(path)), line) for path, line in lines))
+    return Rehearsed(is_harmless, frozenset(_steps(reached)))
+
+
+def _steps(reached: set[tuple[CodeType, int]]) -> Iterator[Step]:
+    for code in {code for code, _ in reached}:
+        name = os.fsencode(os.path.relpath(code.co_filename))
+        for each in dis.get_instructions(code):
+            if (code, each.offset) in reached and each.opname.startswith(("CALL", "BINARY_OP")) and each.positions:
+                yield name, each.positions.end_lineno, each.positions.end_col_offset
 
 
 def _is_the_users(module: object) -> bool:
