@@ -121,5 +121,5 @@ class _Reader(pickle.Pickler):
 
 def _members(owner: object) -> dict[str, object]:
     """Without the notes that Python keeps there."""
-    members = ((name, each) for name, each in vars(owner).items() if name != "_abc_impl")
+    members = ((name, each) for name, each in vars(owner).items() if not name.startswith(("_abc_impl", "__annotate")))
     return {name: each for name, each in members if not name.endswith("__") or isinstance(each, FunctionType)}
