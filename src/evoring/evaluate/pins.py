@@ -68,6 +68,9 @@ class Pins:
                 self._touched.add(name)
             if (name in entries or name in self._tree.folders) and os.path.islink(self._tree.path_of(name)):
                 self._tree.links.setdefault(name, self._tree.path_of(name))
+        for name in self._touched if call.runs_programs else ():
+            if self._was_linked_in(name, call, traffic.get(name, _UNTOUCHED)):
+                traffic[name] = Traffic(True, False, True, True, True)
         for name in call.imported:
             self._judge_module(name, call, traffic.get(name, _UNTOUCHED), found)
         for name in {*traffic, *call.uses, *call.held}:
@@ -117,7 +120,7 @@ class Pins:
             is_as_before = self._sound.get(name) == state_of(self._tree.path_of(name))
             if is_as_before or self._ledger.note_on(name).role >= Role.SUSPECT:
                 return False
-        if name.endswith(".py") and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
+        if (name in self._modules or name in call.imported) and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
             return False
         is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
         return name in call.held or Use.READ in uses or (file.is_read and not is_a_log and call.may_have_used(name))
@@ -137,7 +140,9 @@ class Pins:
         is_read = self._is_read(name, call, file)
         if not (state := state_of(self._tree.path_of(name))):
             self._missing.add(name)
-        is_changed = file.is_changed or bool(state and state != self._sound.get(name) and state[2] > call.began_ns)
+        is_changed = file.is_changed or bool(
+            state and state != self._sound.get(name) and min(state[1:]) > call.began_ns
+        )
         if is_changed and is_read and (file.is_read_first or not file.is_written or self._has_only_grown(name, call)):
             if self._ledger.note_on(name).role >= Role.SUSPECT and not call.is_alone:
                 found.contested.add(name)
@@ -182,6 +187,14 @@ class Pins:
         has_moved = state[2] > max(state[1] + LINK_NS, call.began_ns - TICK_NS)
         return has_moved and not self._is_sound(name, state) and self._ledger.note_on(name).role < Role.SUSPECT
 
+    def _was_linked_in(self, name: str, call: Call, file: Traffic) -> bool:
+        """`ln -f` of a declared input writes the file anew, but makes no event if that link is there already."""
+        state = state_of(self._tree.path_of(name))
+        if not state or state[2] <= call.began_ns - TICK_NS or (file.is_written and file.is_read_first):
+            return False
+        is_made_here = file.is_written or self._ledger.note_on(name).role >= Role.SUSPECT
+        return is_made_here and self._tree.is_a_link_to_an_input(name) and not self._is_sound(name, state)
+
     def _take_for_an_input(self, name: str) -> None:
         if (note := self._ledger.note_on(name)).role == Role.UNKNOWN:
             self._ledger.keep(name, Note(Role.INPUT, note.state, note.is_sound))
@@ -194,7 +207,10 @@ class Pins:
                     is_sound = file_digest(self._tree.path_of(name)) == self._digest_of(name)
                 except OSError:
                     return False
-                note.state, note.is_sound = state, is_sound and state == state_of(self._tree.path_of(name))
+                note.state, note.is_sound = (
+                    state,
+                    is_sound and state[:2] == (state_of(self._tree.path_of(name)) or ())[:2],
+                )
                 self._ledger.keep(name, note)
             if not note.is_sound:
                 return False

@@ -12,12 +12,11 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
-from evoring.evaluate.contents import some_of, walk
+from evoring.evaluate.contents import own_cache, some_of, walk
 from evoring.model.errors import InvalidInput
-from evoring.model.files import STORE, load_search
-from evoring.model.search import ProblemSettings, Run, stays_inside
+from evoring.model.files import STORE
+from evoring.model.search import ProblemSettings, stays_inside
 
 MOST_FILES, MOST_BYTES = 5000, 256_000_000
 NAMES_FOR_A_PATTERN = 100  # one that leaves out more is recorded in place of their names
@@ -82,6 +81,7 @@ class Selection:
         self._withheld = Withheld(settings)
         self._is_a_ring = _is_a_ring(home, os.listdir(home))
         self._own_logs = set(map(os.path.realpath, ("/dev/stdout", "/dev/stderr")))
+        self._own_cache = os.path.realpath(own_cache())
         self._walked = Counter[str]()  # a part that is too large by itself is refused, so its walk is cut short
         self._by_pattern = defaultdict[str, list[str]](list)
         self.files = {os.path.relpath(path, home): Path(path) for path in walk(home, self._skips) if path != home}
@@ -122,25 +122,12 @@ class Selection:
             return False
         try:
             if stat.S_ISDIR(mode := os.stat(path).st_mode):
-                return not _is_made_by_a_tool(path, os.listdir(path))
+                return os.path.realpath(path) != self._own_cache and not _is_made_by_a_tool(path, os.listdir(path))
         except OSError as error:
             if error.errno in ABSENT:
                 return False
             raise
         return stat.S_ISREG(mode) and os.access(path, os.R_OK) and os.path.realpath(path) not in self._own_logs
-
-
-def with_later_ignores(run: Run, further: Iterable[str] = ()) -> Run:
-    """Adds what the project's search file has gained under `ignore` since the run was made from it."""
-    problem, searches = run.problem, []
-    for name in (each for each in run.project.left_out if each.endswith(".toml")):
-        with suppress(InvalidInput):  # it is gone, or is no search file
-            searches.append(load_search(Path(problem.path_of(name))).problem)
-    searches = [each for each in searches if each.factory == problem.factory]
-    searches = [each for each in searches if each.options == problem.options] or searches
-    searches = [each for each in searches if {*each.ignore} >= {*problem.ignore}] or searches
-    patterns = (*problem.ignore, *(pattern for each in searches for pattern in each.ignore), *further)
-    return replace(run, problem=replace(problem, ignore=tuple(dict.fromkeys(patterns))))
 
 
 def _spellings(settings: ProblemSettings, pattern: str) -> Iterator[str]:
