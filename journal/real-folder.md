@@ -38,6 +38,7 @@ Our own tests and a model that attacked the first version, with 17 finds, showed
 |---|---|---|
 | What an evaluation has written is sound for later ones | The test by difference scored 1827 for 1811 | It serves only that evaluation |
 | Evaluators may clash once before they take turns | One renamed another's folder into an output, and the repeat then failed | A machine's first evaluation runs alone, unless the run is slow |
+| Any write during a call should cost a repeat | The outside check broke P2 in 3 of 3 runs: logs and an export in the project cost evaluations | Without programs, a write counts if Python used or looked at the file, or if it was read after two writers or half written |
 | A fork is no program | 52 of 64 scores came through a shared `sim.out` | Forks report their uses |
 | A file that appears during a turn is the problem's | 61 of 73 scores included a file that the user had added | The repeat must make one of its kind too |
 | Python reads an imported module only for tracebacks | A module that was copied and run took an edit in | That holds only if a library chose the path. Counting every read held runs that use numba |

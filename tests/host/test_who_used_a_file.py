@@ -137,3 +137,20 @@ async def test_an_evaluator_that_is_stopped_during_its_turn_stops_no_other(home,
         pool.submit([job(101, write)])
         async with asyncio.timeout(30):
             assert [each.record.fitness for each in await collect(pool, 2)] == [1, 1]
+
+
+@on_uvloop
+async def test_what_unrelated_processes_write_in_the_project_costs_no_evaluation(home):
+    others = "mkdir -p new/1; echo > new/1/w; cat new/1/w; echo >> events; echo >> events; echo > note; rm note"
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == await during(pool, home, f"{WAIT}, 1", others) == 1
+    assert (home / "out/calls").read_text() == "x"
+
+
+@pytest.mark.parametrize("read", ["os.path.getsize('s')", "c.read(d := c.open(b's', 0), bytes(99), 99) + c.close(d)"])
+@on_uvloop
+async def test_native_code_that_shares_a_scratch_file_takes_turns(home, read):
+    write = "(c := __import__('ctypes').CDLL(None)).write(d := c.creat(b's', 0o600), bytes(99), {}), c.close(d)"
+    with a_pool(home, slots=3) as pool:
+        codes = (f"{write.format(x)}, time.sleep(0.03), {read}" for x in range(1, 31))
+        assert sorted(await scores(pool, *codes)) == [*range(1, 31)]

@@ -69,7 +69,7 @@ def test_a_snapshot_that_already_has_the_token_enters_no_backup(tmp_path, monkey
 def test_a_log_of_the_problems_own_is_no_edit(tmp_path):
     search, ring = search_of(project := tmp_path / "project"), ("--dir", tmp_path / "ring")
     search.write_text(search.read_text() + "evaluations = 2\n")
-    edit(project, "hill.py", logs := PROBLEM.replace("time.sleep(self.sleep_s)", "open('log', 'a').write('x')"))
+    edit(project, "hill.py", logs := PROBLEM.replace("time.sleep(0.05)", "open('log', 'a').write('x')"))
     evoring("run", search, "--peers", 1, *ring)
     edit(project, "hill.py", logs.replace("(1, 9)", "(1, 8)"))
     assert "changes hill.py. " in evoring("update", *ring).stdout and (project / "log").exists()

@@ -33,6 +33,17 @@ class Traffic(msgspec.Struct, gc=False):
     is_written: bool = False  # by a writer that came and went, unlike that of a redirected log
     is_read_after: bool = False
     is_guessed: bool = False  # events were lost, so it counts as read
+    is_made: bool = False
+    is_complete: bool = False  # a writer has closed it, or it was renamed into place
+    is_rewritten: bool = False  # after that
+    is_read_unfinished: bool = False
+
+    @property
+    def may_be_a_clash(self) -> bool:
+        """A reader got the second of two versions, or half of one. No writer alone, and no log, shows that."""
+        return self.is_guessed or (
+            self.is_read_after and self.is_complete and (self.is_rewritten or self.is_read_unfinished)
+        )
 
     @property
     def is_read(self) -> bool:
@@ -114,12 +125,17 @@ class Activity:
         elif kinds & READ:
             file.is_read_after |= file.is_opened and file.is_changed
             file.is_read_first |= file.is_opened and not file.is_changed
+            file.is_read_unfinished |= file.is_made and not file.is_complete
         else:
+            file.is_rewritten |= file.is_complete and not kinds & REMOVED
+            file.is_made |= bool(kinds & CREATED)
+            file.is_complete |= bool(kinds & (CLOSED_AFTER_WRITING | watch.MOVED_HERE))
             file.is_changed |= kinds != CLOSED_AFTER_WRITING or self._is_new(name)  # a mapping is written unseen
             file.is_written |= file.is_changed and kinds != MODIFIED
             if kinds & CREATED and kinds & IS_A_FOLDER:
                 for each in self._tree.files(name, self._add):  # these came before their folder was watched
-                    self._traffic[each] = Traffic(True, False, True, True, True)
+                    again = each in self._traffic
+                    self._traffic[each] = Traffic(True, False, True, True, True, is_complete=True, is_rewritten=again)
             if kinds & CREATED and os.path.basename(name) in MARKS:
                 self._tree.exempt(os.path.dirname(name))
             if kinds & CREATED and not self._tree.is_watched(name):

@@ -38,6 +38,7 @@ class Use(enum.Enum):
     APPEND = enum.auto()
     REPLACE = enum.auto()  # another file is renamed to it
     REMOVE = enum.auto()  # a file or a folder; it may be renamed instead
+    MAKE = enum.auto()  # a folder or a symbolic link
     LIST = enum.auto()
     ENTER = enum.auto()
     RUN = enum.auto()  # a program starts in this folder
@@ -57,7 +58,18 @@ class Unwatched(str):
 _PLAIN = {"os.listdir": Use.LIST, "os.scandir": Use.LIST, "os.chdir": Use.ENTER, "sqlite3.connect": Use.CONNECT}
 _REPORTED = _PLAIN | {"run": Use.PASS, "quote": Use.QUOTE, sitecustomize.IMPORT: Use.IMPORT_NEW}
 _EVENTS = frozenset(
-    ("open", "os.link", sitecustomize.IMPORT, "os.rename", "os.remove", "shutil.rmtree", *_PLAIN, *_COMMANDS)
+    (
+        "open",
+        "os.link",
+        "os.mkdir",
+        "os.symlink",
+        sitecustomize.IMPORT,
+        "os.rename",
+        "os.remove",
+        "shutil.rmtree",
+        *_PLAIN,
+        *_COMMANDS,
+    )
 )
 _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
@@ -70,6 +82,28 @@ def listen(listener: Callable[[Use, str], None]) -> None:
         sys.addaudithook(_hook)
         os.environ.__class__ = _Environment
     _listeners.append(listener)
+
+
+def listen_to_stat(listener: Callable[[str], None]) -> None:
+    """Neither Python nor the kernel has an event for it, and a score may be the size of a file."""
+    plain = os.stat
+
+    def stat(path: Any, **options: Any) -> os.stat_result:
+        if isinstance(path, str | os.PathLike) and not _is_our_look(sys._getframe(1)):
+            with suppress(OSError):
+                listener(os.path.abspath(path))
+        return plain(path, **options)
+
+    stat.__module__, stat.__qualname__ = "os", "stat"  # by which it is pickled
+    for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
+        functions.add(stat)
+    os.stat = stat
+
+
+def _is_our_look(frame: FrameType) -> bool:
+    while frame.f_back and frame.f_globals.get("__name__") in ("genericpath", "posixpath"):
+        frame = frame.f_back
+    return frame.f_code.co_filename.startswith((OURS, "<frozen importlib"))
 
 
 @contextmanager
@@ -134,6 +168,8 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         yield from [(Use.IMPORT_NEW, arguments[0])] * (arguments[1] >= call_began_ns)
     elif event == "os.link":  # what is read by the new name makes no event under the old
         yield from [(Use.READ, arguments[0])] * (arguments[2] == -1)
+    elif event in ("os.mkdir", "os.symlink"):
+        yield from [(Use.MAKE, arguments[event == "os.symlink"])] * (arguments[2] == -1)
     elif event == "os.rename":
         yield Use.REPLACE, arguments[1]
         if arguments[2] == -1:  # otherwise the name leads from a folder's descriptor

@@ -28,6 +28,7 @@ class Call:
         self.reads_code = ""  # see `ledger.READS_CODE`
         self.uses: dict[str, list[Use]] = {}  # in the order of their first times
         self.changed_before: set[str] = set()  # since the last call began
+        self.looked_at: set[str] = set()  # the paths that Python has given to `os.stat`, which makes no event
         self.imported: set[str] = set()  # the modules whose text came from the snapshot
         self.held: set[str] = set()  # open for reading, or mapped, in the worker or in one of its programs
 

@@ -310,6 +310,8 @@ class Inputs:
             return
         if self.project and not (_serves_an_import() if use is Use.RUN else audit.is_installed(path)):
             self.project.note(_or_a_quote(use, path, audit.is_chosen), path)
+        if use is Use.MAKE:
+            return
         self._declared.note(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:
             self._loading[path] = state_of(path)

@@ -20,6 +20,7 @@ WHOLE = "whole"  # the folder has once held the whole snapshot, and so is the pr
 TURNS, LOADS_IN_TURN = "turns", "loads-in-turn"  # evaluations, or loads, write these files in the project
 SCRATCH = "scratch"  # the names of files through which evaluation after evaluation passes its data
 PRODUCTS = "products"  # the names of undeclared files that the problem was seen to write
+CLASHED = "clashed"  # the names of files that native code of two evaluators may have used at once
 UNTRIED = "untried"  # no evaluation has shown yet whether they write, so the first runs alone if it can
 WARNED = "warned"  # a slow evaluation has met a change, and is made again beside the others: the time of that
 READS_CODE = "reads-code"  # whether the last evaluation read Python files unseen, as `python -I` does

@@ -82,7 +82,7 @@ class Pins:
         for name in tuple(self._touched) if call.runs_programs else ():
             if name in self._sound and self._sound[name] == state_of(self._tree.path_of(name)):
                 self._touched.remove(name)
-            elif call.may_have_used(name) and self._was_linked(name, call):
+            elif call.may_have_used(name) and self._was_linked(name, call, traffic.get(name, _UNTOUCHED)):
                 self._strike(name, call, found, is_sure=False)
         if self._missing:
             self._missing = {name for name in self._missing if not os.path.exists(self._tree.path_of(name))}
@@ -177,9 +177,13 @@ class Pins:
         if self._reads[name] >= MANY_READS:
             self._take_for_an_input(name)
 
-    def _was_linked(self, name: str, call: Call) -> bool:
+    def _was_linked(self, name: str, call: Call, file: Traffic) -> bool:
         """A program's hard link makes no event in the file's folder, but it moves the ctime alone."""
         if not (state := state_of(self._tree.path_of(name))):
+            return False
+        if file.is_made and state[1] < call.began_ns - TICK_NS:  # an older file has been put in its place
+            if call.has_used(name) and (note := self._ledger.note_on(name)).role != Role.INPUT:
+                self._is_confirmed(name, note, call)
             return False
         has_moved = state[2] > max(state[1] + LINK_NS, call.began_ns - TICK_NS)
         return has_moved and not self._is_sound(name, state) and self._ledger.note_on(name).role < Role.SUSPECT

@@ -3,7 +3,8 @@
 Calls work in the real folder, as plain ones would, and evoring changes nothing there. A call counts only if
 
 - every file of the snapshot that it has read was the snapshot's, or the problem's own (see `pins`), and
-- nothing undeclared was written in the folder while it ran, or it had the folder to itself (see `turns`).
+- nothing undeclared that it may have used was written in the folder while it ran,
+  or it had the folder to itself (see `turns`).
 
 Any other is made again. That takes a new process if it has read something wrong, which it may have kept in memory.
 """
@@ -32,7 +33,7 @@ from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 HELD = "evaluations wait, since "  # so begins the error of a call that no repeat can mend
 QUIET_TURNS = 20  # in a row, or as many as take SLOW_REFERENCE_S, after which calls run side by side again
-FOREIGN_FILES = 8
+FOREIGN_FILES, MOST_LOOKS = 8, 100_000
 _EDITED = (
     "the problem reads {}, which the run's snapshot has otherwise or lacks. Undo that change; the snapshot's files are "
     "in {}. `evoring update --same-fitness` takes up an edit that changes no score. If the problem itself writes such "
@@ -87,6 +88,7 @@ class Project:
         self._openings = Counter[str]()
         self._logs: set[str] = set()  # Python has only appended to them
         self._activity.follow(self.look)
+        audit.listen_to_stat(self._note_look)
 
     def begin(self, kind: Kind) -> None:
         """Waits until the call may run."""
@@ -139,6 +141,10 @@ class Project:
                 elif name in self._tree.entries:
                     self.look()
 
+    def _note_look(self, path: str) -> None:
+        if (call := self._call) and path.startswith(self._tree.root) and len(call.looked_at) < MOST_LOOKS:
+            call.looked_at.add(path)
+
     def note_fork(self) -> None:
         self.runs_programs = True
         if call := self._call:
@@ -186,6 +192,8 @@ class Project:
             read = (name for name in call.uses if name in traffic and not traffic[name].is_changed)
             self.foreign.update(name for name in read if traffic[name].is_read and self._pins.is_foreign(name))
         written = self._written(call, traffic) - found.doubted
+        if written and not (call.runs_programs or self._claim.has_rivals()):
+            written = self._own_or_clashing(call, traffic, written, has_failed)
         if call.uses:
             self._note_products(call, written)
         used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
@@ -203,6 +211,18 @@ class Project:
             verdict = None
         is_doubted = found.doubted or (found.contested and self._kind is not Kind.BREEDING)
         return Verdict(True) if is_doubted and not (verdict and verdict.error) else verdict
+
+    def _own_or_clashing(
+        self, call: Call, traffic: dict[str, Traffic], written: set[str], has_failed: bool
+    ) -> set[str]:
+        """Without programs, only native code uses a file unseen. So most such writes are of unrelated processes."""
+        own = {name for name in written if call.has_used(name) or self._tree.path_of(name) in call.looked_at}
+        own |= {name for name in written if call.has_listed(name) or (has_failed and traffic[name].is_read_after)}
+        if call.is_alone:  # no clash can show now, and the turns must go on
+            return own | (written & self._ledger.names(ledger.CLASHED))
+        if clashing := {name for name in written - own if traffic[name].may_be_a_clash}:
+            self._ledger.add_names(ledger.CLASHED, clashing)
+        return own | clashing
 
     def _note_products(self, call: Call, written: set[str]) -> None:
         """`evoring update` must not take them for edits."""
