@@ -1,9 +1,12 @@
-"""Which edits `evoring update` takes without the user's word."""
+"""Which edits `evoring update` takes without the user's word, if their rehearsal shows nothing."""
+
+import itertools
 
 import pytest
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.edits import may_change_scores
+from evoring.evaluate.protocol import Rehearsed
 from tests.host.test_other_data import put
 from tests.host.test_snapshot_selection import run_of
 
@@ -39,6 +42,7 @@ class Init:
     def random(self, size):
         {helper}
 """
+ALL_STEPS = frozenset(itertools.product((b"helpers.py", b"hill.py"), range(40), range(80)))
 USUAL = dict.fromkeys(["random", "breed", "member", "evaluate", "inherited", "helper"], "0") | {"base": "Base"}
 
 
@@ -49,7 +53,7 @@ def needs_a_word(home, parts):
         for name, text in {"hill.py": HILL, "helpers.py": HELPERS}.items():
             put(home / name, text.format(**USUAL | parts).replace("EDIT", value))
         runs.append(snapshot.with_snapshot(run_of(home)))
-    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"]))
+    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"], Rehearsed(True, ALL_STEPS)))
 
 
 @pytest.mark.parametrize(
