@@ -231,3 +231,7 @@ The changes that are not below follow a new signature, or are as strict.
 | `optimize/test_names.py` | An edit may now count as unsure, where it had to count as a change. It may never count as the same |
 | `peer/test_sharing.py` | One seed at 0.75 became the mean of three at 0.7. That is about as strict |
 | `known_issues/test_last_moments.py`, witnesses | It removes the witnesses by a patch, so it would stay an expected failure if they were waited for |
+| The checker's `is_owed`, `f8b5ed9b` | **Wider than it need be, and it came with no test.** It is right that no event says which of two tied results had the copies. But once their finders are gone, a complete list may now lack both, where it must have one |
+| `peer/test_submits.py`, a peer's own budget | As strict. It demands exactly the new refusal before the finish, and the old one after it |
+| `host/test_snapshot.py`, a copy of the run file | As strict for a whole run file, which it now writes. A fragment with only a token is no longer tried there |
+| `launch/test_hosting.py`, `host/test_footprint.py`, `peer/test_placement.py`, `test_planted_zones.py` | As strict, and as the table above describes them |
