@@ -123,6 +123,7 @@ def test_a_ring_that_has_lost_its_majority(tmp_path, new_ring):
     assert (tmp_path / "export" / "5" / "weights.bin").exists()
 
     ring.boot(*ring.add(1))  # a new machine cannot help, and must not begin a second ring
+    until(lambda: ring.events(5, "applying"), "the end of its check, during which the advice is to wait")
     advised(ring, 5, "applying", "`evoring recover`")
     assert "`evoring start`" not in evoring("status", *at(ring, 5)).stdout
     assert "works again" in evoring("recover", *at(ring, 5), "--at", ring.http[0], "--confirm").stdout
