@@ -33,3 +33,11 @@ def test_a_short_dropout_to_zero_is_named(save):
     roll = (made["Roll"] - made["Roll"][99] + 0.1).round(2)
     made["Roll"] = [*roll[:100], *[0] * 5, *roll[99:394]]
     demand("roll" in inputs(save(log(made))).remarks.caveats, "it is read in silence")
+
+
+@known("a coarsely rounded part of a flight has other landmarks, and another outline")
+def test_a_coarsely_rounded_part_of_a_flight_is_found(save):
+    for seed in range(5):
+        save(without_a_clock(flight(seed, 800)), f"{seed}.csv")
+    rounded = each(lambda values: 2 * (values[200:600] / 2).round())(flight(2, 800))
+    demand(doubted(save(without_a_clock(rounded), "again.csv").parent), "none is named")

@@ -1,0 +1,96 @@
+"""Files of a function that `minimize` does not watch."""
+
+import os
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+from random import SystemRandom
+
+import pytest
+
+from evoring import Float, minimize
+from evoring.evaluate.inputs import MISSING_FILES
+from evoring.model.errors import InvalidInput
+from tests.known_issues.verdict import demand, known
+
+pytestmark = pytest.mark.filterwarnings("ignore:no leader of this noisy search")
+NOISY = {"noisy": True, "reevaluations": 0, "dir": "a"}
+
+
+def shell(command):
+    return subprocess.check_output(command, shell=True, text=True, timeout=60)
+
+
+def gains(gain, evaluations):
+    """Searches under much noise, and gives the values that `gain` had for the leaders."""
+
+    def loss(x):
+        return gain(x) + 10 * SystemRandom().randrange(1000, 2000)
+
+    found = minimize(loss, Float(0, 1), evaluations=evaluations, workers=1, **NOISY)
+    return {each.fitness % 10 for each in found.top}
+
+
+def demand_one_gain(gain, change):
+    """The command changes the gain between two calls. The second may refuse to resume."""
+    assert gains(gain, 4) == {1}
+    shell(change)
+    with suppress(InvalidInput):
+        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
+
+
+@known("only the first 64 files that were not found are noted")
+def test_a_file_that_was_asked_for_after_many_others_is_a_change_once_it_exists():
+    def gain(x):
+        with suppress(FileExistsError):
+            os.mkdir("begun")
+            return 1 + any(os.path.exists(f"cached-{number}") for number in range(MISSING_FILES))
+        return 1 + os.path.exists(f"part-{MISSING_FILES}")
+
+    demand_one_gain(gain, f"touch part-{MISSING_FILES}")
+
+
+@known("Python's audit hook does not see what another program reads")
+def test_an_edit_of_a_file_that_only_a_program_reads_is_a_change():
+    shell("echo 1 > gain")
+    demand_one_gain(lambda x: int(shell("cat gai?")), "echo 2 > gain")
+
+
+@known("a file that only a program knows is not claimed, and no noisy score shows a clash")
+def test_no_structure_gets_the_score_of_another_through_the_scratch_file_of_a_program():
+    def loss(x):
+        """The first call reads only once another has written."""
+        if not shell("mkdir first && echo yes || :"):
+            shell(f"for _ in $(seq 600); do test -e first/read && break; echo {x} > scr''atch; sleep 0.05; done")
+            return x
+        shell(f"echo {x} > scr''atch")
+        deadline = time.monotonic() + 30
+        while (found := float(shell("cat scratc?") or x)) == x and time.monotonic() < deadline:
+            time.sleep(0.01)
+        shell("touch first/read")
+        return found
+
+    found = minimize(loss, Float(1, 2), evaluations=6, workers=2, **NOISY)
+    scores = [(each.structure, each.fitness) for each in found.top]
+    demand(all(x == fitness for x, fitness in scores), scores)
+
+
+@known("a file that keeps changing under one evaluation is watched no longer")
+def test_an_edit_of_a_file_that_was_once_restless_is_a_change():
+    def gain(x):
+        """Until the edit, it waits for the file to grow."""
+        text = Path("gain.txt").read_text()
+        while int(text) == 1 and os.path.getsize("gain.txt") == len(text):
+            time.sleep(0.01)
+        return int(text)
+
+    shell("echo 1 > gain.txt; touch -d yesterday gain.txt")
+    with subprocess.Popen("while :; do echo >> gain.txt; sleep 0.02; done", shell=True) as padding:
+        try:
+            assert gains(gain, 4) == {1}
+        finally:
+            padding.kill()
+    shell("echo 2 > gain.txt")
+    with suppress(InvalidInput):
+        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
