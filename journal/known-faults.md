@@ -66,7 +66,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
 | An object of the space keeps an evaluation's changes | [Fixed](bugs/space-object-with-hidden-state.md) for state that no pickle holds. The rest is open ([test](../tests/known_issues/test_forked_state.py)) |
-| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`. A file that comes while a program runs may still pass, which two tries did not reproduce |
+| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless it comes while a program runs. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A file that keeps changing is watched no longer | Open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A checkpoint is resumed after its data has grown | Open, not tried |
 | Pruning uses reports that were made under wrong data | Open, not tried |

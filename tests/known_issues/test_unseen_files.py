@@ -57,6 +57,21 @@ def test_an_edit_of_a_file_that_only_a_program_reads_is_a_change():
     demand_one_gain(lambda x: int(shell("cat gai?")), "echo 2 > gain")
 
 
+@known("a file that comes while a program runs may be that program's output")
+def test_data_that_comes_beside_outputs_while_a_program_runs_is_in_no_score(held):
+    def gain(x):
+        shell(f"echo 0 > data/{x}.txt")
+        if int(shell("ls dat? | wc -l")) == 6:
+            shell("touch now; until test -e came; do sleep 0.01; done")
+        return sum(int(path.read_text()) for path in Path("data").glob("*.txt"))
+
+    shell("mkdir data; echo 1 > data/a.txt; touch -d yesterday data/a.txt data")
+    adding = "until test -e now; do sleep 0.01; done; echo 1 > data/b.txt; touch came"
+    held.callback(held.enter_context(subprocess.Popen(adding, shell=True)).kill)
+    with suppress(InvalidInput):
+        demand(gains(gain, 12) != {1, 2}, "the scores have mixed")
+
+
 @known("a file that only a program knows is not claimed, and no noisy score shows a clash")
 def test_no_structure_gets_the_score_of_another_through_the_scratch_file_of_a_program():
     def loss(x):
