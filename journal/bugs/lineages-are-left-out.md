@@ -8,7 +8,7 @@
 
 **Fix.** A peer always keeps 16. A read first gathers the bests, then waits up to 5 s for the highest to be confirmed, and otherwise refuses.
 
-**Tried and failed.** The first fix waited for the best to reach that result's rank, with its id. A model that tested it found `lineages` refused for ever on a plateau, where a tie never becomes the best. Only scores are compared now.
+**Tried and failed.** The first fix waited for the best to reach that result's rank, with its id. A model that tested it found `lineages` refused for ever on a plateau, where a tie never becomes the best. Only scores are compared now. It also found a leaver's lineages missing until they were adopted, so a peer with islands to adopt counts as unreachable.
 
 **Test.** `tests/peer/test_lineages.py`.
 

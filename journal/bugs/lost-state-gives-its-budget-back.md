@@ -8,6 +8,8 @@
 
 **Fix.** A restarted peer learns from the survey what the ring had counted. If its state is lost or over 15 s older than that, its rows carry the difference as `forgotten`. It is a difference from the last count, and no sum, so a state that turns up later is not counted twice.
 
+**Tried and failed.** The first fix took the ring's last row for recent if the state was newer. So a second restart within a second still gave the budget back, as a model that tested the fixes to the ring showed. A session that an earlier start has reported as lost now stays forgotten.
+
 **Test.** `tests/peer/test_agreed_rules.py`.
 
 **Cost.** Such a run ends with fewer kept results than its budget. The failures among the forgotten evaluations still leave the count of failures.

@@ -193,3 +193,14 @@ async def test_a_bundle_arrives_though_a_firewall_rejects_every_connection(tmp_p
         bundle = await kept(one, WEIGHTS[:500_000])
         assert await other.fetch(bundle, one.address, ignore) or await other.fetch(bundle, one.address, ignore)
         assert (content(other, bundle) == WEIGHTS[:500_000]) is True
+
+
+@on_uvloop
+async def test_nothing_counts_as_kept_that_is_written_in_the_place_of_a_folder_that_is_away(tmp_path):
+    async with store(tmp_path / "a") as one, store(tmp_path / "b") as other:
+        bundle, _ = await kept(one), await kept(other, WEIGHTS[1:])
+        other.folder.rename(tmp_path / "unmounted")
+        with pytest.raises(DiskError, match="unmounted"):
+            await other.fetch(bundle, one.address, ignore)
+        with pytest.raises(DiskError, match="unmounted"):
+            await other.adopt(pack_weights(other.folder, WEIGHTS[2:]))

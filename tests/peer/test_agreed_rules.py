@@ -105,7 +105,7 @@ def test_a_peer_that_has_just_left_counts_its_evaluations_once():
     assert seen and all(isinstance(each, Unsure) for each in seen)
 
 
-@pytest.mark.parametrize("restarts", [0, 2])
+@pytest.mark.parametrize("restarts", [(), (33, 38), (23,), (24,)], ids=str)
 def test_the_evaluations_of_a_peer_whose_state_is_lost_stay_counted(restarts):
     scenario, found = calm(9, SMALL, stop=StopRules(evaluations=2200), workload=QUICK, duration_s=60), {}
 
@@ -114,7 +114,7 @@ def test_the_evaluations_of_a_peer_whose_state_is_lost_stay_counted(restarts):
             found["gone"] = (0, *nodes[0].replicator.holders())
 
     watch(replace(scenario, duration_s=10), look)
-    again = (Kill(at_s=33 + 5 * turn, for_s=1, victims=(0,)) for turn in range(restarts))
+    again = (Kill(at_s=at_s, for_s=1, victims=(0,)) for at_s in restarts)
     faults = Kill(at_s=20, for_s=1, victims=found["gone"], disk="empty"), *again
     run = watch(replace(scenario, faults=faults))
     assert "lost" in [event.fields["outcome"] for event in events(run, "restart", 0)]

@@ -175,3 +175,20 @@ def test_lineages_that_tie_with_the_best_are_listed_after_it(monkeypatch):
     scenario = calm(4, ISLANDS, ArchiveSettings(size=1), workload=QUICK, duration_s=30)
     best, listed = follow(scenario, script, Plateau(0))[1]
     assert len(listed) == 16 and listed[0].id == best.id < listed[1].id
+
+
+def test_the_lineages_of_a_leaver_are_listed_or_said_to_be_out_of_reach():
+    async def script(stage, machines):
+        await sleep(stage, 6)
+        for node in evolving(machines).values():
+            node.breeder.pause()
+        await sleep(stage, 3)
+        before = (await machines[0].request("lineages", 16)).candidates
+        await machines[0].request("drain", (3,))
+        for _ in range(150):
+            listed = await machines[0].request("lineages", 16)
+            assert listed.unreachable or [each.id for each in listed.candidates] == [each.id for each in before]
+            await sleep(stage, 0.02)
+        assert not listed.unreachable and not machines[3].processes
+
+    follow(calm(4, ISLANDS, workload=QUICK, duration_s=25), script, Ladders())

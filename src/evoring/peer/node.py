@@ -166,7 +166,7 @@ class Node:
         self.writer.on_archived = self.catalogue.acknowledge
         self.repair = Repair(ctx, self.archive, self.register, self.writer, self.offers, self.transfer)
         self.state = State(ctx, self.outbox)
-        self.lineages = Lineages(ctx, self.state, scatter)
+        self.lineages = Lineages(ctx, self.state, scatter, lambda: self.replica.has_orphans)
         polls = SharedPolls(ctx, scatter)
         self.lookup = Lookup(ctx, self.archive, self.register, polls, self.repair, self.lineages.kept, self.transfer)
         self.room = Room(ctx, self.archive, self.index, self.writer, scatter)

@@ -72,8 +72,7 @@ class Shelf:
         """Whether its whole file is there. An absence counts only in the folder that had it."""
         if exists(path := path_of(self.folder, name)):
             return True
-        if not self._is_in_place():
-            raise OSError(f"{self.folder} has been moved or unmounted")
+        self._require_in_place()
         return exists(path)  # the folder may have only just come back
 
     def probe(self) -> None:
@@ -86,8 +85,7 @@ class Shelf:
         draft = path_of(self.folder, bundle.name, DRAFT)
         if not exists(draft) or (may_be_torn and not _is_sound(draft, bundle)):
             return self.restore(bundle)
-        self._take_the_handle()
-        _settle(draft)
+        self._settle(draft)
         return True
 
     def restore(self, bundle: Bundle) -> bool:
@@ -129,8 +127,7 @@ class Shelf:
                 format.append(file, chunk)
 
     def settle(self, received: Bundle) -> None:
-        self._take_the_handle()
-        _settle(path_of(self.folder, received.name, PARTIAL))
+        self._settle(path_of(self.folder, received.name, PARTIAL))
 
     def contents(self, bundles: Iterable[Bundle]) -> dict[Bundle, bytes]:
         found = {}
@@ -142,11 +139,10 @@ class Shelf:
     def keep(self, contents: Mapping[bytes, bytes]) -> bool:
         """Whole files, by name. Their syncs overlap, so that the disk can serve many with one commit."""
         format.require_room(self.folder, sum(len(each) + BLOCK_BYTES for each in contents.values()))
-        self._take_the_handle()
         paths = [path_of(self.folder, name, PARTIAL) for name in contents]
         for path, content in zip(paths, contents.values(), strict=True):
             path.write_bytes(content)
-        _settle(*paths)
+        self._settle(*paths)
         return True
 
     def read(self, bundle: Bundle, offset: int, size: int) -> bytes | None:
@@ -173,6 +169,16 @@ class Shelf:
             for suffix in ("", DRAFT, PARTIAL):
                 with contextlib.suppress(OSError):
                     path_of(self.folder, name, suffix).unlink()
+
+    def _settle(self, *paths: Path) -> None:
+        """A file in a bare mount point is hidden once the volume is back."""
+        self._take_the_handle()
+        self._require_in_place()
+        _settle(*paths)
+
+    def _require_in_place(self) -> None:
+        if not self._is_in_place():
+            raise OSError(f"{self.folder} has been moved or unmounted; put it back, or restart this peer")
 
     def _take_the_handle(self) -> None:
         with contextlib.suppress(OSError):

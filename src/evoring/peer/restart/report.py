@@ -7,6 +7,7 @@ evaluator's spool, which is all that is left of work that no disk would sync.
 
 import datetime
 import functools
+import math
 from dataclasses import dataclass
 from itertools import islice
 from typing import Literal
@@ -170,7 +171,10 @@ class Reporter:
     def _forgotten_of(self, heard: Heard) -> int:
         """A state that is lost or long outdated must not give its part of the budget back."""
         lacking = heard.counted - (self._state.evaluations - self._state.made)
-        is_recent = self._newest is not None and heard.time - self._newest.stamp.time <= LAST_WORK_S
+        ahead_s = heard.time - int(self._newest.stamp.time) if self._newest else math.inf
+        is_an_ancestor = any(each.session == heard.version.session for each in self._state.vector.earlier)
+        was_lost_before = any(stamp.reported.hides(heard.version) for stamp in self._merged) and not is_an_ancestor
+        is_recent = ahead_s <= LAST_WORK_S and not was_lost_before
         return min(lacking, heard.forgotten) if is_recent else lacking
 
     def _was_resumed_from(self, stamp: Stamp) -> bool:

@@ -4,7 +4,7 @@ They are island state and no part of the leaderboard or the archive, so P2 cover
 """
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from evoring.model import views
@@ -60,7 +60,8 @@ class AskLineages(Query[Bests], frozen=True):
 
 
 class Lineages:
-    def __init__(self, ctx: Context, state: State, scatter: ScatterGather) -> None:
+    def __init__(self, ctx: Context, state: State, scatter: ScatterGather, has_orphans: Callable[[], bool]) -> None:
+        self._has_orphans = has_orphans
         self._ctx = ctx
         self._state = state
         self._islands = state.islands
@@ -74,7 +75,7 @@ class Lineages:
         return [record for record in self._islands.bests.values() if record.id == id]
 
     def _on_ask(self, query: AskLineages, sender: int) -> Bests | None:
-        if not self._state.is_restored:  # it then counts as unreachable
+        if not self._state.is_restored or self._has_orphans():  # it then counts as unreachable
             return None
         bests = [LineageBest.of(record, self._ctx.sign) for record in self._islands.bests.values()]
         return query.combine([Bests(bests, {record.lineage for record in self._islands.heads()})])
