@@ -301,3 +301,8 @@ with the very symptoms, so that run had probably been on older code.
 - A search that had only failed was resumed with 2 failures, since the next peer counted vain tries from the spool. `sameness._has_ended` was not at fault. That fix had no test, and now has one in `tests/host/test_outages.py`.
 
 Reading for other causes found [a wrong answer](bugs/minimize-returns-the-search-that-it-abandoned.md), and that [a stop during an outage](failing-fast.md#long-outages) spent budget.
+
+## After the fixes to 0.4.0
+
+Of 240 scenarios from seed 710900000 with `--peers 3-14`, 60 of each kind, one fails. In 710900045 with `--zones`, 9 of 12 peers go within 23 s. One returns on an empty disk and reports `lost`,
+and the checker says that a survivor must have had a fresh copy (P2). That seed also fails on `f3fa059c`.
