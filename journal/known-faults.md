@@ -51,12 +51,12 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Ranks are exact without the leaders that a majority's lost disks had | No fix possible: no record of them is left |
 | A noisy run accepts a wrong machine that differs in no file | Open ([test](../tests/known_issues/test_fitness.py)) |
 | A machine that goes wrong counts until its next check | No fix possible: only a second evaluation shows it |
-| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) for files that Python writes on one machine. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
+| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for the project's files and those that `minimize` sees Python write. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | An edit of undeclared data that only a program reads goes unseen | Open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
 | An averaged part of a flight passes for another flight | Open ([test](../tests/known_issues/test_flights.py)) |
 | `1.200` among decimal commas is read as thousands | No fix possible: the text is the same. The column is [now named](bugs/ambiguous-cells-are-guessed.md) |
-| A restored `minimize` has no record of its function | [Fixed](bugs/restored-minimize-lacks-its-files.md) |
+| A restored `minimize` has no record of its function | [Fixed](bugs/restored-minimize-lacks-its-files.md), and a missing record is now a doubt |
 | A noisy winner may have few feasible repeats | Open, not tried |
 | A list lacks a leader that only unreachable peers know | Open, not tried. The guarantees state it |
 | Counts are short just after the finish | Open, not tried |
@@ -221,6 +221,18 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A peer's memory may not level off | Open, not tried |
 | A calm peer needs more CPU than in 0.3.0 | Open, not tried |
 | Aged disks cause much control traffic | Open, not tried |
+
+## Later leads that have no test
+
+The models that made the fixes named these. None has been reproduced since.
+
+- If the first call of a noisy `minimize` is killed and its temporary folder is lost, data that is added before the next call goes unseen.
+- A worse result may take an entry's row while `bundles/` is away after a start.
+- Two live runs that work in one copy of a project replace each other's files of the same name.
+- `update` takes a state file that only a program writes for data, which holds the run until that file is in `ignore`.
+- Other processes' writes in the project can make a problem that starts programs repeat evaluations, or take turns. Turns also wait for another run in that folder, and for a frozen evaluator.
+- A running peer notices only at its next start that its machine has a new address.
+- `export`, `history` and `report` of stopped folders exit with 0 after naming a disk that they could not read.
 
 ## Where the documents disagree
 
