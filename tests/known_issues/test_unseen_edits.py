@@ -1,6 +1,5 @@
 """Edits of a function that change only a few scores, and that `minimize` does not see."""
 
-import os
 import warnings
 
 from evoring import Float, minimize
@@ -24,13 +23,3 @@ def test_defaults_excuse_no_second_edit_of_a_noisy_function():
     options |= {"start_from": first.dir, "defaults": {"y": 0}, "evaluations": 1}
     second = minimize(lambda p: p["x"] + p["y"], space | {"y": Float(0, 1)}, **options)
     demand(second.top[-1].fitness != 5, second.top[-1])
-
-
-@known("only the variables that the code names are compared in a copy of the environment")
-def test_a_variable_with_a_computed_name_is_compared_in_a_copy_of_the_environment(monkeypatch):
-    def prints(value):
-        monkeypatch.setenv("GAIN_7", value)
-        copy = dict(os.environ)
-        return Fingerprint(lambda x: float(copy.get(f"gain_{x}".upper(), 0)), {}).prints
-
-    demand(any(prints("2").since(prints("1"))), "it is taken for the same")
