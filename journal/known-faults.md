@@ -234,6 +234,8 @@ The models that made the fixes named these. None has been reproduced since.
 - A running peer notices only at its next start that its machine has a new address.
 - `export`, `history` and `report` of stopped folders exit with 0 after naming a disk that they could not read.
 
+`evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` still fails: `niches` is incomplete in a calm ring. It is not traced, and takes a minute, so it has no test.
+
 ## Where the documents disagree
 
 A list of the promises showed 20 contradictions. One was [a bug](bugs/first-machine-gives-up-unasked.md), and five were matters of wording. The last row below needs an edit of the changelog. The others need a change to the product, or a decision on what to promise.
