@@ -163,3 +163,26 @@ async def test_native_code_that_shares_a_scratch_file_takes_turns(home, read):
     with a_pool(home, slots=3) as pool:
         codes = (f"{write.format(x)}, time.sleep(0.03), {read}" for x in range(1, 31))
         assert sorted(await scores(pool, *codes)) == [*range(1, 31)]
+
+
+NATIVE = (
+    "open('out/calls', 'a').write('x'), "
+    "(c := __import__('ctypes').CDLL(None)).write(d := c.creat(b's', 0o600), b'x', 1), {}, c.close(d), "
+    "time.sleep(0.05), c.read(d := c.open(b's', 0), bytes(99), 99), c.close(d)"
+)
+
+
+@on_uvloop
+async def test_the_first_call_shows_a_native_scratch_file_before_any_clash(home):
+    put(home / "out/calls", "")
+    with a_pool(home, slots=3, outputs=("out/",)) as pool:
+        assert await outcome(pool, code := NATIVE.format(0)) == 0 and await scores(pool, *[code] * 6) == [0] * 6
+    assert (home / "out/calls").read_text() == "x" * 7
+
+
+@on_uvloop
+async def test_a_second_writer_is_a_clash_before_it_has_closed_the_file(home):
+    put(home / "out/calls", "")
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, "0") == await outcome(pool, NATIVE.format("c.write(c.creat(b's', 0), b'y', 1)")) == 0
+    assert (home / "out/calls").read_text() == "xx"

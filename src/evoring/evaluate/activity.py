@@ -35,7 +35,8 @@ class Traffic(msgspec.Struct, gc=False):
     is_guessed: bool = False  # events were lost, so it counts as read
     is_made: bool = False
     is_complete: bool = False  # a writer has closed it, or it was renamed into place
-    is_rewritten: bool = False  # after that
+    is_reopened: bool = False
+    is_rewritten: bool = False  # after either of those
     is_read_unfinished: bool = False
 
     @property
@@ -121,13 +122,13 @@ class Activity:
     def _note(self, name: str, kinds: int) -> None:
         file = self._traffic.get(name) or self._traffic.setdefault(name, Traffic())
         if kinds & OPENED:
-            file.is_opened = True
+            file.is_reopened, file.is_opened = file.is_opened, True
         elif kinds & READ:
             file.is_read_after |= file.is_opened and file.is_changed
             file.is_read_first |= file.is_opened and not file.is_changed
             file.is_read_unfinished |= file.is_made and not file.is_complete
         else:
-            file.is_rewritten |= file.is_complete and not kinds & REMOVED
+            file.is_rewritten |= (file.is_complete or file.is_reopened) and not kinds & REMOVED
             file.is_made |= bool(kinds & CREATED)
             file.is_complete |= bool(kinds & (CLOSED_AFTER_WRITING | watch.MOVED_HERE))
             file.is_changed |= kinds != CLOSED_AFTER_WRITING or self._is_new(name)  # a mapping is written unseen

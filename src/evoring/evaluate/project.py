@@ -219,6 +219,8 @@ class Project:
         """Without programs, only native code uses a file unseen. So most such writes are of unrelated processes."""
         own = {name for name in written if call.has_used(name) or self._tree.path_of(name) in call.looked_at}
         own |= {name for name in written if call.has_listed(name) or (has_failed and traffic[name].is_read_after)}
+        if call.is_first:  # the kernel merges like events, so two writers in step would later look like one
+            self._ledger.add_names(ledger.CLASHED, {name for name in written - own if traffic[name].is_read_after})
         if call.is_alone:  # no clash can show now, and the turns must go on
             return own | (written & self._ledger.names(ledger.CLASHED))
         if clashing := {name for name in written - own if traffic[name].may_be_a_clash}:
