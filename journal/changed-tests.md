@@ -235,3 +235,30 @@ The changes that are not below follow a new signature, or are as strict.
 | `peer/test_submits.py`, a peer's own budget | As strict. It demands exactly the new refusal before the finish, and the old one after it |
 | `host/test_snapshot.py`, a copy of the run file | As strict for a whole run file, which it now writes. A fragment with only a token is no longer tried there |
 | `launch/test_hosting.py`, `host/test_footprint.py`, `peer/test_placement.py`, `test_planted_zones.py` | As strict, and as the table above describes them |
+
+### A second reading of the new excuses
+
+These are the verdicts of a model that did not write the changes. It held each new excuse of the checker since `f3fa059c` against the guarantees, and narrowed five. Its own narrowings have had no second reader.
+Seven planted breaches passed before them, and are caught now. Six are in `test_reviewed_excuses.py`, and that of P2 is in `test_full_demands.py`.
+
+| Excuse | Verdict |
+|---|---|
+| Tied results, in `is_owed` | **Too wide, and it hid a loss.** A complete list could lack both. Now one may be missing only if the list covers the other, and copies from before the other was made still count |
+| A result outdone by another result of a member's structure | **Too wide, and it hid a loss.** It was made for a merge of two states, but applied on an intact disk too, and its test demanded that. Now a later life must have begun without one of that structure's results |
+| Weights that were lost before they had a copy | **Too wide.** Any such result, however poor, excused every later incomplete or refused list of elites. Now it excuses only an incomplete list in which no other result covers it. For `exact_to` it stands: P8 allows fewer ranks while a result waits for its copies, though it does not say that this can last for good |
+| A smaller side idles during an import | **Too wide.** An old result that had been scored again counted twice against the budget. The rest follows from the stop rules and [the manual](../docs/changing.md#fork). It still counts results whose scores a fork may keep |
+| A machine counts as down for 5 s after its start | **Too wide.** After two wipes, a third excused any loss for 35 s, where P1 says 30 s. The 5 s no longer apply to an empty disk. They remain for one that may hold the last copy |
+| Elites are refused while the best cannot be read | Allowed by P4. Only a 503 is excused, and only without a majority that has caught up |
+| A repeat that the pages leave out | Allowed. It must still be a logged result, archived, and on a disk wherever disks are recorded |
+| Work after done, with new rules in the same instant | Allowed by P5's third exception. The other order is still a breach |
+| A snapshot from before a peer's join is an empty disk | Allowed by P4. It excuses a wait, and no answer |
+| The last zone's resigned peers are retired | Allowed. They had given up their votes, and no other zone is left |
+| The audit shows an epoch that was decided during it | Allowed. An older one is still a breach |
+
+| Test | Verdict |
+|---|---|
+| `test_slow_drain.py` | **Too loose:** five of six seeds could take any time. Their mean must now also be within one sync of 30 s. It hid no regression: the six take 27.4 to 31.7 s, and took 27.3 to 40.9 s at `f3fa059c`. It is still looser than it was for seed 0, which went from 29.6 to 30.8 s |
+| `test_narrow_uplinks.py` | Stricter on P2's 15 s. The mean let one seed make nothing, so each must now make six results. The four make 8 to 12 |
+| `test_outage.py` | **Too loose:** a miss could be of any size. A fall must now be under 5 points and a count under 7 s old, on every seed. That is still looser than the targets of 3 and 5. The three seeds miss none |
+| `test_sharing.py` | About as strict, and no promise depends on it. The ring needs 1,452 evaluations on average, the limit is 1,680, and isolated peers need 2,311. A seed that never gets there fails it |
+| `ring/test_noisy_outputs.py`, a rare output | It can fail now. In a second case the fitness reads the file: `reevaluate` must refuse, and give the right means once the file is put back. With the evaluator's watch on the project taken out, it gave doubled scores, and the test failed |

@@ -168,6 +168,7 @@ def test_the_newest_copy_stays_current_though_each_result_fills_the_link_for_a_s
     """That some seeds make fewer than eight records is a known issue."""
     ages_s, made = zip(*(with_a_second_for_each_result(work, seed) for seed in range(4)), strict=True)
     assert max(ages_s) < 15 and (min(made) if work.bundle_bytes else sum(made) / len(made)) > 7
+    assert min(made) >= 6
 
 
 @both_ways

@@ -32,7 +32,8 @@ def drain_on_slow_disks_s(seed=0):
 
 def test_a_best_that_keeps_moving_does_not_double_the_rounds_of_a_drain():
     """That some seeds take longer is a known issue. The next test counts the rounds exactly."""
-    assert any(drain_on_slow_disks_s(seed) < 30 for seed in range(6))
+    took_s = [drain_on_slow_disks_s(seed) for seed in range(6)]
+    assert min(took_s) < 30 and sum(took_s) / len(took_s) < 30 + 2.5, took_s  # at most one sync late
 
 
 def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back(monkeypatch):

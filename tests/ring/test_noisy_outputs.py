@@ -2,7 +2,9 @@
 
 import os
 
-from tests.ring.harness import evoring, until, write_search
+import pytest
+
+from tests.ring.harness import ask, evoring, until, write_search
 
 PROBLEM = """\
 import os, time
@@ -33,14 +35,24 @@ def project(home, line, loading="pass"):
     return search
 
 
-def test_reevaluate_without_the_folders_is_not_misled_by_a_rare_output(tmp_path, new_ring):
-    line = '"EVORING_TRIALS" in os.environ and Path("file").write_text("2")'
-    ring = new_ring(project(tmp_path / "home", line), 1)
+@pytest.mark.parametrize("is_read", [False, True])
+def test_reevaluate_without_the_folders_is_not_misled_by_a_rare_output(tmp_path, new_ring, is_read):
+    """Only a peer writes the file. Any other evaluation that reads what it wrote scores twice too high."""
+    factor = 'int(Path("file").read_text())' if is_read else "1"
+    line = f'Path("file").write_text("2") if "EVORING_TRIALS" in os.environ else {factor}'
+    ring = new_ring(project(tmp_path / "home", f'structure = dict(x=structure["x"] * ({line}))'), 1)
     ring.start()
     ring.await_finish()
-    evoring("reevaluate", *ring.at, "--evaluations", 8)
+    file, command = tmp_path / "home" / "file", ("reevaluate", *ring.at, "--evaluations", 8)
+    assert file.read_text() == "2"
+    if is_read:
+        assert "list the file in `ignore`" in evoring(*command, code=2).stderr
+        assert file.read_text() == "2"
+        file.write_text("1")
+    ranking = ask(*command)["reevaluated"]
+    assert ranking and [each["mean"] for each in ranking] == pytest.approx([each["structure"]["x"] for each in ranking])
     ring.processes[0].terminate()
-    assert ring.processes[0].wait(60) == 0 and (tmp_path / "home" / "file").read_text() == "2"
+    assert ring.processes[0].wait(60) == 0 and file.read_text() == ("1" if is_read else "2")
 
 
 def test_a_log_that_the_first_evaluation_has_just_written_locks_nobody_out(tmp_path, new_ring):

@@ -127,17 +127,21 @@ def test_only_a_repeat_on_a_disk_may_be_missing_from_the_pages_if_its_structure_
     assert ("weights are not kept" in story.evidence("elites")) != (is_repeat and is_on_a_disk)
 
 
-@pytest.mark.parametrize(("first", "is_kept"), [(3.0, True), (1.5, False)])
-def test_a_result_may_have_been_outdone_by_another_result_of_a_members_structure(first, is_kept):
+@pytest.mark.parametrize(
+    ("first", "disk", "is_kept"), [(3.0, "empty", True), (1.5, "empty", False), (3.0, "intact", False)]
+)
+def test_only_a_merged_state_may_lack_what_another_result_of_a_members_structure_outdid(first, disk, is_kept):
     story = Story(population=1)
-    life = story.pid[0]
-    for time, id, fitness in ((5, ID, first), (6, key(2), 2.0), (7, ID, 1.0)):
-        story.evaluate(time, 0, id, fitness)
-    story.kill(30, 0)
-    story.launch(31, 0)
-    story.report(32, 0, "resumed", {life: 3})
+    lives = {story.pid[0]: 2}
+    story.evaluate(5, 0, ID, first)
+    story.evaluate(6, 0, key(2), 2.0)
+    story.kill(10, 0)
+    story.launch(11, 0, disk)
+    story.report(12, 0, *(("lost", {}) if disk == "empty" else ("resumed", lives)))
+    story.evaluate(14, 0, ID, 1.0)
+    story.report(16, 0, "recovered", lives)
     story.call(40, 0, "islands", islands=(((ID, 1.0),),))
-    assert (story.outcome("P2") == "kept") == is_kept
+    assert ("its islands lack it" in story.evidence("P2")) != is_kept
 
 
 @pytest.mark.parametrize(("copied_at", "waits"), [(5, True), (15, False)])

@@ -34,6 +34,8 @@ def missed_targets(seed):
     found = outcomes(replace(FALCON, seed=seed))
     names = [name for name in found if name.startswith(("Zone lost", "Wave", "Counts"))]
     assert len(names) == 7
+    for name in (name for name in names if "goodput" in name or "Counts" in name):
+        assert found[name][1] < (5 if "goodput" in name else 7), f"no near miss: {name}, {found[name]}"
     return [name for name in names if found[name][0] != "met"]
 
 

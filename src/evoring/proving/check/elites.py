@@ -43,6 +43,17 @@ class _Answer:
         group, coordinates = self._place(result.fitness, result.traits)
         return any(all(map(ge, member, coordinates)) for member in self.groups.get(group, ()))
 
+    def tied_from(self, result: Evaluation) -> float:
+        """When its structure first gave the same fitness in a result that this answer covers."""
+        tied = (each for each in self._facts.results_of(result.id) if each.traits and each.fitness == result.fitness)
+        return min((each.end for each in tied if self.covers(each)), default=inf)
+
+    def has_outdone(self, result: Evaluation) -> bool:
+        listed = ((each.fitness, each.traits) for each in self.call.elites)
+        return self._facts.score(result) == -inf or (
+            self.covers(result) and (result.fitness, result.traits) not in listed
+        )
+
     def breach(self, message: str) -> Breach:
         return self._facts.breach(self.call.end, self.call.peer, f"answered {self.call.operation} {message}")
 
@@ -126,7 +137,8 @@ def _falls(facts: Facts, truth: Truth, answers: list[_Answer]) -> Iterator[Breac
 def _lacking(facts: Facts, truth: Truth, answer: _Answer) -> Iterator[Breach]:
     call, as_of = answer.call, truth.as_of(answer.call)
     due = (each for each in facts.history.all(Evaluation) if each.end <= as_of and facts.score(each) > -inf)
-    lacking = [each for each in due if not answer.covers(each) and truth.is_owed(each, call, or_a_better=False)]
+    absent = ((each, answer.tied_from(each)) for each in due if not answer.covers(each))
+    lacking = [each for each, time in absent if truth.is_owed(each, call, or_a_better=False, tied_from=time)]
     lacking += [each for each in truth.held_too_long(call) if facts.score(each) > -inf and not answer.covers(each)]
     for each in lacking:
         yield answer.breach(f"as complete without {each.id}, which peer {each.peer} found at {facts.when(each.end)}")
@@ -143,6 +155,8 @@ def _needlessly_unsure(facts: Facts, truth: Truth, calls: list[Call]) -> Iterato
     for call in (each for each in calls if not each.complete and each.begin > is_whole_from):
         if call.status == 503 and (awaits_an_operator(facts, call.begin) or not can_read(facts, call.begin)):
             continue  # P4 demands this refusal
+        if call.status == OK and not all(map(_Answer(facts, call).has_outdone, truth.lost_before_a_copy(call))):
+            continue  # an elite has no copy
         is_a_member = facts.serving(call.peer, call.begin - QUIET_S, call.end)
         if is_a_member and truth.has_no_reason_to_doubt(call) and truth.best_lost(call) == -inf:
             what = "an incomplete list" if call.status == OK else f"{call.status} {call.message}"

@@ -217,5 +217,6 @@ def _has_run_out(facts: Facts, process: Process, time: float) -> bool:
     begun = [each for each in facts.history.all(Evaluation) if each.begin <= time]
     budget = (facts.epochs.known(process, time).stop or facts.setup.stop).evaluations or inf
     read = {event.fields["folder"] for event in facts.events("import_read") if event.time <= time}
-    budget -= len(facts.history.all(Inherited)) if len(read) < facts.setup.old_folders else 0
+    if len(read) < facts.setup.old_folders:
+        budget -= len({each.id for each in facts.history.all(Inherited)} - {each.id for each in begun})
     return len(begun) >= budget or 0 < facts.setup.space <= len({each.id for each in begun if each.kind != "submitted"})

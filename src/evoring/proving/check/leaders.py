@@ -5,7 +5,7 @@ it calls exact, so ties may be broken in any way. And it must call as many ranks
 """
 
 from bisect import bisect
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from itertools import pairwise, takewhile
@@ -167,10 +167,6 @@ class Truth:
         self._facts = facts
         self._sure_copies = SureCopies(facts)
         self._members = lru_cache(1)(lambda time: set(facts.members(time)))
-        self._traits = defaultdict[tuple[str, float | None], set[object]](set)
-        for each in facts.history.all(Evaluation):
-            if each.traits:
-                self._traits[each.id, each.fitness].add(each.traits)
         self._first_loss = first_loss(facts)
         self._bundles_due = list(_bundles_due(facts))
         troubles = [*(each.end for each in facts.machines.processes), *(each.begin for each in facts.conditions.all)]
@@ -215,28 +211,25 @@ class Truth:
             and not facts.machines.has_twin(finder, *span)
         )
 
-    def is_owed(self, result: Evaluation, call: Call, or_a_better: bool = True) -> bool:
+    def is_owed(self, result: Evaluation, call: Call, or_a_better: bool = True, tied_from: float = inf) -> bool:
         """It is kept if it has had its copies and a disk still holds one, or if it is in its finder's state.
 
         It is owed if a peer that keeps it was in reach. It is also owed if all its holders have merely crashed, since
         the ring can tell that it may lack something. So can the rest of a ring in which only its holders have failed,
         even with their disks, and any ring of which a majority has heard of it.
 
-        With `or_a_better`, the copies of a better result of its structure count as its own.
+        With `or_a_better`, the copies of a better result of its structure count as its own. Those that were
+        acknowledged from `tied_from` on may be of a tied result, since no event names the traits.
         """
         facts, as_of = self._facts, self.as_of(call)
         # The ring has had time to settle after a start or a heal. A finish is proof of that.
         span = (as_of if facts.finished_since(call.begin, call.end) < inf else as_of - SETTLE_S), call.end
         if not facts.is_connected(call.peer, *span):
             return False
-        if (
-            not or_a_better
-            and len(self._traits[result.id, result.fitness]) > 1
-            and not self._is_with_its_finder(result, call, span)
-        ):
-            return False  # the events do not say which of the tied results had the copies
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
         copied = [each for each in copied if or_a_better or each.fitness == result.fitness]
+        if tied_from < inf and not self._is_with_its_finder(result, call, span):
+            copied = [each for each in copied if each.time + facts.skew_s < tied_from]
         if timely := [each for each in copied if each.time <= as_of]:
             is_intact = all(peer in self._holders(timely, call, only=peer) for peer in timely[0].holders)
             was_never_split = not any(facts.conditions.on_links(result.end, call.end))
@@ -293,7 +286,7 @@ class Truth:
             before = self._that_fit(call, results, [time for time in sizes if time < shrunk[0]])
             owed = max(owed, before[: max(had, default=0)], key=len)
         lost = self.best_lost(call) if len(owed) > call.exact_to else -inf
-        lost = max([lost, *map(facts.score, self.being_copied(call))])
+        lost = max([lost, *map(facts.score, [*self.being_copied(call), *self.lost_before_a_copy(call)])])
         return min(sum(score > max(lost, self._old_floor) for score in owed), self.size)
 
     def being_copied(self, call: Call) -> Iterator[Evaluation]:
@@ -360,18 +353,15 @@ class Truth:
         """Disks that are lost one after another do not take it with them."""
         return self._first_loss < until and self._facts.may_have_forgotten(since, until)
 
-    def best_lost(self, call: Call) -> float:
-        return max([self._best_lost_with_its_copies(call), *self._lost_before_a_copy(call)])
-
-    def _lost_before_a_copy(self, call: Call) -> Iterator[float]:
-        """The scores of results whose weights were on their finder's disk alone when that was lost."""
+    def lost_before_a_copy(self, call: Call) -> Iterator[Evaluation]:
+        """The results whose weights were on their finder's disk alone when that was lost."""
         facts = self._facts
         for lost in (each for each in facts.history.all(GivenUp) if not each.holders and each.time < call.end):
             for made in facts.results_of(lost.id) if lost.id not in self._copied else ():
-                if not facts.machines.disk_keeps(made.peer, made.end, made.end, lost.time):
-                    yield facts.score(made)
+                if made.peer != NOWHERE and not facts.machines.disk_keeps(made.peer, made.end, made.end, lost.time):
+                    yield made
 
-    def _best_lost_with_its_copies(self, call: Call) -> float:
+    def best_lost(self, call: Call) -> float:
         """The score of a leader that may be lost with all its disks. Without the index, the ring cannot tell which."""
         facts = self._facts
         has_forgotten = self.may_have_lost_the_index(facts.began, call.end)

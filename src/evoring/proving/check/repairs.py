@@ -56,7 +56,8 @@ class _Repairs:
 def _spans(facts: Facts) -> list[_Span]:
     troubles = [(each.begin, each.end) for each in facts.conditions.all if not REPAIRABLE.admit(each.fault)]
     restarts = (pair for own in facts.machines.of_peer for pair in pairwise(own))
-    downs = [(min(old.end, new.begin), new.begin + SETTLE_S) for old, new in restarts]
+    # No repair waits for the start of a machine that has no copies.
+    downs = [(min(old.end, new.begin), new.begin + SETTLE_S * (new.launch.disk != "empty")) for old, new in restarts]
     times = sorted({-inf, inf, *facts.epochs.moves, *(time for span in (*troubles, *downs) for time in span)})
 
     def under_way(spans: list[tuple[float, float]]) -> list[int]:

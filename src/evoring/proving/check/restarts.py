@@ -402,8 +402,16 @@ def _lost_to_migrants(facts: Facts, result: Evaluation, population: int) -> bool
 
 def _best_score(facts: Facts, call: Call, id: str, fitness: float) -> float:
     """Two versions of a state may each have a result of one id. A merge keeps one, and either may have outdone more."""
-    own = (each for each in facts.results_of(id) if each.peer == call.peer and each.end < call.end)
-    return max([fitness * facts.sign, *map(facts.score, own)])
+    own = [each for each in facts.results_of(id) if each.peer == call.peer and each.end < call.end]
+    best = max([score := fitness * facts.sign, *map(facts.score, own)])
+    return best if best > score and any(_was_left_behind(facts, each, call.end) for each in own) else score
+
+
+def _was_left_behind(facts: Facts, result: Evaluation, until: float) -> bool:
+    """A later life may have begun without it, and so made a second version of the state."""
+    later = (each for each in facts.machines.of_peer[result.peer] if result.end < each.begin)
+    begun = ((each, each.first("restart")) for each in later)
+    return any(time < until and not is_in_state(facts, result, each, time) for each, time in begun)
 
 
 def _worst_score(facts: Facts, id: str) -> float:

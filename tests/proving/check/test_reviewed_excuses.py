@@ -1,0 +1,64 @@
+"""Breaches that a correction of the checker came to excuse, each beside the case for which it was made."""
+
+import pytest
+
+from evoring.model.record import Traits
+from evoring.model.search import StopRules
+from evoring.proving import history as h
+from evoring.proving.check.facts import Facts
+from evoring.proving.check.quorum import may_have_lost_all_copies
+from tests.proving.check.story import Story, key
+
+ID, OTHER = key(1), key(2, segment=1)
+
+
+def find(story, time, peer, id, fitness, niche):
+    story.add(h.Evaluation(time - 1, time, peer, story.pid[peer], id, "new", fitness, 1, traits=Traits((), (niche,))))
+    return h.Elite(id, fitness, Traits((), (niche,)), True, "")
+
+
+@pytest.mark.parametrize(
+    ("second_at", "shown", "is_kept"), [(6, [], False), (6, [0], True), (6, [1], True), (20, [1], False)]
+)
+def test_a_complete_list_must_have_a_tied_result_that_may_have_had_the_copies(second_at, shown, is_kept):
+    story = Story(has_niches=True)
+    tied = [find(story, 5, 0, ID, 1.0, niche=0), find(story, second_at, 1, ID, 1.0, niche=1)]
+    story.event(10, 2, "archived", id=ID, fitness=1.0, holders=[2, 3, 4])
+    story.kill(30, 0, 1)
+    story.call(60, 2, "niches", complete=True, elites=tuple(tied[each] for each in shown))
+    assert ("as complete without" in story.evidence("elites")) != is_kept
+
+
+@pytest.mark.parametrize(("lost", "status", "is_kept"), [(9.0, 200, True), (1.0, 200, False), (9.0, 503, False)])
+def test_weights_that_were_lost_before_a_copy_leave_a_list_incomplete_only_if_they_were_an_elites(
+    lost, status, is_kept
+):
+    story = Story(has_niches=True)
+    shown = find(story, 5, 1, OTHER, 5.0, niche=0)
+    find(story, 10, 0, ID, lost, niche=0)
+    story.kill(10.1, 0)
+    story.launch(11, 0, "damaged")
+    story.report(12, 0, "recovered", {1: 1})
+    story.add(h.GivenUp(15, 0, ID, ()))
+    story.call(60, 1, "niches", status=status, elites=(shown,) * (status == 200))
+    assert ("in a calm ring" in story.evidence("elites")) != is_kept
+
+
+@pytest.mark.parametrize(("scored_again", "may_idle"), [(True, False), (False, True)])
+def test_an_old_result_that_was_scored_again_counts_against_the_budget_once(scored_again, may_idle):
+    story = Story(stop=StopRules(evaluations=5), old_folders=1)
+    story.history.extend(h.Inherited(key(number), 1.0, False, False, False, True) for number in range(3))
+    story.event(1, 0, "started")
+    for number in range(2):
+        story.evaluate(3, 1, key(number) if scored_again else None)
+    story.cut_off(5, 40, 0)
+    story.audit(60, [])
+    assert (story.outcome("P7") == "kept") == may_idle
+
+
+@pytest.mark.parametrize(("third_at", "is_excused"), [(50, True), (53, False)])
+def test_the_return_of_a_wiped_machine_does_not_lengthen_the_time_for_repair(third_at, is_excused):
+    story = Story()
+    story.wipe(20, 0, 1)
+    story.wipe(third_at, 2)
+    assert may_have_lost_all_copies(Facts(story.history), 100) == is_excused
