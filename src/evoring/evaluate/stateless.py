@@ -10,6 +10,7 @@ STATELESS = (  # the beginnings of the names of classes whose objects hold nothi
     "_thread.lock", "_thread.RLock", "threading.", "concurrent.futures.", "multiprocessing.pool.", "_queue.",
     "multiprocessing.synchronize.", "asyncio.", "uvloop.", "socket.", "ssl.", "selectors.", "ipykernel.iostream.",
     "logging.", "functools._lru_list_elem", "random.SystemRandom", "_csv.writer",
+    "rich.console.Console", "rich.progress.Progress",
 )  # fmt: skip
 
 

@@ -22,6 +22,11 @@ from evoring.evaluate.stateless import STATELESS
 
 _CONTAINERS = dict, list, tuple, set, frozenset
 _ADDRESS = "_stop_words_id"  # in scikit-learn's vectorizers
+_RESULTS = {  # the classes among the STATELESS that do hold a value, and where
+    "concurrent.futures._base.Future": "_result",
+    "multiprocessing.pool.ApplyResult": "_value",
+    "multiprocessing.pool.MapResult": "_value",
+}
 _DERIVED = {  # members of a class that say where it is, or that are made from its other members
     "__dict__", "__weakref__", "__module__", "__doc__", "__firstlineno__", "__slotnames__", "__signature__",
     "_abc_impl", "__struct_config__", "__msgspec_cache__", "__annotations_cache__", "__annotate__",
@@ -60,6 +65,8 @@ def digest_of(path: str) -> str:
 def of_a_resource(value: Any) -> list[object] | None:
     """All the state of an object that no pickle holds, if that is known."""
     name = f"{type(value).__module__}.{type(value).__name__}"
+    if name in _RESULTS:
+        return [getattr(value, _RESULTS[name], None)]
     if name.startswith(STATELESS):
         return []
     if isinstance(value, io.IOBase) or name == "tempfile._TemporaryFileWrapper":
