@@ -49,7 +49,7 @@ class _Answer:
         return min((each.end for each in tied if self.covers(each)), default=inf)
 
     def has_outdone(self, result: Evaluation) -> bool:
-        listed = ((each.fitness, each.traits) for each in self.call.elites)
+        listed = [(each.fitness, each.traits) for each in self.call.elites]
         return self._facts.score(result) == -inf or (
             self.covers(result) and (result.fitness, result.traits) not in listed
         )
