@@ -93,6 +93,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The checks on real processes before 0.4.0](outside-check-of-0.4.0.md) | Fast churn, 122 scenarios and the earlier bugs, with each failure |
 | | [Clients' records before 0.4.0](client-records-of-0.4.0.md) | Each promise, judged from what clients saw while zones failed |
 | | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
+| | [What the fixes cost](cost-of-the-fixes.md) | Nothing that shows at 50 ms an evaluation |
 | | [The known faults of 0.4.0](known-faults.md) | What became of each, and where the documents disagree |
 | | [Scenarios that could not fail](harder-scenarios.md) | Wide peers, long evaluations, finite spaces and wrong machines, and what they found |
 | | [The simulator](simulator.md) | Our own event loop |
