@@ -33,6 +33,7 @@ class Traffic(msgspec.Struct, gc=False):
     is_written: bool = False  # by a writer that came and went, unlike that of a redirected log
     is_read_after: bool = False
     is_guessed: bool = False  # events were lost, so it counts as read
+    is_listed: bool = False  # found in a new folder, where its writer may still be at work
     is_made: bool = False
     is_complete: bool = False  # a writer has closed it, or it was renamed into place
     is_reopened: bool = False
@@ -121,6 +122,12 @@ class Activity:
 
     def _note(self, name: str, kinds: int) -> None:
         file = self._traffic.get(name) or self._traffic.setdefault(name, Traffic())
+        if file.is_listed:
+            if kinds & (MODIFIED | CLOSED_AFTER_WRITING):
+                return
+            file.is_listed = False
+            if kinds & CREATED and not kinds & watch.MOVED_HERE:  # so all its events follow
+                file = self._traffic[name] = Traffic()
         if kinds & OPENED:
             file.is_reopened, file.is_opened = file.is_opened, True
         elif kinds & READ:
@@ -128,6 +135,7 @@ class Activity:
             file.is_read_first |= file.is_opened and not file.is_changed
             file.is_read_unfinished |= file.is_made and not file.is_complete
         else:
+            was_changed = file.is_changed
             file.is_rewritten |= (file.is_complete or file.is_reopened) and not kinds & REMOVED
             file.is_made |= bool(kinds & CREATED)
             file.is_complete |= bool(kinds & (CLOSED_AFTER_WRITING | watch.MOVED_HERE))
@@ -135,8 +143,9 @@ class Activity:
             file.is_written |= file.is_changed and kinds != MODIFIED
             if kinds & CREATED and kinds & IS_A_FOLDER:
                 for each in self._tree.files(name, self._add):  # these came before their folder was watched
-                    again = each in self._traffic
-                    self._traffic[each] = Traffic(True, False, True, True, True, is_complete=True, is_rewritten=again)
+                    if not (again := each in self._traffic) or was_changed:
+                        found = self._traffic[each] = Traffic(True, False, True, True, True, is_listed=True)
+                        found.is_complete, found.is_rewritten = True, again
             if kinds & CREATED and os.path.basename(name) in MARKS:
                 self._tree.exempt(os.path.dirname(name))
             if kinds & CREATED and not self._tree.is_watched(name):
