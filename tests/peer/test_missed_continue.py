@@ -30,7 +30,7 @@ def test_a_watch_that_has_seen_the_run_go_on_does_not_end_at_it(monkeypatch):
 
     @contextmanager
     def connect(*_):
-        yield SimpleNamespace(status=answer)
+        yield SimpleNamespace(status=answer, ring=lambda: SimpleNamespace(members=[]))
 
     monkeypatch.setattr(Target, "connect", connect)
     monkeypatch.setattr(status, "WATCH_EVERY_S", 0)
