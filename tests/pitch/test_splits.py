@@ -68,6 +68,15 @@ def test_a_flight_is_known_under_another_name_trimmed_and_with_other_channels(lo
     }
 
 
+def test_the_flights_of_one_file_keep_their_splits_with_other_channels(logs):
+    paths = sorted(logs.glob("*.csv"))
+    (logs / "all.csv").write_text("\n".join(path.read_text() for path in paths))
+    for path in paths:
+        path.unlink()
+    old = begin(logs)
+    assert split(begin(logs, old, channels=["Roll"])) == split(old) == AT_FIRST
+
+
 def as_recorded_by_0_4_0(run):
     record = {digest: " ".join(entry.split()[:13]) for digest, entry in run.problem.options["split"].items()}
     return replace(run, problem=replace(run.problem, options=run.problem.options | {"split": record, "reader": 2}))

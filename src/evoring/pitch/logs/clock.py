@@ -72,7 +72,7 @@ def find_clock(
         )
         jumps, starts, off_rate = np.zeros((3, len(cells)), bool)
         return Clock(None, ~jumps, np.full(len(cells), np.nan), jumps, starts, off_rate)
-    clock = _choose(clocks, options, remarks)
+    clock = _choose(clocks, cells, options, remarks)
     if options.reader > 2 and may_begin_with_a_day(column := cells[clock.name or ""]):
         raise InvalidInput(
             f"its time {column.drop_nulls()[-1][:40]!r} may begin with a day or end in frames; put a space after the "
@@ -108,7 +108,7 @@ def _ticks_evenly(clock: Clock) -> bool:
     return ticks >= 3 and clock.jumps.sum() <= ticks / 4 and (clock.elapsed < 0).sum() <= ticks / 10
 
 
-def _choose(clocks: list[Clock], options: LogOptions, remarks: Remarks) -> Clock:
+def _choose(clocks: list[Clock], cells: pl.DataFrame, options: LogOptions, remarks: Remarks) -> Clock:
     is_named = bool(options.time)
     by_name = {(clock.name or "").casefold(): clock for clock in clocks}
     plain = next((by_name[name] for name in names.PLAIN_TIMES if name in by_name and by_name[name].step), None)
@@ -133,10 +133,28 @@ def _choose(clocks: list[Clock], options: LogOptions, remarks: Remarks) -> Clock
         if missed.any():
             remarks.changes.add(GAPS_CHANGED)
         if options.reader > 2:  # it stands in where the chosen one is silent, as a receiver without a fix is
-            missed |= other.jumps & ~chosen.known
-            chosen = chosen._replace(known=chosen.known | other.known)
+            missed |= _gaps_in_silence(chosen, other)
+            chosen = chosen._replace(known=chosen.known | _runs_on(other, cells[chosen.name or ""]))
         chosen = chosen._replace(jumps=chosen.jumps | missed, starts=chosen.starts | (other.starts & other.jumps))
     return chosen
+
+
+def _gaps_in_silence(clock: Clock, other: Clock) -> Mask:
+    """The other's jumps in rows without a time, unless the next time shows that there was no gap. What is shorter than
+    the clock's usual silence is the other's jitter."""
+    at = np.flatnonzero(clock.known)
+    may_hide_gap = np.append(clock.jumps[at], True)
+    may_hide_gap[0] = True
+    in_doubt = ~clock.known & may_hide_gap[np.searchsorted(at, np.arange(len(clock.known)))]
+    step, spacing = other.step or 0, np.median(np.diff(at)) if clock.step else 1
+    return np.asarray(other.jumps & in_doubt & (other.starts | (np.abs(other.elapsed - step) > spacing * step)))
+
+
+def _runs_on(other: Clock, written: pl.Series) -> Mask:
+    """The rows that another clock shows to be moments. In a row of totals it leaps or stands still, or a label is
+    `written` in place of the time."""
+    is_label = (written.is_not_null() & written.ne_missing(written.shift())).to_numpy()
+    return np.asarray(other.known & ~other.jumps & ~is_label & ((other.elapsed != 0) | (other.advancing < 0.9)))
 
 
 def _in_unit_of(clock: Clock, other: Clock) -> Clock:

@@ -217,15 +217,23 @@ def _new_dates(cells: pl.DataFrame, clock: Clock) -> Mask:
     """The rows at which the date changes, unless a clock runs on there as it would through midnight."""
     starts = np.zeros(len(cells), bool)
     for name in filter(names.is_date, cells.columns):
-        dates = cells[name].str.extract(r"^([^:]*[1-9][^:]*)(?:[ T]0?0:00(?::00)?)?$").forward_fill()
+        dates = _whole_days(cells[name]).str.extract(r"^([^:]*[1-9][^:]*)(?:[ T]0?0:00(?::00)?)?$").forward_fill()
         changes = (dates != dates.shift()).arg_true().to_list()
         for row in changes if name != clock.name and len(changes) < 0.05 * len(cells) else ():
             starts[row] |= not (clock.step_s and _may_be_next_day(dates[row - 1], dates[row]))
     return starts
 
 
+def _whole_days(dates: pl.Series) -> pl.Series:
+    """A spreadsheet counts days, and the fraction is the time of day."""
+    is_count = dates.str.contains(r"^(\d{5,}[.,]\d+|\d+[.,]\d{5,})$").any()
+    return dates.str.replace(r"^(\d+)[.,]\d+$", "${1}") if is_count else dates
+
+
 def _may_be_next_day(date: str, later: str) -> bool:
     """In any spelling, one number rises by 1, or one begins again at 1."""
+    if all(re.fullmatch(r"\d{1,8}", each) for each in (date, later)) and int(later) - int(date) == 1:
+        return True
     pairs = zip(*(map(int, re.findall(r"\d\d?", each)) for each in (date, later)), strict=False)
     changed = [(old, new) for old, new in pairs if old != new]
     return any(old >= 28 and new == 1 for old, new in changed) or [(new - old) % 100 for old, new in changed] == [1]

@@ -97,7 +97,12 @@ def _labelled(labels: pl.Series) -> Interleaved:
 
 
 def _is_measured(name: str, labels: Ints) -> bool:
-    """I and C number ArduPilot's sensors, which take regular turns. A current or a temperature flickers at random."""
+    """I and C number ArduPilot's sensors, which take regular turns. A current or a temperature flickers at random.
+
+    Lost rows break the turns, but the label still switches more often than chance would have it."""
+    by_chance = 1 - np.sum((np.bincount(labels) / len(labels)) ** 2)
+    if np.mean(np.diff(labels) != 0) > by_chance + max(0.1, 2 / np.sqrt(len(labels))):
+        return False
     in_turn = max(np.mean(labels[lag:] == labels[:-lag]) for lag in range(2, _MOST_SENSORS + 1))
     return bool({"i", "c"}.intersection(names.words(name)) and in_turn < max(0.9, np.mean(np.diff(labels) == 0) + 0.1))
 

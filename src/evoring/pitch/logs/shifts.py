@@ -13,7 +13,7 @@ import polars as pl
 
 from evoring.model.errors import InvalidInput
 from evoring.pitch.arrays import Floats, Ints, Mask
-from evoring.pitch.logs.sections import has_values
+from evoring.pitch.logs.sections import is_data
 
 CHANGED = "rows with shifted cells are left out"
 _COMPARISONS = 100  # for each width
@@ -43,7 +43,7 @@ def repeated_headers(
             row = [" ".join((text or "").split()) for text in texts.row(at)]
             if line is header and [*units, *[""] * len(row)][: len(row)] == [c or "" for c in cells.row(wordy[at])]:
                 continue  # long names, of which some are the short ones
-            if reader > 2 and line is header and not row[-1] and has_values(row, wanted):
+            if reader > 2 and line is header and not row[-1] and is_data(row[:-1], wanted, wanted[target_at]):
                 continue  # an autopilot's modes may be called as columns are
             is_wider = line is header and row[-1] and cells[cells.columns[-1]].count() > max(1, len(cells) // 100)
             if is_wider or any(name and name != text for name, text in zip(wanted, row, strict=False)):

@@ -63,9 +63,10 @@ class Earlier:
         return before
 
     def _sources(self, flight: Flight, name: str = "") -> set[str]:
-        """The digests of the flights that it is, or may have been made from."""
+        """The digests of the flights that it is, or may have been made from. All flights of a log share its name,
+        so that counts only where nothing else tells."""
         marks = np.intersect1d(_short(flight), self._landmarks).tolist()
-        if name and any(part.digest not in self._splits for part in flight.parts or [flight]):
+        if name and any(self._splits.keys().isdisjoint(self._sources(part)) for part in flight.parts or [flight]):
             marks += {int(mark, 16) for mark in name_marks(name)}
         counts = Counter(digest for mark in marks for digest in self._absent.get(mark, ()))
         digests = {flight.digest, *(digest for digest, count in counts.items() if count >= _ENOUGH)}

@@ -58,14 +58,16 @@ class Table(NamedTuple):
 
 def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -> Table:
     """The header is the line that names the target. Empty rows and a cut-off last row are dropped."""
-    *head, rest = [*_text(path, options).split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
+    rest = _text(path, options)
+    rest = _without_byte_order_marks(rest, target) if options.reader > 2 and "\ufeff" in rest else rest
+    *head, rest = [*rest.split("\n", _HEADER_LINES), ""][: _HEADER_LINES + 1]
     head = _QUOTED_CELL.sub(lambda cell: cell[0].replace("\n", " "), "\n".join(head)).split("\n")  # wrapped names
     line, separator, written = _header(head, target, options.reader)
     body = "\n".join([*head[line + 1 :], rest])
     del rest  # a log may be large
     has_units_above = line and len(split(head[line - 1], separator)) >= len(written) > 1
     may_differ = options.reader > 1 and not has_units_above
-    if may_differ and (joined := under_one_header(written, body, separator, target, options.reader)):
+    if may_differ and (joined := under_one_header(written, body, separator, target, options.reader, remarks.notes)):
         written, body = joined
         remarks.notes.append("its headers name different columns, and each part is read under its own")
     higher, above = (split(head[at], separator) if at >= 0 else [] for at in (line - 2, line - 1))
@@ -86,7 +88,7 @@ def read_table(path: Path, target: str, options: LogOptions, remarks: Remarks) -
     headers = shifts.repeated_headers(cells, numbers, written, above, target_at, options.reader)
     later_units = _units_of_later_parts(cells, numbers, headers, given) if options.reader > 2 else {}
     cells = _without_cut_rows(
-        _without_overflow(cells, numbers, separator, remarks.notes), remarks.notes, options.reader
+        _without_overflow(cells, numbers, separator, remarks.notes), widths, remarks.notes, options.reader
     )
     cells = _without_shifted(cells, widths[: len(cells)], numbers, names, remarks, options.reader)
     unnamed = [f"column {at + 1}" for at, name in enumerate(names) if not name and cells.to_series(at).count()]
@@ -128,8 +130,15 @@ def _without_stray_quotes(body: str, separator: str, width: int) -> str:
     if not any(line.count('"') % 2 for line in body.split("\n")):
         return body
 
+    def takes_in_rows(found: re.Match[str]) -> bool:
+        """The later lines of a note hold words, or are narrower than a row."""
+        end = body.find("\n", found.end())
+        lines = body[found.start() : end if end >= 0 else None].replace('"', "").split("\n")[1:]
+        rows = [row for line in lines if has_values(row := split(line, separator))]
+        return len(rows) > 1 or any(len(row) >= width for row in rows)
+
     def mended(found: re.Match[str]) -> str:
-        if "\n" in found[0] and found[0].count(separator) >= width - 1:
+        if "\n" in found[0] and found[0].count(separator) >= width - 1 and takes_in_rows(found):
             row = body.count("\n", 0, found.start()) + 1
             raise InvalidInput(f"a quote may be unclosed, as one in its row {row} takes in later rows; remove it")
         return found[0] if len(found[0]) > 1 else "\N{DOUBLE PRIME}"
@@ -190,13 +199,28 @@ def _text(path: Path, options: LogOptions) -> str:
     wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     text = content.decode(options.encoding or ("utf-16" if wide else "utf-8"), errors="replace").removeprefix("\ufeff")
     text = text.replace("\0", "")  # left by a power cut
-    if options.reader > 2 and "\ufeff" in text:  # each of some joined files had one, and may have lacked a last newline
-        text = re.sub(r"(?<=\d)\ufeff", "\n", text).replace("\ufeff", "")
     if options.reader > 2 and (".#" in text or "#DIV/0!" in text):
         text = _NO_NUMBER.sub("#N/A", text)
     if not text or text.isspace():
         raise InvalidInput("it is empty")
     return text.replace("\r\n", "\n").replace("\r", "\n") if "\r" in text else text
+
+
+def _without_byte_order_marks(text: str, target: str) -> str:
+    """Each of some joined files had one, and may have lacked a last newline. A pasted cell may begin with one too."""
+
+    def cells(line: str) -> list[str]:
+        return [cell.strip(' "').casefold() for cell in re.split(f"[{_SEPARATORS}]", line)]
+
+    def parted(line: re.Match[str]) -> str:
+        parts = line[0].split("\ufeff")
+        for at, (before, after) in enumerate(itertools.pairwise(map(cells, parts.copy()))):
+            is_start = len(after) > 1 and (target.casefold() in after or "" != after[0] == opening)
+            parts[at] += "\n" if before[-1][-1:].isdigit() or (is_start and has_values(before)) else ""
+        return "".join(parts)
+
+    opening = cells(text[: text.find("\n")])[0]
+    return re.sub("(?m)^.*\ufeff.*", parted, text)
 
 
 def _header(lines: list[str], target: str, reader: int) -> tuple[int, str, list[str]]:
@@ -363,18 +387,21 @@ def _without_overflow(cells: pl.DataFrame, numbers: Ints, separator: str, notes:
     return cells
 
 
-def _without_cut_rows(cells: pl.DataFrame, notes: list[str], reader: int) -> pl.DataFrame:
+def _without_cut_rows(cells: pl.DataFrame, widths: Ints, notes: list[str], reader: int) -> pl.DataFrame:
     """A spreadsheet pads a cut-off row with empty cells, so the sign of one is what it lacks of the row above."""
     filled = [{at for at, cell in enumerate(row) if cell} for row in cells.tail(4).iter_rows()]
     earlier, cut = cells.head(-4).tail(_HEADER_LINES), 0
-    if reader > 2:  # a column that is often empty, such as one of events, tells nothing
+    if reader > 2:  # a column that is often empty, such as one of events, tells nothing, unless it has settled since
         sparse = {at for at, column in enumerate(earlier) if column.null_count() > len(earlier) / 10}
+        sparse &= {at for at, column in enumerate(earlier.tail(2 * WARM_UP)) if column.null_count()}
         filled = [row - sparse for row in filled] if len(filled[0] - sparse) > 1 else filled
     while len(filled) > 1:
         last, above = filled.pop(), filled[-1]
         if max(last, default=-1) >= max(above, default=-1) and len(above - last) < _CELLS_LOST:
             break
         cut += 1
+    if reader > 2 and len(widths) > WARM_UP and np.mean(widths[-1 - _HEADER_LINES : -1] > widths[-1]) > 0.98:
+        cut = max(cut, 1)  # its writer omits no empty cells
     if cut:
         notes.append("the last row is incomplete, and left out")
     return cells.head(len(cells) - cut)
