@@ -41,3 +41,14 @@ async def test_a_table_that_the_constructor_begins_anew_keeps_its_rows_through_a
     with a_pool(home, "self.table = open('table', 'w')", outputs=("table",)) as pool:
         await scores(pool, "self.table.write('1') / 0", "self.table.write('2')")
     demand((rows := (home / "table").read_text()) == "12", rows)
+
+
+@known("an unseen read of a file of that kind passes for an editor's")
+@on_uvloop
+async def test_an_edit_of_settings_that_only_native_code_reads_is_in_no_score(home):  # noqa: F811
+    put(home / "solver.toml", "1")
+    with a_pool(home, "import ctypes; self.libc = ctypes.CDLL(None)") as pool:
+        code = "text := os.read(file := self.libc.open(b'solver.toml', 0), 9), os.close(file), text"
+        assert await outcome(pool, code) == 1
+        put(home / "solver.toml", "2")
+        demand((found := await outcome(pool, code)) != 2, found)
