@@ -307,3 +307,5 @@ Reading for other causes found [a wrong answer](bugs/minimize-returns-the-search
 Of 240 scenarios from seed 710900000 with `--peers 3-14`, 60 of each kind, one fails. In 710900045 with `--zones`, 9 of 12 peers go within 23 s. One returns on an empty disk and reports `lost`,
 and the checker says that a survivor must have had a fresh copy (P2). That seed also fails on `f3fa059c`.
 The survivor never had a copy. Two holders had gone, and the peer had replaced one and was still waiting for the other, which P2 allows for 150 s. Why the checker expects that survivor is not traced.
+
+Seed 1000000000365 with `--peers 3-8` fails too: `niches` is incomplete in a calm ring. That is not traced.
