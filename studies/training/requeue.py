@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -34,6 +35,11 @@ evaluations = {evaluations}
 """
 
 
+def _open_existing(path: str, flags: int) -> int:
+    """A log that has just been removed must stay so."""
+    return os.open(path, flags & ~os.O_CREAT)
+
+
 class Training:
     def __init__(self, log: str, steps: int, step_s: float) -> None:
         self._log, self._steps, self._step_s = log, steps, step_s
@@ -50,7 +56,7 @@ class Training:
         done, total = map(float, saved.read_text().split()) if saved.exists() else (0, 0.0)
         for step in range(int(done) + 1, self._steps + 1):
             if os.path.exists(self._log) and "EVORING_CHECK" not in os.environ:
-                with open(self._log, "a") as log:
+                with suppress(FileNotFoundError), open(self._log, "a", opener=_open_existing) as log:
                     log.write(f"{x} {step}\n")
                 time.sleep(self._step_s)
             total += x
