@@ -17,4 +17,4 @@
 
 The first five come from guessing whether a read or write was the problem's. Those guesses were added so that unrelated activity would not hold a run, and they err towards counting the score.
 
-**Test.** `tests/known_issues/test_project_folder.py` has the first four. `test_folders.py` beside it has the fifth's cause, with a `.toml` file. The last three have none.
+**Test.** `tests/known_issues/test_project_folder.py` has the first, third and fourth. `test_folders.py` beside it has the fifth's cause, with a `.toml` file. The others have none.

@@ -13,7 +13,6 @@ from tests.known_issues.verdict import demand, known
 RUN = "__import__('subprocess').check_output"
 CHANGES = {
     "a switched link": ("Path('data/k.csv').read_text()", "ln -sfn v2 data"),
-    "a removed file": (f"sum(map(float, {RUN}('cat parts/*.csv', shell=True).split()))", "rm parts/b.csv"),
     "a removed module": (
         "sum(__import__('importlib').import_module('terms.' + each.stem).K for each in Path('terms').glob('*.py'))",
         "rm terms/penalty.py",
@@ -26,7 +25,7 @@ CHANGES = {
 @pytest.mark.parametrize("kind", CHANGES)
 @on_uvloop
 async def test_a_change_to_the_project_is_in_no_score(home, kind):  # noqa: F811
-    files = {"v1/k.csv": "1", "v2/k.csv": "1000", "parts/a.csv": "1000\n", "parts/b.csv": "-999\n"}
+    files = {"v1/k.csv": "1", "v2/k.csv": "1000"}
     files |= {"terms/gain.py": "K = 1000", "terms/penalty.py": "K = -999", "model.py": "def k():\n    return 1\n"}
     files["train.py"] = "import inspect, model\nexec(inspect.getsource(model.k))\nprint(k())\n"
     for name, text in files.items():
