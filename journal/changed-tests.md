@@ -262,5 +262,3 @@ Seven planted breaches passed before them, and are caught now. Six are in `test_
 | `test_outage.py` | **Too loose:** a miss could be of any size. A fall must now be under 5 points and a count under 7 s old, on every seed. That is still looser than the targets of 3 and 5. The three seeds miss none |
 | `test_sharing.py` | About as strict, and no promise depends on it. The ring needs 1,452 evaluations on average, the limit is 1,680, and isolated peers need 2,311. A seed that never gets there fails it |
 | `ring/test_noisy_outputs.py`, a rare output | It can fail now. In a second case the fitness reads the file: `reevaluate` must refuse, and give the right means once the file is put back. With the evaluator's watch on the project taken out, it gave doubled scores, and the test failed |
-
-`tests/ring/test_training.py` removes a log to make its training quick. The training could make that log anew between its look and its `open`, and the test then timed out, in 13 of 178 runs under load. It now opens only an existing log. The test itself is unchanged.

@@ -88,6 +88,7 @@ class Activity:
     def so_far(self) -> dict[str, Traffic]:
         traffic = self._take()
         if self._has_gaps or self._watch.is_blind:
+            self._has_gaps = False
             self._fill_gaps()
         return traffic
 
