@@ -1,12 +1,9 @@
-"""Which edits `evoring update` takes without the user's word, if their rehearsal shows nothing."""
-
-import itertools
+"""Which edits `evoring update` takes without the user's word."""
 
 import pytest
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.edits import may_change_scores
-from evoring.evaluate.protocol import Rehearsed
 from tests.host.test_other_data import put
 from tests.host.test_snapshot_selection import run_of
 
@@ -42,7 +39,6 @@ class Init:
     def random(self, size):
         {helper}
 """
-ALL_STEPS = frozenset(itertools.product((b"helpers.py", b"hill.py"), range(40), range(80)))
 USUAL = dict.fromkeys(["random", "breed", "member", "evaluate", "inherited", "helper"], "0") | {"base": "Base"}
 
 
@@ -53,11 +49,19 @@ def needs_a_word(home, parts):
         for name, text in {"hill.py": HILL, "helpers.py": HELPERS}.items():
             put(home / name, text.format(**USUAL | parts).replace("EDIT", value))
         runs.append(snapshot.with_snapshot(run_of(home)))
-    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"], Rehearsed(True, ALL_STEPS)))
+    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"]))
 
 
 @pytest.mark.parametrize(
-    "parts", [{"random": "EDIT", "breed": "EDIT"}, {"inherited": "EDIT"}, {"evaluate": "self.random(0)  # EDIT"}]
+    "parts",
+    [
+        {"random": "EDIT", "breed": "EDIT"},
+        {"inherited": "EDIT"},
+        {"evaluate": "self.random(0)  # EDIT"},
+        {"breed": "child['x'] += rng.gauss(0, self.step / EDIT)", "member": "def __init__(self, s): self.step = s"},
+        {"breed": "self.grow(child, EDIT)", "member": "def grow(self, child, by): child['layers'].append(by)"},
+        {"breed": "child['f'] = rng.choice(self.KINDS[EDIT:])", "member": "KINDS = 'sin', 'cos', 'tan'"},
+    ],
 )
 def test_the_problems_own_breeding_and_comments_need_no_word(tmp_path, parts):
     assert not needs_a_word(tmp_path, parts)
@@ -76,6 +80,12 @@ def test_the_problems_own_breeding_and_comments_need_no_word(tmp_path, parts):
         {"breed": "table = self.table; table['b'] = EDIT"},
         {"breed": "self.cool(EDIT)", "member": "def cool(self, by): self.scale /= by"},
         {"breed": "weights = self.weights; weights /= EDIT"},
+        {"breed": "random.seed(EDIT)"},
+        {"breed": "self.stream.random() * EDIT", "member": "stream = random.Random(0)"},
+        {"breed": "(self.table + [EDIT])[0].clear()", "member": "table = [[1]]"},
+        {"breed": "rng.gauss(EDIT, self.step)", "member": "@property\n    def step(self): return CASES.pop()"},
+        {"breed": "self.add(EDIT)", "member": "def add(self, by, to=CASES): to.append(by)"},
+        {"breed": "[CASES.clear() for CASES in CASES[EDIT:]]"},
         {"breed": "CASES.append(EDIT)"},
         {"breed": "global SCALE; SCALE = EDIT"},
     ],

@@ -86,6 +86,7 @@ def breed_with(home, step):
         ("0 if parents[0].fitness < 1 else heapq.heappush(TABLE, 2)", "0"),
         ("__import__('numpy').copyto(self.other, 2)", "__import__('numpy').ones(9)"),
         ("self.other.write(b'x'), self.other.seek(0)", "mmap.mmap(-1, 8)"),
+        ("self.other(parents[0].fitness)", "lambda best: best > 0.999999 and heapq.heappush(cases(), 0)"),
     ],
 )
 def test_breeding_that_changes_the_state_or_cannot_be_seen_not_to_needs_the_users_word(home, update, step, other):
@@ -95,9 +96,17 @@ def test_breeding_that_changes_the_state_or_cannot_be_seen_not_to_needs_the_user
         update()
 
 
-def test_breeding_that_changes_only_its_own_things_needs_no_word(home, update):
+def test_harmless_breeding_that_calls_a_library_is_taken_on_the_users_word(home, update):
     begin(home, other="__import__('numpy').ones(9)")
     breed_with(home, "if rng.random() < 0.2:\n            heapq.heappush(list(self.other / 2), cases()[0])")
+    with pytest.raises(InvalidInput, match="give --same-fitness"):
+        update()
+    assert update(same_fitness=True) != load_run(home.parent / "run.toml").project.files
+
+
+def test_breeding_that_changes_only_its_own_things_needs_no_word(home, update):
+    begin(home, other="__import__('numpy').ones(9)")
+    breed_with(home, "if rng.random() < 0.2:\n            list(self.other / 2).append(parents[0].fitness)")
     assert update() != load_run(home.parent / "run.toml").project.files
 
 

@@ -1,6 +1,5 @@
 """Commands and checks that depend on what one machine remembers or sees."""
 
-import os
 import signal
 import subprocess
 from contextlib import suppress
@@ -10,26 +9,6 @@ from tests.known_issues.verdict import demand, known
 from tests.ring.harness import argv, evoring, until, write_search
 
 HERE = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1)
-
-
-@known("an update names only the packages that loading and breeding import")
-def test_join_names_a_package_that_an_update_imports_only_as_it_evaluates(tmp_path, launch, monkeypatch):
-    for name, version in (("site", "1.0"), ("other", "2.0")):
-        (package := tmp_path / name / "site-packages" / "extra").mkdir(parents=True)
-        (package / "__init__.py").write_text(f"__version__ = '{version}'")
-    path = os.environ.get("PYTHONPATH", "/nonexistent")
-    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/site/site-packages:{path}")
-    launcher = launch("run", write_search(tmp_path / "search"), "--peers", 1, dir=(ring := tmp_path / "ring"))
-    until(lambda: launcher.ask(0, lambda client: client.top().candidates), "a leader")
-    evoring("invite", "--dir", ring, "--out", tmp_path / "invitation.toml")
-    lines = (module := tmp_path / "search/hill.py").read_text().splitlines(keepends=True)
-    module.write_text("".join(line + "        import extra\n" * ("def evaluate(" in line) for line in lines))
-    assert "import extra" in module.read_text()
-    evoring("update", "--dir", ring, "--same-fitness")
-    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}/other/site-packages:{path}")
-    joiner = launch("join", tmp_path / "invitation.toml", *HERE, dir=tmp_path / "joined")
-    until(lambda: "has extra 2.0" in joiner.output or launcher.ask(0, lambda client: client.status().up == 2), "it")
-    demand("has extra 2.0" in joiner.output, "it has joined")
 
 
 @known("the ring forgets the hosts of former members, and only the user's cache has them")

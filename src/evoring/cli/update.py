@@ -8,10 +8,9 @@ from evoring.cli.export import collect
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import differing, some_of
-from evoring.evaluate.edits import may_change_scores
+from evoring.evaluate.edits import may_change_scores, new_imports
 from evoring.evaluate.ignores import with_later_ignores
-from evoring.evaluate.packages import requirements_of
-from evoring.evaluate.protocol import Rehearsed
+from evoring.evaluate.packages import requirements_of, with_packages
 from evoring.evaluate.snapshot import STORE, with_snapshot
 from evoring.evaluate.workspace import products_of
 from evoring.launch.uptake import Uptake
@@ -32,7 +31,7 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
     Parameters
     ----------
     same_fitness
-        Your word that the edit changes no score, in a noisy run or beyond the bodies of `random` and `breed`.
+        Your word that the edit changes no score, where the command cannot prove that.
     """
     run = target.load_run(run_file)
     if not run.operator:
@@ -47,6 +46,7 @@ def update(run_file: RunFile = None, /, *, same_fitness: bool = False, target: T
         repeated = _check(present, edited, by_the_user, same_fitness, leaders := _leaders(run, run_file, target))
         packages = refuse_broken_breeding(edited, leaders)
         edited = updates.with_packages(edited, packages, requirements_of(packages))
+        edited = with_packages(edited, new_imports(present, edited))
         news = f"Snapshot {edited.snapshot} changes {some_of(names)}. It repeated {repeated} of the run's results."
     else:
         edited = updates.with_packages(edited, present.reference.packages, present.reference.requirements)
@@ -88,8 +88,8 @@ def _leaders(run: Run, run_file: str | None, target: Target) -> Sequence[Candida
 
 def _check(present: Run, edited: Run, names: list[str], same_fitness: bool, leaders: Sequence[Candidate]) -> int:
     """Gives how many results it has repeated. Raises InvalidInput."""
-    repeated, rehearsed = (0, Rehearsed()) if edited.problem.noisy else refuse_other_scores(edited, leaders)
-    if not same_fitness and (doubted := may_change_scores(present, edited, names, rehearsed) if repeated else names):
+    repeated = 0 if edited.problem.noisy else refuse_other_scores(edited, leaders)
+    if not same_fitness and (doubted := may_change_scores(present, edited, names) if repeated else names):
         raise InvalidInput(
             f"no result of this run can show whether the edit of {some_of(doubted)} changes other scores. "
             "If it does not, give --same-fitness. Otherwise `evoring fork` the run"

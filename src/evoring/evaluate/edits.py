@@ -1,54 +1,60 @@
 """Tells an edit that cannot change a score from one for which the user must vouch.
 
 That is an edit of comments, or of the bodies of the problem class's own `random` and `breed`, provided that no other
-code may call those two, and that they alter nothing which outlasts the call. Both their text and a `rehearsal` must
-show that. Whatever is unsure needs the user's word.
+code may call those two, and that both their old and their new text prove their `confinement`.
 """
 
 import ast
 import re
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from evoring.evaluate import snapshot
-from evoring.evaluate.protocol import Rehearsed
-from evoring.evaluate.rehearsal import METHODS
+from evoring.evaluate.confinement import Confinement
 from evoring.model.search import ProblemSettings, Run
 
+METHODS = "random", "breed"
 _LOADERS = {"import_module", "__import__", "spec_from_file_location", "runpy", "pkgutil", "exec"}
 _REFLECTION = {"attrgetter", "methodcaller", "getmembers", "__getattribute__"}
-_MUTATORS = {
-    "add", "append", "clear", "discard", "extend", "fill", "insert", "pop", "popitem", "remove", "reverse", "seed",
-    "setdefault", "sort", "update",
-}  # fmt: skip
 _PLAIN_BASES = {"object", "ABC", "Generic", "Protocol", "Problem", "FunctionProblem", "PitchProblem"}
 
 Trees = dict[str, ast.Module]
 
 
-def may_change_scores(present: Run, edited: Run, names: list[str], rehearsed: Rehearsed) -> list[str]:
+def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
     """Those of the edited files that may."""
     projects = [_parsed(run) for run in (present, edited)]
     used = [_in_use(trees, edited.problem) for trees in projects]
     old, new = (dict(_breeding(trees, edited.problem)) for trees in used)
     keys = (key for key in old.keys() & new.keys() if ast.dump(old[key]) != ast.dump(new[key]))
-    changed = [(old[key], new[key]) for key in keys if _has_passed(key[0], old[key], new[key], rehearsed)]
-    helpers = _altering([tree for trees in used for tree in trees.values()])
-    harmless = [method for pair in changed if not any(_alters_state(each, helpers) for each in pair) for method in pair]
+    before, after = (Confinement(trees.values(), set(map(_stem, trees))) for trees in used)
+    confined = [key for key in keys if before.holds_for(old[key]) and after.holds_for(new[key])]
     if not any(_may_call(tree, {*old.values(), *new.values()}) for trees in used for tree in trees.values()):
-        for method in harmless:
-            method.body = []
+        for key in confined:
+            old[key].body = new[key].body = []
     in_both = projects[0].keys() & projects[1].keys()
     return [name for name in names if name not in in_both or len({ast.dump(each[name]) for each in projects}) > 1]
 
 
-def _has_passed(file: str, old: ast.FunctionDef, new: ast.FunctionDef, rehearsed: Rehearsed) -> bool:
-    """The text of a call or of an operation in place does not show what it alters, so each new one must have run."""
-    known = set(map(ast.dump, ast.walk(old)))
-    steps = (each for each in ast.walk(new) if isinstance(each, ast.Call | ast.AugAssign))
-    ends = {(file.encode(), each.end_lineno, each.end_col_offset) for each in steps if ast.dump(each) not in known}
-    return rehearsed.is_harmless and ends <= rehearsed.steps
+def new_imports(present: Run, edited: Run) -> list[str]:
+    """The packages that the edited code imports anywhere, if they are new or the run names them already."""
+
+    def imported(run: Run) -> set[str]:
+        nodes = [node for tree in _in_use(_parsed(run), run.problem).values() for node in ast.walk(tree)]
+        names = {each.name for node in nodes if isinstance(node, ast.Import) for each in node.names}
+        names |= {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
+        return {name.partition(".")[0] for name in names}
+
+    own = {Path(part).stem for name in edited.project.files if name.endswith(".py") for part in Path(name).parts}
+    return sorted(
+        imported(edited) - (imported(present) - present.reference.packages.keys()) - own - sys.stdlib_module_names
+    )
+
+
+def _stem(file: str) -> str:
+    return Path(file.removesuffix("/__init__.py")).stem
 
 
 def _parsed(run: Run) -> Trees:
@@ -62,8 +68,7 @@ def _parsed(run: Run) -> Trees:
 def _in_use(trees: Trees, settings: ProblemSettings) -> Trees:
     """The modules that the settings name, those that these name, and so on. That leaves out the user's tests."""
     words, used = set(re.findall(r"\w+", f"{settings.factory} {settings.options}")), Trees()
-    stems = {name: Path(name.removesuffix("/__init__.py")).stem for name in trees}
-    while named := [name for name in trees.keys() - used if stems[name] in words or words & _LOADERS]:
+    while named := [name for name in trees.keys() - used if _stem(name) in words or words & _LOADERS]:
         for name in named:
             used[name] = trees[name]
             words.update(re.findall(r"\w+", ast.dump(trees[name])))
@@ -118,48 +123,3 @@ def _may_call(tree: ast.Module, methods: set[ast.FunctionDef]) -> bool:
         return node not in methods and any(map(reaches, ast.iter_child_nodes(node)))
 
     return reaches(tree)
-
-
-def _altering(trees: list[ast.Module]) -> set[str]:
-    """The names of the project's other functions that alter state, themselves or by those that they name."""
-    nodes = (node for tree in trees for node in ast.walk(tree))
-    functions = [each for each in nodes if isinstance(each, ast.FunctionDef) and each.name not in METHODS]
-    names: set[str] = set()
-    while more := {each.name for each in functions if each.name not in names and _alters_state(each, names)}:
-        names |= more
-    return names
-
-
-def _alters_state(method: ast.FunctionDef, helpers: set[str]) -> bool:
-    """Whether it assigns to, or changes, anything of the problem's or of a module's, which an evaluation could read."""
-    nodes = list(ast.walk(method))
-    own = {each.id for each in nodes if isinstance(each, ast.Name) and isinstance(each.ctx, ast.Store)}
-    own |= {each.arg for each in nodes if isinstance(each, ast.arg)}
-    own -= {"self", "cls"}
-    if method.name in METHODS and not method.decorator_list:
-        own.discard([*method.args.posonlyargs, *method.args.args][0].arg)
-
-    def lasts(node: ast.expr) -> bool:
-        if isinstance(node, ast.Attribute | ast.Subscript):
-            return lasts(node.value)
-        return isinstance(node, ast.Name) and node.id not in own
-
-    for node in nodes:
-        if isinstance(node, ast.Assign) and lasts(node.value):
-            own -= {each.id for each in node.targets if isinstance(each, ast.Name)}
-
-    def alters(node: ast.AST) -> bool:
-        match node:
-            case ast.Subscript(value=owner, ctx=ast.Store() | ast.Del()):
-                return lasts(owner)
-            case ast.AugAssign(target=ast.Name() as alias):
-                return lasts(alias)
-            case ast.Call(func=ast.Attribute(attr="shuffle"), args=[owner, *_]):
-                return lasts(owner)
-            case ast.Call(func=ast.Attribute(value=owner, attr=name)):
-                return name in helpers or (name in _MUTATORS and lasts(owner))
-            case ast.Global() | ast.Attribute(ctx=ast.Store() | ast.Del()):
-                return True
-        return isinstance(node, ast.Name) and node.id in (*helpers, "setattr", "delattr", "globals", "vars", "exec")
-
-    return any(map(alters, nodes))

@@ -148,12 +148,6 @@ class Invent(Message, frozen=True):
     seed: int
 
 
-class Rehearse(Message, frozen=True):
-    """See `rehearsal`."""
-
-    parents: tuple[Record, ...]
-
-
 class Hash(Message, frozen=True):
     data_files: tuple[str, ...] = ()
     others: tuple[str, ...] | None = None  # whose digests are wanted too; None: all that the worker has seen
@@ -238,14 +232,6 @@ class Hashed(Message, frozen=True):
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 
-Step = tuple[bytes, int | None, int | None]  # a file's name, and the line and column at which the step ends
-
-
-class Rehearsed(Message, frozen=True):
-    is_harmless: bool = False  # the state could be read, and no call has changed it
-    steps: frozenset[Step] = frozenset()  # the calls and operations in the two methods that have run
-
-
 class Wrote(Message, frozen=True):
     """A file that the run takes for an input. It is told at once, as others may meet the change before the job ends."""
 
@@ -267,8 +253,8 @@ class Raised(Message, frozen=True):
     lacks: Bundle | None = None  # a parent's, which was missing or damaged, and so interrupted the job
 
 
-Request = Start | Amend | Leave | Reproduce | Invent | Rehearse | Hash | Resume
-Reply = Loaded | Leaving | GivenBack | RowsUpTo | Children | Scored | Raised | Doubted | Hashed | Rehearsed | Wrote
+Request = Start | Amend | Leave | Reproduce | Invent | Hash | Resume
+Reply = Loaded | Leaving | GivenBack | RowsUpTo | Children | Scored | Raised | Doubted | Hashed | Wrote
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode
 decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode

@@ -55,10 +55,6 @@ class Requests:
         self._repeats.add(sample, failure := answer if isinstance(answer, Failed) else failure_of(answer))
         return failure
 
-    async def rehearse(self, parents: Sample) -> protocol.Rehearsed:
-        answer = await self._ask(protocol.Rehearse(parents))
-        return answer if isinstance(answer, protocol.Rehearsed) else protocol.Rehearsed()
-
     async def new_one_works(self, check: Check) -> bool:
         new = await self._ask(protocol.Invent(random.getrandbits(63)))
         if not isinstance(new, protocol.Children):

@@ -128,7 +128,7 @@ class Worker:
 
     def _answer(self, request: protocol.Request) -> None:
         channel = self._channel
-        if self._is_spent and isinstance(request, protocol.Reproduce | protocol.Invent | protocol.Rehearse):
+        if self._is_spent and isinstance(request, protocol.Reproduce | protocol.Invent):
             self._leave()
         if isinstance(request, protocol.Hash):
             channel.add(self._inputs.hash(request))
@@ -139,22 +139,10 @@ class Worker:
             channel.add(
                 protocol.Children(CHECK_JOB, [child[0]], [child[1]], 0.0) if isinstance(child, tuple) else child
             )
-        elif isinstance(request, protocol.Rehearse):
-            channel.add(self._rehearse([*map(Parent, request.parents)]))
         elif isinstance(request, protocol.Amend):
             self._spool.append(protocol.encode(request.entry))
         elif isinstance(request, protocol.Leave):
             self._is_spent = True
-
-    def _rehearse(self, parents: list[Parent]) -> protocol.Rehearsed:
-        from evoring.evaluate.rehearsal import rehearse  # only an update needs it
-
-        rng = Random(0)
-        calls = (
-            lambda: self._child(CHECK_JOB, rng, []),
-            lambda: self._child(CHECK_JOB, rng, rng.choices(parents, k=2) if parents else []),
-        )
-        return rehearse(self._problem, calls, self._settings.timeout_s)
 
     def _begin_evaluation(self) -> None:
         """It may wait for a turn, which is no part of the timeout."""

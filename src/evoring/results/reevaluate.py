@@ -22,7 +22,7 @@ from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which
 from evoring.evaluate.memory import recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
-from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Rehearsed
+from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash
 from evoring.evaluate.samples import BEST
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.workspace import Workspace
@@ -125,10 +125,10 @@ def evaluators(
         yield evaluate
 
 
-def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Rehearsed]:
+def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
     """Repeats the reference, and the best leaders whose parents are at hand or not needed. Gives how many that were.
 
-    Breeding is rehearsed after the first, which fills the problem's caches. So the rest show what breeding leaves.
+    The same evaluator breeds in between, so the later ones show what breeding leaves behind.
     """
     by_id = {each.id: each for each in leaders[:LEADERS_WITH_PARENTS]}
     whole = [each for each in by_id.values() if by_id.keys() >= set(each.parents) or not _inherits(each)]
@@ -138,8 +138,8 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Re
         spool = Path(held.enter_context(tempfile.TemporaryDirectory()))
         samples = [tuple(_sealed(each, spool) for each in family) for family in families]
         samples += [(each,) for each in [run.reference.record()] if each]
-        worker = runner.run(_pool(run, 1, spool, held)).first_worker
-        parents, rehearsed = tuple(_sealed(each, spool) for each in leaders[:BEST]), Rehearsed()
+        pool, numbers = runner.run(_pool(run, 1, spool, held)), itertools.count(1)
+        worker = pool.first_worker
         for sample in samples:
             if isinstance(again := runner.run(worker.repeat(sample, scale)), Repeat) and again.agrees:
                 now = runner.run(other_traits(worker, sample, again.record, run.problem.tolerance))
@@ -150,9 +150,9 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Re
                     f"{sample[0].id.hex()} scored {sample[0].fitness!r} in this run, but the edited project {now}. "
                     "To change the fitness, `evoring fork` the run"
                 )
-            if sample is samples[0]:
-                rehearsed = runner.run(worker.rehearse(parents or sample))
-    return len(samples), rehearsed
+            for parents in [(), (sample[0], sample[0])] * BREEDING_TRIES:
+                runner.run(do(pool, Breed(job := next(numbers), job, [parents])))
+    return len(samples)
 
 
 def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> dict[str, str]:
