@@ -12,7 +12,7 @@ import pytest
 import evoring
 from evoring import Float
 from evoring.launch.folder import RingFolder
-from evoring.optimize import sameness
+from evoring.optimize import outcome, sameness
 from tests.optimize import test_files_come_and_go as files
 from tests.optimize.test_files_come_and_go import data, shell  # noqa: F401
 
@@ -89,3 +89,13 @@ def test_data_that_is_added_beside_outputs_gives_no_score():
     shell("rm data/c.txt")
     found = files.search(commands, write_beside_the_data)
     assert found.evaluations == 30 and not found.failures and max(found.history()["fitness"]) < 5
+
+
+def test_a_later_objective_that_goes_wild_with_no_sign_is_not_kept():
+    def loss(x):
+        with open("calls", "a") as calls:
+            return x, 0.0 if calls.write("x") and calls.tell() > 40 else 100 - x
+
+    with pytest.raises(evoring.EvoringError, match="for objective 2"):
+        evoring.minimize(loss, Float(1, 2), evaluations=80, workers=1, objectives=["a", "b"], dir="a")
+    assert all(each.objectives[1] > 90 for each in outcome.stored(RingFolder(Path("a"))).front)

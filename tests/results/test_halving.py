@@ -27,3 +27,9 @@ def test_the_closest_contest_gets_the_most_repeats_and_the_error_is_calibrated()
 def test_a_candidate_that_only_fails_comes_last():
     arms = successive_halving(4, 16, lambda indices: [None if index == 0 else -5.0 for index in indices])
     assert (arms[-1].index, arms[-1].scores, arms[-1].failures) == (0, [], 2)
+
+
+def test_a_candidate_that_is_seldom_feasible_does_not_win_by_its_few_scores():
+    seldom = iter([9.0])
+    arms = successive_halving(2, 20, lambda indices: [1.0 if index else next(seldom, None) for index in indices])
+    assert [arm.index for arm in arms] == [1, 0]

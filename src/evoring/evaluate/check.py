@@ -47,7 +47,7 @@ from evoring.evaluate.hashing import (
     with_unread_additions,
 )
 from evoring.evaluate.inputs import LATE_FILES
-from evoring.evaluate.margins import Margins
+from evoring.evaluate.margins import LaterMargins, Margins
 from evoring.evaluate.problem import ANY_SCORE, is_close
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.evaluate.samples import Exchange, Sample, Samples
@@ -159,7 +159,7 @@ class Check:
         self._turn = asyncio.Lock()
         self._refused = asyncio.Event()
         self._is_doubted = self._passes.standing != Standing.PASSED
-        self._margins = Margins()
+        self._margins, self._later = Margins(), LaterMargins(run.problem.signs)
         self._clashes = clashes.Clashes(was_refused=self._began_as == Standing.REFUSED)
         self._is_first_start = not self._passes.hashes
         self._deviation = 0.0  # of the last repeat that agreed
@@ -182,6 +182,9 @@ class Check:
     def limit(self) -> float:
         """A worker asks before it hands over a result with a higher score."""
         return self._margins.limit
+
+    def is_wild(self, record: Record) -> bool:
+        return record.fitness * self._sign > self.limit or self._later.is_wild(record.traits)
 
     @property
     def suspects_a_clash(self) -> bool:
@@ -240,7 +243,7 @@ class Check:
                 return None
             record = again.record
         self._margins.note_best(each.fitness * self._sign for each in parents)
-        if record.fitness * self._sign <= self.limit:
+        if not self.is_wild(record):
             return record
         confirmed = self._confirmed
         self.pass_on(Held(COMPLAINT, record))
@@ -281,6 +284,8 @@ class Check:
         self._margins.note_best((max([each[0].fitness * sign for each in parents if each], default=-math.inf),))
         if self._margins.note([fitness * sign for fitness in results.fitness]):
             self._unchecked_s = math.inf
+        for record in results.kept.values():
+            self._later.note(record.traits)
         had_enough, bar = self._samples.are_enough, -math.inf if self._deviation else self._samples.bar(sign)
         self._samples.are_resumable |= is_resumable
         for offset, record in [each for each in results.kept.items() if each[1].fitness * sign > bar]:

@@ -26,6 +26,8 @@ NAMES_SHOWN = 5
 _PIECE_BYTES = 1 << 20
 _CACHES = ".", "__pycache__"
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
+_STAND_INS = {0xDC00 + byte: 0x10FE00 + byte for byte in range(128, 256)}  # characters for private use
+_BYTES = {stand_in: byte for byte, stand_in in _STAND_INS.items()}
 
 State = tuple[int, int, int]  # a file's size, mtime and ctime. No tool sets the last back
 Digests = dict[str, str]  # by a file's name
@@ -33,6 +35,15 @@ Digests = dict[str, str]  # by a file's name
 
 def file_clock_ns() -> int:
     return time.clock_gettime_ns(_CLOCK_OF_FILES)
+
+
+def storable(name: str) -> str:
+    """A file's name may have bytes that are no UTF-8, which no message or stored file can hold."""
+    return name if name.isascii() else name.translate(_STAND_INS)
+
+
+def on_disk(name: str) -> str:
+    return name if name.isascii() else name.translate(_BYTES)
 
 
 def state_of(path: str) -> State | None:
@@ -63,7 +74,7 @@ def used_names(listing: str, names: list[str], files: Iterable[str]) -> list[str
     """Those of a listing's names that are among the files, or that are folders above one of them."""
     folder = os.path.dirname(listing) + "/"
     used = {".", *(file.removeprefix(folder).partition("/")[0] for file in files if file.startswith(folder))}
-    return [name for name in names if name in used]
+    return [name for name in names if storable(name) in used]
 
 
 def names_digest(names: list[str]) -> str:

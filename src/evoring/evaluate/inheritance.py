@@ -8,6 +8,7 @@ import fcntl
 import gc
 import io
 import os
+import re
 import socket
 import stat
 import sys
@@ -25,6 +26,7 @@ _ARCHIVES = (  # module, class, and the attribute that holds the file under it
     ("zipfile", "ZipFile", "fp"),
     ("tarfile", "TarFile", "fileobj"),
 )
+_BINARY = re.compile(rb"[\x00-\x06\x0e-\x1a\x1c-\x1f]")
 _TRACKERS = ("multiprocessing.resource_tracker", "joblib.externals.loky.backend.resource_tracker")
 
 
@@ -40,7 +42,8 @@ class OpenFiles:
 
     def __init__(self) -> None:
         self.note_descriptors()
-        self.archives = _archives()
+        self._native = _native_streams(self._files)
+        self.archives = _archives() | self._native
         buffered = instances(io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
         plain = {1, 2, *self._files} - self.archives.keys()
         self._writers = [each for each in buffered if written_descriptor(each) in plain]
@@ -58,7 +61,9 @@ class OpenFiles:
     def detach_archives(self) -> None:
         """A compressed file or an archive is one stream, which a second writer would make unreadable."""
         for descriptor in self.archives:
-            with open(os.devnull, "r+b") as nowhere:
+            is_read = descriptor in self._native and _access(descriptor) == os.O_RDWR  # then a write fails instead
+            with open(f"/proc/self/fd/{descriptor}", "rb") if is_read else open(os.devnull, "r+b") as nowhere:
+                os.lseek(nowhere.fileno(), os.lseek(descriptor, 0, os.SEEK_CUR) if is_read else 0, os.SEEK_SET)
                 os.dup2(nowhere.fileno(), descriptor, inheritable=False)
 
     def reopen(self) -> None:
@@ -88,6 +93,27 @@ def _archives() -> dict[int, str]:
     files = [getattr(each, inner, None) for each in instances(*kinds) for inner in set(kinds.values())]
     written = filter(None, map(written_descriptor, files))
     return {descriptor: os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in written if descriptor > 2}
+
+
+def _native_streams(files: list[int]) -> dict[int, str]:
+    """Likewise for those that native code has opened for writing, unless they hold plain text.
+
+    Python and SQLite let no program inherit a descriptor, and most native code does. A binary stream counts either way.
+    """
+    found = {}
+    for descriptor in set(files) - set(map(written_descriptor, instances(io.FileIO))):
+        with suppress(OSError):
+            if _access(descriptor) != os.O_RDONLY:
+                with open(link := f"/proc/self/fd/{descriptor}", "rb") as file:
+                    head = file.read(4096)
+                is_pythons = not (os.get_inheritable(descriptor) or (head and _access(descriptor) == os.O_WRONLY))
+                if not is_pythons and os.fstat(descriptor).st_nlink and (not head or _BINARY.search(head)):
+                    found[descriptor] = os.path.realpath(link)
+    return found
+
+
+def _access(descriptor: int) -> int:
+    return fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
 
 
 def descriptors() -> dict[int, os.stat_result]:

@@ -341,7 +341,7 @@ class Inputs:
         self._note_file(use, path, lambda _: is_chosen)
 
     def _note_file(self, use: Use, path: str, is_chosen: Callable[[str], bool]) -> None:
-        if self._files.is_machines(path) or not (name := self._files.name_of(path)):
+        if self._files.is_machines(path, is_chosen) or not (name := self._files.name_of(path)):
             return
         if use in (Use.WRITE, Use.APPEND, Use.REPLACE):
             for each in (name, listing_of(name), *(each + SUBFOLDERS for each in above(os.path.dirname(name)))):

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable, Sequence
 
+from evoring.model.record import Traits
+
 WIDE_MARGIN = 3.0  # times the usual distance of a result from the best
 WILD_MARGIN = 30.0  # the same
 WILD_SHARE = 0.99  # and of the best itself
@@ -48,3 +50,27 @@ class Margins:
 
     def _beyond(self, margin: float) -> float:
         return math.inf if self.results < USUAL_AFTER else self.best + margin * self._usual_gap
+
+
+class LaterMargins:
+    """The same for each later objective, since the front never falls either."""
+
+    def __init__(self, signs: Sequence[float]) -> None:
+        self._each = [(at, sign, Margins()) for at, sign in enumerate(signs) if at]
+
+    def note(self, traits: Traits | None) -> None:
+        for score, margins in self._scores(traits):
+            margins.note((score,))
+
+    def is_wild(self, traits: Traits | None) -> bool:
+        return any(score > margins.limit for score, margins in self._scores(traits))
+
+    def may_be_wild(self, traits: Traits | None) -> bool:
+        """For a worker, which sees only some of its peer's results."""
+        scores = self._scores(traits)
+        return any(not each.results or score > each.best + WILD_SHARE * abs(each.best) for score, each in scores)
+
+    def _scores(self, traits: Traits | None) -> list[tuple[float, Margins]]:
+        if not (traits and traits.objectives) or traits.violation:
+            return []
+        return [(traits.objectives[at] * sign, margins) for at, sign, margins in self._each]

@@ -3,7 +3,7 @@
 import os
 import re
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from evoring.evaluate import audit, contents, snapshot
 from evoring.evaluate.contents import SUBFOLDERS, listing_of
@@ -11,7 +11,7 @@ from evoring.evaluate.plan import Plan
 from evoring.evaluate.protocol import SCRATCH_PREFIX, TRIALS
 from evoring.model.search import ProblemSettings
 
-_MACHINES = ("/etc/", "/usr/", "/lib/", "/bin/", "/run/", os.path.join(sys.prefix, "bin", ""))
+_MACHINES = re.compile(f"/(usr|lib|bin|run(?!/media/))/|{re.escape(os.path.join(sys.prefix, 'bin', ''))}")
 HIDDEN = re.compile(r"/\.[^./]")  # such folders hold settings and caches
 
 
@@ -45,11 +45,16 @@ class Names:
     def choose(self, name: str) -> None:
         self._chosen.update((name, listing_of(name), *(each + SUBFOLDERS for each in above(name))))
 
-    def is_machines(self, path: str) -> bool:
-        return (path.startswith(_MACHINES) and not path.startswith(f"{self._project}/")) or audit.is_installed(path)
+    def is_machines(self, path: str, is_chosen: Callable[[str], bool]) -> bool:
+        """What the problem's own code picks from the system's folders is data, unless it is a program or a setting."""
+        if audit.is_installed(path) or path.startswith(f"{self._project}/"):
+            return audit.is_installed(path)
+        if _MACHINES.match(path):
+            return os.path.basename(os.path.dirname(path)) in ("bin", "sbin") or not is_chosen(path)
+        return path.startswith("/etc/")
 
     def path_of(self, name: str) -> str:
-        return os.path.normpath(os.path.join(self._project, name))
+        return os.path.normpath(os.path.join(self._project, contents.on_disk(name)))
 
     def is_hidden(self, name: str) -> bool:
         """Among settings and caches. A project without a snapshot may keep its data in a hidden folder of its own."""
@@ -67,4 +72,4 @@ class Names:
                 path = self.path_of(name)
                 break
         is_exempt = f"{path}/".startswith(self._exempt) or f"/{snapshot.STORE}/" in path or is_checkpoint(path)
-        return None if is_exempt or not path.isprintable() else portable_name(path, self._project)
+        return None if is_exempt else contents.storable(portable_name(path, self._project))

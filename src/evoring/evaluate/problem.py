@@ -2,6 +2,7 @@
 
 import importlib
 import importlib.machinery
+import itertools
 import math
 import os
 import reprlib
@@ -16,7 +17,7 @@ from typing import Any, SupportsFloat
 import msgspec
 
 from evoring.evaluate.seeding import Seeded
-from evoring.evaluate.traits import measured
+from evoring.evaluate.traits import later_figures, measured
 from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Metrics, Origin, Problem, Result, Structure, fitness_of, structure_id
@@ -228,21 +229,26 @@ def reproduces(problem: Problem, claimed: Record, found: Record, tolerance: floa
     """Whether a second evaluation agrees with the first.
 
     Training can blow up a difference in rounding. So it is enough that the problem's `rescore`, which does not train,
-    gives each of the two results the fitness that it claims.
+    gives each of the two results the fitness that it claims. Any other figure that it confirms for the second, it
+    must confirm for the first.
     """
     rescore = getattr(problem, "rescore", None)
-    return (
-        scale == ANY_SCORE
-        or is_close(claimed.fitness, found.fitness, tolerance, scale)
-        or (
-            rescore is not None
-            and _has_weights(claimed) == _has_weights(found)  # a sample may have been too large for them
-            and all(
-                is_close(fitness_of(rescore(Parent(r).candidate())), r.fitness, tolerance, scale)
-                for r in (claimed, found)
-            )
-        )
-    )
+    if scale == ANY_SCORE or is_close(claimed.fitness, found.fitness, tolerance, scale):
+        return True
+    if rescore is None or _has_weights(claimed) != _has_weights(found):  # a sample may have been too large for them
+        return False
+
+    def confirmed(record: Record) -> list[bool]:
+        result = rescore(old := Parent(record).candidate())
+        pairs = zip((old.violation, *old.objectives[1:], *old.niche), later_figures(result), strict=False)
+        return [
+            is_close(fitness_of(result), old.fitness, tolerance, scale),
+            *(is_close(*each, tolerance) for each in pairs),
+        ]
+
+    theirs, ours = confirmed(claimed), confirmed(found)
+    ours[1] &= bool(found.violation)  # a measured one is exactly 0 whenever it is within its limit
+    return theirs[0] and ours[0] and all(itertools.compress(theirs, ours))
 
 
 def _has_weights(record: Record) -> bool:

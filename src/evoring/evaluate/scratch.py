@@ -20,6 +20,7 @@ from evoring.evaluate.audit import Use
 from evoring.evaluate.clashes import REMEDY
 from evoring.evaluate.contents import digest, file_clock_ns
 from evoring.evaluate.names import is_checkpoint, portable_name
+from evoring.evaluate.programs import Programs
 from evoring.evaluate.turns import Turns
 from evoring.model.search import ProblemSettings
 
@@ -109,22 +110,41 @@ class NoisyScratch(Scratch):
         self._outputs = tuple(f"{settings.path_of(name)}/" for name in settings.outputs)
         self._turns = Turns(self._home)
         self._needs_a_turn = self._has_told = False
+        self._programs = Programs.of(settings)
+        self._passed_alone: set[str] = set()  # the files through which programs have passed data in a turn
+        self._has_own_names = False  # they have been seen to rewrite a file whose name is new each time
 
     def begin(self) -> None:
         self._turns.enter(self._needs_a_turn, nullcontext)
+        self._programs.begin()
         super().begin()
 
     def end(self) -> bool:
         """Whether the evaluation counts."""
         if not self._began_ns:
             return True
-        had_a_turn, self._needs_a_turn = self._needs_a_turn, bool(names := self.shared())
+        names = self.shared() or self._shared_by_programs()
+        had_a_turn, self._needs_a_turn = self._needs_a_turn, bool(names)
         self._turns.leave()
         if names and had_a_turn and not self._has_told:
             self._has_told = True
             with suppress(OSError):
                 os.write(2, f"evoring: evaluations take turns, as they share {names[0]}. {REMEDY}.\n".encode())
         return had_a_turn or not names
+
+    def _shared_by_programs(self) -> tuple[str, ...]:
+        """A clash takes two writes and a read. Only in a turn is it certain whose they were."""
+        if not (done := self._programs.done()):
+            return ()
+        passed = {path for path in done.passed if not is_checkpoint(path)}
+        paths = {path for path in passed if done.writes[path] > 1}
+        if self._needs_a_turn:
+            self._has_own_names |= bool(self._passed_alone and paths - self._passed_alone)
+            paths = passed & (self._passed_alone or passed)
+            self._passed_alone |= passed if len(self._passed_alone) < MOST_FILES else set()
+        elif self._has_own_names:
+            paths &= self._passed_alone
+        return tuple(ascii(portable_name(path, self._home)) for path in sorted(paths))
 
     def _is_shared(self, path: str) -> bool:
         return not f"{path}/".startswith(self._outputs) and super()._is_shared(path)

@@ -25,6 +25,13 @@ def measured(result: Result, settings: ProblemSettings) -> tuple[float, Traits |
     return objectives[0], Traits((), niche, violation) if niche or violation else None
 
 
+def later_figures(result: Result) -> list[float]:
+    """The violation, the later objectives and the niche."""
+    return [
+        _number(each, "a figure") for each in (result.violation, *_items(result.fitness)[1:], *_items(result.niche))
+    ]
+
+
 def _objectives(fitness: object, names: list[str]) -> tuple[float, ...]:
     values = _items(fitness)
     if not names and len(values) > 1:

@@ -17,6 +17,7 @@ from evoring.evaluate import blame, problem, protocol, weights
 from evoring.evaluate.channel import Channel, Taker
 from evoring.evaluate.inputs import Fingerprints, Inputs
 from evoring.evaluate.leaks import LeakWatch
+from evoring.evaluate.margins import LaterMargins
 from evoring.evaluate.parents import NAME_BYTES
 from evoring.evaluate.problem import Parent
 from evoring.evaluate.project import Kind, Verdict
@@ -39,7 +40,7 @@ from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
 from evoring.evaluate.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
-from evoring.model.record import Record
+from evoring.model.record import Record, Traits
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 T = TypeVar("T")
@@ -57,7 +58,7 @@ class Worker:
         self._inputs, self._writers = inputs, writers
         self._passed_inputs = inputs.fingerprints()  # the peer sends `Start` once these have passed
         self._tolerance, self._sign = settings.tolerance, settings.sign
-        self._settings = settings
+        self._settings, self._later = settings, LaterMargins(() if settings.noisy else settings.signs)
         self._channel = channel
         self._problem = loaded
         self._peer: int | None = None
@@ -333,13 +334,20 @@ class Worker:
                 result.traits,
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
-            if not (shared or inputs != self._passed_inputs or score > self._taker.figures[LIMIT]):
+            if not (shared or inputs != self._passed_inputs or self._may_be_wild(score, result.traits)):
                 return scored
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
             if record := self._await_verdict(scored, shared):
                 return protocol.settled(scored, record)
+
+    def _may_be_wild(self, score: float, traits: Traits | None) -> bool:
+        stands_out = score > self._taker.figures[LIMIT]
+        if traits:
+            stands_out |= self._later.may_be_wild(traits)
+            self._later.note(traits)
+        return stands_out
 
     def _sealed(
         self, id: bytes, structure: bytes, parents: list[Parent], result: problem.Checked, began_at: float

@@ -7,7 +7,6 @@ no score, and the caller raises. The names in those folders are kept for the nex
 
 import os
 import sys
-import time
 from collections.abc import Iterable
 from contextlib import suppress
 from fnmatch import fnmatchcase
@@ -19,6 +18,8 @@ from evoring.evaluate.audit import Unwatched, Use
 from evoring.evaluate.contents import digest, file_clock_ns, some_of
 from evoring.evaluate.protocol import TRIALS
 from evoring.model.errors import InvalidInput
+from evoring.optimize import logs
+from evoring.optimize.reads import CHANGED
 
 Listings = dict[str, list[str]]  # the names of files by their *kind*, which is a folder and a suffix, as in data/*.txt
 _KNOWN, _KINDS, _ADDED = "known-files", "kinds-of-data", "added-files"  # in the call's scratch folder
@@ -37,20 +38,23 @@ class Additions:
         self._new: list[str] = []  # files that this evaluation has read, and cannot have made
         self._known: set[str] = set()  # those of them that the log was found to have
         self._patterns: set[str] = set()  # by which it has listed folders
+        self._named: set[str] = set()  # by this evaluation's commands
+        self._made: set[str] = set()  # kinds in which programs make files that no command names
+        self._settled: set[str] = set()  # kinds that an earlier evaluation with programs has read
         self._runs_programs = False
         audit.listen(self._note)
 
     def begin(self) -> None:
         self._began_ns, self._runs_programs, self._listed, self._new = file_clock_ns(), False, {}, []
+        self._named.clear()
 
     def end(self) -> None:
         """Never returns if the evaluation has read added data, so that its score cannot count."""
+        self._settled |= self._kinds if self._runs_programs else set()
         if new := {path for path in self._new if _kind_of(path) in self._kinds} - self._known:
-            known = _read(self._scratch / _KNOWN)
+            known = logs.read(self._scratch / _KNOWN)
             if added := [path for path in new if digest(path, 8) not in known]:
-                self._log(_ADDED, [os.fsencode(path) + b"\0" for path in added])
-                while True:
-                    time.sleep(60)
+                logs.hold(self._scratch / _ADDED, added)
             self._known |= new
 
     def _note(self, use: Use, path: str) -> None:
@@ -58,68 +62,80 @@ class Additions:
             self._runs_programs = True
         elif f"{path}/".startswith(self._declared) or audit.is_installed(path):
             return
+        elif use is Use.PASS:
+            self._named.add(path)
         elif use is Use.LIST:
             if (pattern := os.path.join(path, _pattern_of_the_listing())) not in self._patterns:
                 self._patterns.add(pattern)
-                self._log(_PATTERNS, [os.fsencode(pattern) + b"\0"])
+                logs.add_texts(self._scratch / _PATTERNS, [pattern])
             if path not in self._listed:
                 self._listed[path] = set(os.listdir(Unwatched(path)))
         elif use in (Use.WRITE, Use.APPEND, Use.REPLACE):
-            self._log(_KNOWN, [digest(path, 8)])
+            logs.add(self._scratch / _KNOWN, [digest(path, 8)])
         elif use is Use.READ and os.path.dirname(path) in self._listed and os.path.isfile(path):
             self._note_a_read(path, os.lstat(path).st_ctime_ns)
 
     def _note_a_read(self, path: str, changed_ns: int) -> None:
-        """A program or native code writes unseen, so a file that this evaluation can have made counts as its own."""
+        """A new file is a program's own if a command names it, or if it has made such from the start."""
         (folder, name), kind = os.path.split(path), _kind_of(path)
-        if name not in self._listed[folder] or (self._runs_programs and changed_ns >= self._began_ns):
-            self._log(_KNOWN, [digest(path, 8)])
+        is_new = self._runs_programs and changed_ns >= self._began_ns
+        if is_new and path not in self._named and kind not in self._settled:
+            self._made.add(kind)
+        if name not in self._listed[folder] or (is_new and (path in self._named or kind in self._made)):
+            logs.add(self._scratch / _KNOWN, [digest(path, 8)])
         elif changed_ns > self._call_ns:
             self._new.append(path)
         elif kind not in self._kinds:
             self._kinds.add(kind)
-            if kind not in _paths_in(self._scratch / _KINDS):  # a file that is only touched later is no addition
-                self._log(_KNOWN, [digest(os.path.join(folder, each), 8) for each in self._listed[folder]])
-                self._log(_KINDS, [os.fsencode(kind) + b"\0"])
-
-    def _log(self, name: str, entries: list[bytes]) -> None:
-        with open(Unwatched(self._scratch / name), "ab", buffering=0) as file:
-            file.write(b"".join(entries))
+            if kind not in logs.texts_in(self._scratch / _KINDS):  # a file that is only touched later is no addition
+                logs.add(
+                    self._scratch / _KNOWN, [digest(os.path.join(folder, each), 8) for each in self._listed[folder]]
+                )
+                logs.add_texts(self._scratch / _KINDS, [kind])
 
 
 def refuse_any(scratch: Path) -> None:
     """In the caller."""
-    if added := list(map(os.path.relpath, _paths_in(scratch / _ADDED))):
-        raise InvalidInput(
-            f"{_kind_of(added[0])} changed during the search, as {some_of(sorted(set(added)))} came. No score from "
-            "after that was kept: take it away, and the same call resumes. If the function writes it, list it in "
-            "`outputs`"
-        )
+    added, changed = (sorted(set(map(os.path.relpath, logs.texts_in(scratch / log)))) for log in (_ADDED, CHANGED))
+    if added:
+        what, remedy = f"{_kind_of(added[0])} changed during the search, as {some_of(added)} came", "take it away"
+    elif changed:
+        what, remedy = f"{some_of(changed)} changed during the search", "restore the data"
+    else:
+        return
+    raise InvalidInput(
+        f"{what}. No score from after that was kept: {remedy}, and the same call resumes. If the function writes it, "
+        "list it in `outputs`"
+    )
 
 
 def listings(scratch: Path, earlier: Listings) -> Listings:
     """At the end of a call, without what was refused."""
-    added = set(map(os.path.relpath, _paths_in(scratch / _ADDED)))
-    kinds = {*earlier, *map(os.path.relpath, _paths_in(scratch / _KINDS))}
+    added = set(map(os.path.relpath, logs.texts_in(scratch / _ADDED)))
+    kinds = {*earlier, *map(os.path.relpath, logs.texts_in(scratch / _KINDS))}
     return {kind: sorted(map(os.path.basename, _files_of(kind) - added)) for kind in sorted(kinds)}
+
+
+def new_kinds(scratch: Path) -> logs.Tail:
+    return logs.Tail(scratch / _KINDS)
 
 
 def after_a_kill(scratch: str, earlier: Listings) -> Listings:
     """Adds the files that a killed call knew, if its scratch folder is still there. Otherwise they raise a doubt."""
     if not (scratch and os.access(scratch, os.R_OK)):
         return earlier
-    known = _read(Path(scratch, _KNOWN))
+    known = logs.read(Path(scratch, _KNOWN))
 
     def names(kind: str) -> list[str]:
         own = (path for path in _files_of(kind) if digest(os.path.abspath(path), 8) in known)
         return sorted({*earlier.get(kind, ()), *map(os.path.basename, own)})
 
-    return {kind: names(kind) for kind in {*earlier, *map(os.path.relpath, _paths_in(Path(scratch, _KINDS)))}}
+    return {kind: names(kind) for kind in {*earlier, *map(os.path.relpath, logs.texts_in(Path(scratch, _KINDS)))}}
 
 
 def patterns(scratch: Path, kinds: Listings, earlier_kinds: Listings, earlier: Listings) -> Listings:
     """For each kind, all patterns by which its folder has been listed. Where that is unknown, any name may count."""
-    used = [os.path.split(os.path.relpath(each)) for each in _paths_in(scratch / _PATTERNS)]
+    used = [os.path.split(os.path.relpath(each)) for each in logs.texts_in(scratch / _PATTERNS)]
 
     def of(kind: str) -> list[str]:
         before = earlier.get(kind, ["*"]) if kind in earlier_kinds else []
@@ -159,13 +175,3 @@ def _files_of(kind: str) -> set[str]:
         paths = (os.path.join(os.path.dirname(kind), name) for name in os.listdir(os.path.dirname(kind) or "."))
         return {path for path in paths if _kind_of(path) == kind and os.path.isfile(path)}
     return set()
-
-
-def _read(path: Path) -> bytes:
-    with suppress(FileNotFoundError), open(Unwatched(path), "rb") as file:
-        return file.read()
-    return b""
-
-
-def _paths_in(log: Path) -> list[str]:
-    return list(map(os.fsdecode, _read(log).split(b"\0")[:-1]))

@@ -11,6 +11,7 @@ from evoring.optimize import absences, randomness, shipping, task
 from evoring.optimize.additions import Additions
 from evoring.optimize.doubts import Doubts
 from evoring.optimize.problem import FunctionProblem
+from evoring.optimize.reads import Reads
 
 
 class CallersProblem(FunctionProblem):
@@ -19,7 +20,7 @@ class CallersProblem(FunctionProblem):
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)
-        self._additions: Additions | None = None
+        self._watches: list[Reads | Additions] = []
         self._children = given.children or self._children
         # A function that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on it.
         self._is_drawn_from = given.drawn_from or bytearray(len(given.generators))
@@ -37,19 +38,19 @@ class CallersProblem(FunctionProblem):
         super().use_settings(settings)
         if "version" not in self.identity and not self._task.has_joined:
             absences.announce()
+            call = self._task.scratch, self._task.began_ns
+            self._watches = [Reads(*call, settings)]
             if settings.noisy:
-                self._additions = Additions(
-                    self._task.scratch, self._task.began_ns, (*settings.inputs, *settings.outputs)
-                )
+                self._watches.append(Additions(*call, (*settings.inputs, *settings.outputs)))
 
     def _call(self, structure: Structure) -> Result:
-        if not self._additions:
-            return super()._call(structure)
-        self._additions.begin()
+        for watch in self._watches:
+            watch.begin()
         try:
             return super()._call(structure)
         finally:
-            self._additions.end()
+            for watch in self._watches:
+                watch.end()
 
     def random(self, rng: Random) -> Structure:
         seed = None if self._task.has_joined else self.identity.get("seed")

@@ -22,7 +22,7 @@ from typing import Any
 from evoring.evaluate.audit import is_installed
 from evoring.evaluate.contents import variable_digest
 from evoring.evaluate.fingerprints import VOLATILE
-from evoring.optimize import states
+from evoring.optimize import settings, states
 from evoring.optimize.digests import Digester, is_opaque, reduced
 from evoring.optimize.prints import Hashes, Prints
 from evoring.optimize.references import closure_of, defaults_of, global_names, globals_of, is_imported, modules_of
@@ -177,6 +177,8 @@ class Fingerprint(Digester):
         return bool(self.names & _IMPORTS_BY_NAME) or {"sys", "modules"} <= self.names
 
     def _note_modules(self) -> None:
+        for module, setting in settings.unusual():
+            self.prints.doubtful[f"a setting of {module}"] = self.hash(setting)
         for members, name in self._named_in_libraries():
             if type(members[name]) in (bool, int, float):
                 self.prints.packages[f"{members.get('__name__')}.{name}"] = self.hash(members[name])

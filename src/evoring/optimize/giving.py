@@ -11,7 +11,7 @@ from evoring.evaluate.contents import some_of
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import WEIGHTS_NOT_KEPT, structure_id
 from evoring.model.search import Run
-from evoring.optimize import outcome, sameness
+from evoring.optimize import outcome, reads, sameness
 from evoring.optimize.identities import voucher_for
 from evoring.optimize.reports import Earlier, Request, aims_of
 from evoring.results import gathered
@@ -101,7 +101,9 @@ def _kept(earlier: Earlier, count: int, sign: float) -> list[Given]:
 def _inherit_files(folder: RingFolder, earlier: RingFolder) -> None:
     """Kept scores depend on them, though this search may never read them."""
     ours, theirs = outcome.saved_function(folder), outcome.saved_function(earlier)
-    outcome.save_function(folder, replace(ours, read=theirs.read | ours.read))
+    outcome.save_function(
+        folder, replace(ours, read=theirs.read | ours.read, stamps=reads.renewed(theirs.stamps) | ours.stamps)
+    )
 
 
 def _from_earlier(
@@ -140,8 +142,10 @@ def _why_not_kept(earlier: Earlier, run: Run, request: Request) -> str | None:
         return sameness.in_words(earlier.changed or changed)
     count = len(earlier.results)
     can_repeat = count < sameness.ROWS_READ and sameness.can_repeat(run, request, count * earlier.cost_s)
+    voucher = voucher_for(folder.load_run())
+    if earlier.excused and not can_repeat and request.voucher != voucher and any(sameness.compare(folder, request)):
+        doubts = [*doubts, "the edit for the new parameter cannot be checked on all results"]
     if doubts and not can_repeat:
-        voucher = voucher_for(folder.load_run())
         return f'{some_of(doubts)} (if that changes no score, version="{voucher}" keeps them in a new dir)'
     places = random.sample(range(count), min(sameness.SAMPLES, count))
     if can_repeat and (doubts or earlier.excused):

@@ -27,10 +27,10 @@ def with_noted(known: Digests, peers: list[Path]) -> Digests:
 
 def without_passing_files(known: Digests, before: Digests, began_ns: int) -> Digests:
     """At the end of a call. A file that came during it may be the function's own, and so it may go."""
-    states = {name: state_of(os.path.abspath(name)) for name in comparable(known)}
+    states = {name: state_of(_path(name)) for name in comparable(known)}
     came = [name for name, state in states.items() if state and state[2] >= began_ns and name not in before]
     went = [name for name, state in states.items() if not state and (PASSING + name in known or is_listing(name))]
-    made = filter(os.path.isfile, _missed(known))
+    made = (name for name in _missed(known) if os.path.isfile(_path(name)))
     return known | {name: known[name] + MAY_GO for name in came} | dict.fromkeys((*went, *made), OUTPUT)
 
 
@@ -39,7 +39,7 @@ def with_present_listings(known: Digests) -> Digests:
 
     That is safe at the end of a search, whose peers have found that no evaluation has read another list of files.
     """
-    names = {name: contents.names_in(os.path.abspath(name)) for name in comparable(known) if is_listing(name)}
+    names = {name: contents.names_in(_path(name)) for name in comparable(known) if is_listing(name)}
     return known | {name: contents.names_digest(each) for name, each in names.items() if each}
 
 
@@ -53,11 +53,11 @@ def changed(known: Digests, home: str) -> list[str]:
 
     A file that has not moved with the project is looked for from the project's earlier `home`.
     """
-    found = [f"the file {os.path.abspath(name)}" for name in _missed(known) if os.path.isfile(name)]
+    found = [f"the file {os.path.abspath(name)}" for name in _missed(known) if os.path.isfile(_path(name))]
     for name, digest in comparable(known).items():
         if name.endswith(SUBFOLDERS):  # only an evaluation shows whether a new one is read
             continue
-        places = list(filter(state_of, (os.path.abspath(name), os.path.abspath(os.path.join(home, name)))))
+        places = list(filter(state_of, (_path(name), _path(os.path.join(home, name)))))
         if not (_holds(places[0], digest.rstrip(MAY_GO)) if places else digest.endswith(MAY_GO)):
             found.append(f"the file {os.path.abspath(name)}")
     for name in (each[1:] for each in known if each.startswith("$")):
@@ -67,7 +67,7 @@ def changed(known: Digests, home: str) -> list[str]:
 
 
 def is_any_unsure_touched(known: Digests, since_ns: int) -> bool:
-    states = (state_of(os.path.abspath(name)) for name in known if known[name] == UNSURE)
+    states = (state_of(_path(name)) for name in known if known[name] == UNSURE)
     return any(not state or not 0 < state[2] <= since_ns for state in states)
 
 
@@ -79,3 +79,7 @@ def _holds(name: str, digest: str) -> bool:
     with suppress(OSError):
         return contents.data_digest(os.path.abspath(name)) == digest
     return False
+
+
+def _path(name: str) -> str:
+    return os.path.abspath(contents.on_disk(name))

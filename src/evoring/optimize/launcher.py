@@ -47,6 +47,7 @@ from evoring.optimize import (
     opening,
     outcome,
     randomness,
+    reads,
     sameness,
     shipping,
 )
@@ -60,6 +61,7 @@ from evoring.results.fork import given
 from evoring.results.reevaluate import evaluators, reevaluate
 
 LOOK_S = 0.1
+RECORDING_SHARE = 0.05  # of the launcher's time
 OUTAGE_S, OUTAGE_TOLD_S = 1800.0, 3.0
 CAUSES_SHOWN = 10
 EVALUATIONS_PER_REPEAT = 10
@@ -142,9 +144,9 @@ def _open_and_search(request: Request) -> None:
         with _claimed(folder):
             try:
                 run = _resumed(folder, request) if folder.run_file.exists() else _created(folder, request, reason)
-                with _recording_function(folder, request):
+                with _recording_function(folder, request) as record:
                     before, _ = outcome.counts(folder)
-                    with _giving(folder, run, request):
+                    with _giving(folder, run, request), _watching(record):
                         _search(folder, run, request)
                     audits.audit(folder, run, request, before, _note)
                     _reevaluate(folder, run, request)
@@ -288,17 +290,31 @@ def _require_unchanged(read: dict[str, str]) -> None:
 
 
 @contextmanager
-def _recording_function(folder: RingFolder, request: Request) -> Iterator[None]:
+def _recording_function(folder: RingFolder, request: Request) -> Iterator[Callable[[], None]]:
+    """What it gives saves the forks' news, which would be lost with their scratch folder in a power cut."""
     known, began_ns = outcome.saved_function(folder), file_clock_ns()
     prints = request.prints.after(known.prints) if request.prints else None
     known = replace(known, listings=additions.after_a_kill(known.scratch, known.listings))
     begun = outcome.Function(request.outline, {}, known.read, os.getcwd(), prints=prints, listings=known.listings)
-    outcome.save_function(folder, replace(begun, scratch=request.scratch))
+    outcome.save_function(folder, replace(begun, stamps=reads.renewed(known.stamps), scratch=request.scratch))
+    stamper, kinds, due = reads.Stamper(scratch := Path(request.scratch), began_ns), additions.new_kinds(scratch), 0.0
+
+    def record() -> None:
+        nonlocal due
+        if (now := time.monotonic()) >= due and stamper.look() | bool(kinds.texts()):
+            with suppress(OSError):
+                saved = outcome.saved_function(folder)
+                listings = additions.after_a_kill(request.scratch, saved.listings)
+                outcome.save_function(folder, replace(saved, listings=listings, stamps=saved.stamps | stamper.stamps))
+            due = now + (time.monotonic() - now) / RECORDING_SHARE
+
     try:
-        yield
+        yield record
     finally:
         with suppress(OSError):  # a full disk must not hide what the peers make of it
+            stamper.end()
             function = outcome.saved_function(folder)
+            function.stamps |= stamper.stamps
             read = inputs.without_passing_files(function.read, known.read, began_ns)
             listings = additions.listings(Path(request.scratch), known.listings)
             patterns = additions.patterns(Path(request.scratch), listings, known.listings, known.patterns)

@@ -5,6 +5,7 @@ worker compares each object's pickle before and after an evaluation, and is repl
 
 Reading a large array after every evaluation would be slow. A fork shares its pages with its parent until it writes to
 them, so the kernel can vouch for an array: a first write causes a page fault, and leaves a page that is not shared.
+That no longer holds once the worker has made a fork of its own.
 """
 
 import io
@@ -26,6 +27,9 @@ from evoring.optimize.space import Choice, Float, Int, List, Space
 SMALL_BYTES = 4 * mmap.PAGESIZE  # a buffer of at most this size is always read
 _PRESENT, _SHARED_MEMORY, _EXCLUSIVE = 1 << 63, 1 << 61, 1 << 56  # bits of /proc/self/pagemap
 _State = tuple[bytes, list[int]]
+
+_forked: set[int] = set()  # the processes that have made a fork
+os.register_at_fork(after_in_parent=lambda: _forked.add(os.getpid()), after_in_child=_forked.clear)
 
 
 class _Describer(pickle.Pickler):
@@ -78,7 +82,7 @@ class Mutations:
         """The first and last pages of a buffer also hold other things, so they are read in any case."""
         if data.readonly:
             return len(data)
-        if len(data) > SMALL_BYTES and self._is_unwritten(data):
+        if len(data) > SMALL_BYTES and os.getpid() not in _forked and self._is_unwritten(data):
             return zlib.crc32(data[-mmap.PAGESIZE :], zlib.crc32(data[: mmap.PAGESIZE]))
         return zlib.crc32(data)
 

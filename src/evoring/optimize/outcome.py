@@ -127,6 +127,7 @@ class Function(msgspec.Struct):
     prints: Prints | None = None
     listings: dict[str, list[str]] = {}  # at the end of the last call; see `additions`
     patterns: dict[str, list[str]] = {}  # likewise; a call that is killed leaves none
+    stamps: dict[str, str] = {}  # see `reads`
     scratch: str = ""  # the folder of a call that has not come to its end
 
 

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from evoring.evaluate.check import AFFORDABLE_S, VARYING_ADVICE
 from evoring.evaluate.contents import differing, some_of
 from evoring.evaluate.figures import VIOLATION, beside_repeats, steady_change, without_violation
+from evoring.evaluate.hashing import comparable
 from evoring.evaluate.problem import is_close
 from evoring.evaluate.snapshot import with_snapshot
 from evoring.host.folder import FUNCTION, TRIALS
@@ -28,7 +29,7 @@ from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.record import Record, Traits
 from evoring.model.rows import Evaluation
 from evoring.model.search import SLOW_REFERENCE_S, Run
-from evoring.optimize import additions, inputs, outcome
+from evoring.optimize import additions, inputs, outcome, reads
 from evoring.optimize.encoding import types_in
 from evoring.optimize.identities import run_in, voucher_for
 from evoring.optimize.prints import Comparison
@@ -59,6 +60,10 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
         return in_words(changed)
     if doubts:
         return _difference_in_any(folder, run, request, some_of(doubts), note)
+    return _difference_in_some(folder, run, request, note)
+
+
+def _difference_in_some(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> str | None:
     if run.reference.seconds:
         rounds = math.ceil(SAMPLES * (NOISY_REPEATS[0] if run.problem.noisy else 1) / request.workers)
         read, saved_ns = outcome.saved_function(folder).read, inputs.time_of(folder.path / FUNCTION)
@@ -70,7 +75,10 @@ def difference(folder: RingFolder, run: Run, request: Request, note: Callable[[s
     samples, traits = _samples(folder, run, rows)
     if not samples:
         return _mended(run, rows[:1], 1) if rows and _has_ended(folder, request) else None
-    return other_scores(run, request, samples, traits)
+    found = other_scores(run, request, samples, () if request.voucher == voucher_for(run) else traits)
+    if found == OTHER_TRAITS and request.prints:
+        return f'{found} (if that is only a measurement, as of memory, version="{voucher_for(run)}" goes on with it)'
+    return found
 
 
 def _difference_in_any(
@@ -84,6 +92,8 @@ def _difference_in_any(
     costs = [row.cost_s for row in rows if row.fitness is not None] or [run.problem.timeout_s]
     is_a_share = len(rows) == ROWS_READ or (has_joiners(folder) and not gathered.is_whole(folder))
     if is_a_share or (results and not can_repeat(run, request, len(results) * sum(costs) / len(costs))):
+        if run.problem.noisy and (found := _difference_in_some(folder, run, request, note)):
+            return f"{found}, and {doubt}"
         raise Undecided(doubt)
     if not results:
         return _mended(run, rows[:1], 1) if rows and _has_ended(folder, request) else None
@@ -94,7 +104,7 @@ def _difference_in_any(
     found = other_scores(run, request, samples, traits)
     if not found and infeasible and can_repeat(run, request, sum(row.cost_s for row in infeasible)):
         found = _mended(run, infeasible, request.workers)
-    return found and f"{doubt}, and {found}"
+    return found and f"{found}, and {doubt}"
 
 
 def can_repeat(run: Run, request: Request, cost_s: float) -> bool:
@@ -146,6 +156,8 @@ def compare(folder: RingFolder, request: Request, excused: Container[str] = ()) 
         f"{path} has come among its data"
         for path in additions.since(listings, known.patterns, request.search.problem.outputs)
     ]
+    stamps = {name: known.stamps[name] for name in sorted(known.stamps.keys() - comparable(known.read))}
+    doubts += reads.doubts_about(stamps, known.home, request.search.problem.outputs)
     if request.voucher == voucher_for(run):
         changed, doubts = changed if known.prints else [], []
     return Comparison(changed + declared + inputs.changed(known.read, known.home), doubts)

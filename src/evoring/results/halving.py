@@ -1,6 +1,7 @@
 """Successive halving: which of several noisy candidates has the highest mean, for a fixed number of samples.
 
 Each round has an equal share of the budget and drops the worse half, so most samples go to the closest contest.
+A candidate that fails more often than not is worse than any other, whatever the mean of its few scores.
 """
 
 import math
@@ -49,7 +50,7 @@ def successive_halving(count: int, budget: int, sample: Callable[[list[int]], li
             else:
                 arm.scores.append(score)
         budget -= len(turns)
-        alive.sort(key=lambda arm: -arm.mean)
+        alive.sort(key=lambda arm: (arm.failures > len(arm.scores), -arm.mean))
         half = math.ceil(len(alive) / 2)
         alive, dropped = alive[:half], alive[half:] + dropped
     return alive + dropped

@@ -28,6 +28,10 @@ def looks_for_packages(frame: FrameType) -> bool:
     return is_metadata or frame.f_code.co_filename.startswith("<frozen importlib")
 
 
+def is_among_packages(path: str) -> bool:
+    return "/site-packages/" in f"{path}/" or "/dist-packages/" in f"{path}/"
+
+
 def is_chosen(path: str, frame: FrameType | None, is_installed: Callable[[str], bool]) -> bool:
     """Whether the user's code opens the path itself, or has passed it or a hidden folder above it to a library."""
     called = None
@@ -57,7 +61,7 @@ def report_to(log: str, expected: str) -> None:
     reported: set[tuple[str, int, str]] = set()
 
     def is_installed(path: str) -> bool:
-        return f"{path}/".startswith(libraries) or "-packages/" in f"{path}/"
+        return f"{path}/".startswith(libraries) or is_among_packages(path)
 
     def report(event: str, name: Any, flags: int, frame: FrameType) -> None:
         path = os.path.abspath(os.fsdecode(name))
@@ -67,7 +71,7 @@ def report_to(log: str, expected: str) -> None:
             and (event, flags, path) not in reported
             and identity(log) == expected
         ):
-            is_own = ("/." in path or path.endswith(".py")) and is_chosen(path, frame, is_installed)
+            is_own = is_chosen(path, frame, is_installed)
             descriptor = os.open(log, os.O_WRONLY | os.O_APPEND)
             try:
                 os.write(descriptor, os.fsencode(f"{event} {flags} {is_own:d} {path}\0"))
@@ -106,7 +110,7 @@ def import_from_snapshot(project: str, store: str, ledger: str) -> Callable[[str
     from importlib import machinery
 
     def name_of(path: str) -> str | None:
-        for each in (os.path.abspath(path), os.path.realpath(path)) if "-packages/" not in f"{path}/" else ():
+        for each in (os.path.abspath(path), os.path.realpath(path)) if not is_among_packages(path) else ():
             if f"{each}/".startswith(os.path.join(project, "")) and not each.startswith(os.path.dirname(os.__file__)):
                 return each[len(project) :].lstrip("/")
         return None
@@ -177,7 +181,9 @@ def _hides_another(module: str, path: str, folder: str) -> bool:
     from importlib.machinery import PathFinder
 
     elsewhere = [each for each in sys.path if not f"{os.path.abspath(each)}/".startswith(f"{folder}/")]
-    elsewhere = [each for each in elsewhere if each.startswith((sys.prefix, sys.base_prefix)) or "-packages" in each]
+    elsewhere = [
+        each for each in elsewhere if each.startswith((sys.prefix, sys.base_prefix)) or is_among_packages(each)
+    ]
     other = None if "." in module else PathFinder.find_spec(module, elsewhere)
     return bool(other and other.origin)
 

@@ -492,7 +492,7 @@ class _Worker:
         if self._pool.files and record.fitness * self._pool.sign >= job.bars[0]:
             record = self._pool.files.written(record)
         check, inputs = self._pool.check, self._pool.installation.inputs
-        if check and (inputs != self._passed_inputs or record.fitness * self._pool.sign > check.limit):
+        if check and (inputs != self._passed_inputs or check.is_wild(record)):
             self._doubted, self._is_held = job, True
             if inputs == self._passed_inputs:
                 self.kept_back = self._append(job, record)

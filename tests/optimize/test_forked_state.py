@@ -1,4 +1,4 @@
-"""What the forks of `minimize` wrongly share with the caller, or with their later evaluations."""
+"""What the forks of `minimize` must not share with the caller, or with their later evaluations."""
 
 import ctypes
 import gzip
@@ -10,10 +10,8 @@ from pathlib import Path
 import numpy as np
 
 from evoring import Choice, Float, minimize
-from tests.known_issues.verdict import demand, known
 
 
-@known("each fork writes its own stream into a file that native code holds open")
 def test_a_stream_that_native_code_holds_open_keeps_the_callers_lines():
     zlib = ctypes.CDLL("libz.so.1")
     zlib.gzopen.restype = ctypes.c_void_p
@@ -30,10 +28,9 @@ def test_a_stream_that_native_code_holds_open_keeps_the_callers_lines():
     lines = []
     with suppress(gzip.BadGzipFile):
         lines = gzip.decompress(Path("log.gz").read_bytes()).split()
-    demand({b"first", b"last"} <= set(lines), lines)
+    assert {b"first", b"last"} <= set(lines), lines
 
 
-@known("a written page shows as such only while no other process shares it")
 def test_a_write_into_a_large_array_of_the_space_is_undone_though_a_fork_lives_on():
     def loss(point):
         point["array"][2_000_001] += 1
@@ -44,4 +41,4 @@ def test_a_write_into_a_large_array_of_the_space_is_undone_though_a_fork_lives_o
 
     space = {"array": Choice([np.zeros(4_000_000)]), "x": Float(0, 1)}
     found = minimize(loss, space, evaluations=5, workers=1, noisy=True, reevaluations=1)
-    demand((scores := {each.fitness for each in found.top}) == {1}, scores)
+    assert (scores := {each.fitness for each in found.top}) == {1}, scores

@@ -1,4 +1,4 @@
-"""Files of a function that `minimize` does not watch."""
+"""Files of a function that the peers of `minimize` cannot hold to a digest."""
 
 import os
 import subprocess
@@ -12,7 +12,6 @@ import pytest
 from evoring import Float, minimize
 from evoring.evaluate.inputs import MISSING_FILES
 from evoring.model.errors import InvalidInput
-from tests.known_issues.verdict import demand, known
 
 pytestmark = pytest.mark.filterwarnings("ignore:no leader of this noisy search")
 NOISY = {"noisy": True, "reevaluations": 0, "dir": "a"}
@@ -37,10 +36,9 @@ def demand_one_gain(gain, change):
     assert gains(gain, 4) == {1}
     shell(change)
     with suppress(InvalidInput):
-        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
+        assert gains(gain, 8) != {1, 2}, "the scores have mixed"
 
 
-@known("only the first 64 files that were not found are noted")
 def test_a_file_that_was_asked_for_after_many_others_is_a_change_once_it_exists():
     def gain(x):
         with suppress(FileExistsError):
@@ -51,13 +49,11 @@ def test_a_file_that_was_asked_for_after_many_others_is_a_change_once_it_exists(
     demand_one_gain(gain, f"touch part-{MISSING_FILES}")
 
 
-@known("Python's audit hook does not see what another program reads")
 def test_an_edit_of_a_file_that_only_a_program_reads_is_a_change():
     shell("echo 1 > gain")
     demand_one_gain(lambda x: int(shell("cat gai?")), "echo 2 > gain")
 
 
-@known("a file that comes while a program runs may be that program's output")
 def test_data_that_comes_beside_outputs_while_a_program_runs_is_in_no_score(held):
     def gain(x):
         shell(f"echo 0 > data/{x}.txt")
@@ -69,10 +65,9 @@ def test_data_that_comes_beside_outputs_while_a_program_runs_is_in_no_score(held
     adding = "until test -e now; do sleep 0.01; done; echo 1 > data/b.txt; touch came"
     held.callback(held.enter_context(subprocess.Popen(adding, shell=True)).kill)
     with suppress(InvalidInput):
-        demand(gains(gain, 12) != {1, 2}, "the scores have mixed")
+        assert gains(gain, 12) != {1, 2}, "the scores have mixed"
 
 
-@known("a file that only a program knows is not claimed, and no noisy score shows a clash")
 def test_no_structure_gets_the_score_of_another_through_the_scratch_file_of_a_program():
     def loss(x):
         """The first call reads only once another has written."""
@@ -88,10 +83,9 @@ def test_no_structure_gets_the_score_of_another_through_the_scratch_file_of_a_pr
 
     found = minimize(loss, Float(1, 2), evaluations=6, workers=2, **NOISY)
     scores = [(each.structure, each.fitness) for each in found.top]
-    demand(all(x == fitness for x, fitness in scores), scores)
+    assert all(x == fitness for x, fitness in scores), scores
 
 
-@known("a file that keeps changing under one evaluation is watched no longer")
 def test_an_edit_of_a_file_that_was_once_restless_is_a_change():
     def gain(x):
         """Until the edit, it waits for the file to grow."""
@@ -108,4 +102,4 @@ def test_an_edit_of_a_file_that_was_once_restless_is_a_change():
             padding.kill()
     shell("echo 2 > gain.txt")
     with suppress(InvalidInput):
-        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
+        assert gains(gain, 8) != {1, 2}, "the scores have mixed"

@@ -1,0 +1,84 @@
+"""What the programs that a function of `minimize` runs have done with files, as inotify shows it.
+
+It covers the working folder, and the files and folders that a command names. It cannot tell which process it was.
+"""
+
+import os
+from collections import Counter
+from dataclasses import dataclass, field
+from typing import ClassVar
+
+from evoring.evaluate import audit
+from evoring.evaluate.audit import Unwatched, Use
+from evoring.evaluate.contents import file_clock_ns
+from evoring.evaluate.watch import CLOSED_AFTER_WRITING, IS_A_FOLDER, MODIFIED, MOVED_HERE, Watch
+from evoring.model.search import ProblemSettings
+
+MOST_FOLDERS = 200  # below each, nearest first
+_CLOSED_AFTER_READING = 0x10
+_MARKS = {"pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db"}  # of a folder that is a tool's
+
+
+@dataclass
+class Done:
+    """During one evaluation."""
+
+    read_first: set[str] = field(default_factory=set)
+    passed: set[str] = field(default_factory=set)  # read after a write
+    writes: Counter[str] = field(default_factory=Counter)  # how often each changed file was closed after writing
+
+
+class Programs:
+    _own: ClassVar["Programs | None"] = None
+
+    def __init__(self, settings: ProblemSettings) -> None:
+        self._home = settings.path_of(".")
+        self._declared = tuple(f"{settings.path_of(each)}/" for each in (*settings.inputs, *settings.outputs))
+        self._watch: Watch | None = None
+        self._watched: set[str] = set()
+        self._began_ns = 0
+        self._done: Done | None = None
+        audit.listen(self._note)
+
+    @classmethod
+    def of(cls, settings: ProblemSettings) -> "Programs":
+        """A process has one, as the kernel allows each user few."""
+        cls._own = cls._own or cls(settings)
+        return cls._own
+
+    def begin(self) -> None:
+        self._began_ns, self._done = file_clock_ns(), None
+
+    def done(self) -> Done | None:
+        """None if the evaluation has run no program."""
+        if not (self._watch and (done := self._done)):
+            return None
+        for path, kinds in self._watch.events():
+            if not path or kinds & IS_A_FOLDER or f"{path}/".startswith(self._declared):
+                continue
+            if kinds & _CLOSED_AFTER_READING:
+                (done.passed if path in done.writes else done.read_first).add(path)
+            else:
+                done.writes[path] += bool(kinds & CLOSED_AFTER_WRITING)
+        return done
+
+    def _note(self, use: Use, path: str) -> None:
+        if use is Use.RUN and self._began_ns and not self._done:
+            self._watch = self._watch or Watch()
+            self._add(self._watch, self._home)
+            self._watch.changes()
+            self._done = Done()
+        if self._watch and use in (Use.RUN, Use.PASS, Use.MENTION) and not audit.is_installed(path):
+            is_covered = f"{self._home}/".startswith(os.path.join(path, "")) or os.path.dirname(path) in self._watched
+            if not is_covered and os.access(path, os.R_OK) and os.lstat(path).st_ctime_ns < self._began_ns:
+                self._add(self._watch, path)
+
+    def _add(self, watch: Watch, top: str) -> None:
+        paths = [top] * (top not in self._watched)
+        for path in paths:  # the list grows
+            _, folders, files = next(os.walk(Unwatched(path)), (path, [], []))
+            if not f"{path}/".startswith(self._declared) and (path == top or _MARKS.isdisjoint((*folders, *files))):
+                self._watched.add(path)
+                watch.add(path, _CLOSED_AFTER_READING | CLOSED_AFTER_WRITING | MODIFIED | MOVED_HERE)
+                below = [os.path.join(path, each) for each in sorted(folders) if not each.startswith((".", "__py"))]
+                paths += below[: MOST_FOLDERS - len(paths)]

@@ -1,0 +1,85 @@
+"""What `minimize` learns of the files of programs must catch changed data, and leave sound functions alone."""
+
+import os
+import time
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from evoring import Float, minimize
+from evoring.host.folder import FUNCTION
+from evoring.model.errors import InvalidInput
+from tests.optimize.test_unseen_files import NOISY, gains, pytestmark, shell  # noqa: F401
+
+
+@pytest.mark.parametrize("command", ["cat data/deep/*", "cat ../outer/gain", "grep -rh . ../outer"])
+def test_a_doubt_about_data_ends_when_it_is_restored_or_vouched_for(command, monkeypatch):
+    def loss(x):
+        return x + int(shell(command)) / 1e9
+
+    shell("mkdir -p outer project/data/deep")
+    monkeypatch.chdir("project")
+    write = "echo {} | tee data/deep/gain ../outer/gain; sleep 0.02".format
+    shell(write(1))
+    minimize(loss, Float(0, 1), evaluations=2, workers=1, **NOISY)
+    shell(write(2))
+    with pytest.raises(InvalidInput, match="gain is not as it was") as refusal:
+        minimize(loss, Float(0, 1), evaluations=3, workers=1, **NOISY)
+    shell(write(1))
+    assert minimize(loss, Float(0, 1), evaluations=3, workers=1, **NOISY).evaluations == 3
+    shell(write(2))
+    for version in (str(refusal.value).split('"')[1], None):
+        assert minimize(loss, Float(0, 1), evaluations=4, workers=1, version=version, **NOISY).evaluations == 4
+
+
+def test_data_of_a_program_that_is_edited_during_the_call_is_in_no_score():
+    def gain(x):
+        if os.path.exists("a/peer-0") and int(shell("echo >> calls; wc -l < calls")) == 5:
+            shell("echo 2 > gai''n")
+        return int(shell("cat gai?"))
+
+    shell("echo 1 > gain; sleep 0.02")
+    with pytest.raises(InvalidInput, match="gain changed during the search"):
+        gains(gain, 8)
+    shell("echo 1 > gain")
+    assert gains(gain, 8) == {1}
+
+
+def test_its_logs_and_scratch_files_and_the_users_other_files_raise_no_doubt():
+    def gain(x):
+        return int(shell(f"echo {x} >> log; echo 1 > scratch; cat scratch"))
+
+    shell("echo old | tee log scratch notes; sleep 0.02")
+    assert gains(gain, 4) == {1}
+    shell("echo new | tee notes plot.png; rm log scratch")
+    assert gains(gain, 8) == {1}
+
+
+def test_programs_that_rewrite_files_of_their_own_do_not_go_on_taking_turns():
+    def loss(x):
+        shell("echo 0 > $$.txt; echo 1 > $$.txt; cat $$.txt; sleep 0.1")
+        return x
+
+    last = minimize(loss, Float(0, 1), evaluations=24, workers=2, **NOISY).history()[-12:]
+    assert (last["time"].diff() < last["cost_s"].shift()).any()
+
+
+def test_data_that_is_added_after_a_power_cut_in_the_first_call_is_a_doubt():
+    def gain(x):
+        """It keeps the folder's record as the third evaluation finds it."""
+        with open("calls", "a") as calls:
+            if calls.write("x") and calls.tell() == 3:
+                shell(f"for _ in $(seq 200); do grep -q '\"a.txt' ?/{FUNCTION} && break; sleep 0.05; done")
+                shell(f"cp ?/{FUNCTION} kept")
+        Path("data/last.txt").write_text("0")
+        return sum(int(path.read_text()) for path in Path("data").glob("*.txt"))
+
+    shell("mkdir data; echo 1 > data/a.txt")
+    time.sleep(0.02)
+    assert gains(gain, 4) == {1}
+    Path("a", FUNCTION).write_bytes(kept := Path("kept").read_bytes())
+    assert msgspec.json.decode(kept)["scratch"]
+    shell("echo 1 > data/b.txt")
+    with pytest.raises(InvalidInput, match=r"data/b\.txt has come"):
+        gains(gain, 8)
