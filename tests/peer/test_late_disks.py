@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from evoring.peer.change.operator import Operator
 from evoring.proving.faults import Configure, Drain, Join, Kill, Leave, Partition, Recover
 from evoring.proving.history import Evaluation
 from tests.peer.test_founding import play
@@ -150,3 +151,12 @@ def test_a_former_member_does_not_call_lost_what_others_have_yet_to_bring():
     _, recovery = play(after_a_change_of_all_members(*faults), script, must_pass=False)  # the record lacks this call
     assert (recovery.lost.leaders, recovery.lost.acknowledged) == (0, 0)
     assert recovery.lost.uncounted == list(MEMBERS)
+
+
+@pytest.mark.parametrize("restart", [(), (Kill(at_s=65, for_s=5, victims=(0,)),)], ids=["running", "started together"])
+def test_after_a_recover_that_began_no_generation(monkeypatch, restart):
+    """So it was up to 0.3.0."""
+    only = Operator._only
+    monkeypatch.setattr(Operator, "_only", lambda self, present, plan, _, agreed: only(self, present, plan, 0, agreed))
+    cut = Partition(at_s=14, for_s=30, victims=(0,))
+    assert settings_after_a_late_disk(cut, LATE, Leave(at_s=40, victims=(2,)), *restart) == KEPT

@@ -288,3 +288,17 @@ def test_a_newcomer_replaces_nobody_if_the_absent_member_returns():
 def test_a_second_death_in_a_zone_does_not_put_off_the_first_retirement():
     config, first = config_of((4, 4, 3)), peerset.of([8])
     assert may_retire(config, config.everyone - peerset.of([8, 9]), first) == first
+
+
+def test_a_large_zone_that_is_refilled_before_its_dead_are_retired_is_retired():
+    config, dead = config_of((2, 2, 1)), peerset.of([0, 1])
+    assert may_retire(config, config.everyone - dead, dead) == dead
+    assert may_retire(*joined(config, config.everyone - dead, "00"), dead) == dead
+
+
+def test_a_run_whose_large_zone_is_refilled_early_finishes_without_an_operator():
+    faults = Leave(at_s=1, victims=(3, 4)), Join(at_s=5, victims=(5, 6)), Stop(at_s=25)
+    run = watch(zoned(5, (2, 1, 4), *faults, spare=2, duration_s=40))
+    times = retired_at(run)
+    assert all(events(run, "joined", place)[0].time - run.zero_s < times[3] == times[4] < 20 for place in (5, 6))
+    assert events(run, "finished")[0].time - run.zero_s < 40

@@ -39,15 +39,15 @@ def may_retire(config: Config, up: PeerSet, overdue: PeerSet, retired: PeerSet =
     if config.lost_zone:
         given_up = [config.lost_zone.name]
     else:
-        given_up = (fallen(config, retired) or fallen(config, overdue | retired))[:1]
-    counted, held = config.voters, NOBODY
-    for name in fallen(config, config.everyone - up | retired):
+        given_up = (_fallen_or_refilled(config, retired) or _fallen_or_refilled(config, overdue | retired))[:1]
+    counted, held, absent = config.voters, NOBODY, config.everyone - up | retired
+    for name in _fallen_or_refilled(config, absent):
         if name in given_up:
             counted -= peerset.of(config.zones[name])
-        elif given_up:
+        elif given_up and name in fallen(config, absent):
             held |= peerset.of(config.zones[name])
-    is_wide = len(up & counted) >= WIDE_MARGIN * len(counted) and config.may_retire_others(up)
-    return overdue - held if is_wide else NOBODY
+    is_wide = any(len(up & each) >= WIDE_MARGIN * len(each) for each in (counted, config.voters))
+    return overdue - held if is_wide and config.may_retire_others(up) else NOBODY
 
 
 def after_retiring(before: Config, config: Config, retired: PeerSet) -> Config:
@@ -84,6 +84,10 @@ def forgotten_if_replaced(config: Config) -> Config:
     voters = config.voters & config.staying
     is_back = 2 * len(voters & peerset.of(config.zones.get(lost.name, ()))) > lost.members
     return replace(config, lost_zone=None, worn=()) if is_back or len(voters) >= lost.ring_members else config
+
+
+def _fallen_or_refilled(config: Config, absent: PeerSet) -> list[str]:
+    return fallen(config, absent) + fallen(config, absent, but=config.replacements)
 
 
 def _former_size(config: Config, name: str) -> int:

@@ -227,6 +227,10 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         """Whether that epoch of an earlier generation led to this config."""
         return any(origin == generation and epoch <= last for origin, last in self.origins)
 
+    def has_given_up(self, later: "Config") -> bool:
+        """Whether both are of the first generation, but have parted. In one line, a retired id never returns."""
+        return not (self.generation or later.generation) and any(peer in later.by_id for peer in self.retired)
+
     def in_generation(self, generation: int) -> "Config":
         origins = (*self.origins, (self.generation, self.epoch))[-GENERATIONS_KEPT:]
         return replace(self, generation=generation, origins=origins)

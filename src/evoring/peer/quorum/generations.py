@@ -16,6 +16,9 @@ quorum of its caught-up voters has just been read. A peer changes its generation
 A ring that meets a later epoch which cannot be confirmed *overtakes* it: it decides, by an ordinary quorum, an
 unchanged config with a still later epoch. One of the two rules then brings the other peers over.
 
+Stored configs of the first generation may have parted without a new one. A later config shows that if it has a member
+whom this ring has retired. The ring does not listen to such a config, and begins the missing generation.
+
 These rules give three guarantees, and none rests on a clock.
 
 - A generation without a majority changes nothing in another that has gone its own way. It cannot confirm, so nobody
@@ -32,6 +35,7 @@ that have all just restarted do not regain a majority while they hear of a gener
 import asyncio
 import contextlib
 import enum
+import functools
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -99,7 +103,9 @@ class Generations:
         """Meets each generation that is heard from, one at a time, until this peer crosses over to one."""
         ctx, register, others = self._ctx, self._register, self._ctx.rpc.other_generations
         while True:
-            if not others:
+            if ctx.rpc.given_up and not ctx.config.generation:
+                await self._decide(self._in_a_generation)
+            elif not others:
                 await ctx.rpc.heard_another_generation.wait(3600)
             for generation, address in list(others.items()):
                 request = Meet(ctx.config.generation, ctx.config.epoch, register.caught_up and self._can_ask_the_voters)
@@ -112,7 +118,7 @@ class Generations:
                     ctx.members.merge(offer.rows)
                 self._note(generation, offer)
                 if offer and move == Move.OVERTAKE:
-                    await self._overtake(offer.config.version)
+                    await self._decide(functools.partial(overtaking, other=offer.config.version))
             await asyncio.sleep(AGAIN_S * (1 + ctx.members.size / 100))
 
     async def _move_for(self, offer: Offer, may_have_majority: bool) -> Move:
@@ -134,11 +140,14 @@ class Generations:
         if not has_majority or self._register.caught_up or generation == self._ctx.config.generation:
             del rpc.other_generations[generation]
 
-    async def _overtake(self, other: Version) -> None:
-        """If this fails, the other generation's next message leads here again."""
+    def _in_a_generation(self, config: Config) -> Config:
+        return config if config.generation else config.in_generation(self._ctx.rng.randrange(1, 1 << 32))
+
+    async def _decide(self, change: Callable[[Config], Config]) -> None:
+        """If this fails, what led here does so again."""
         if self._can_ask_the_voters and not self._reconfigurer.is_under_way:
             with contextlib.suppress(Unsure):
-                await self._reconfigurer.change(lambda committed: overtaking(committed.config, other))
+                await self._reconfigurer.change(lambda committed: change(committed.config))
 
     @property
     def _can_ask_the_voters(self) -> bool:

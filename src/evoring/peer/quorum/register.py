@@ -227,6 +227,10 @@ class Register:
             if before.accepted is None or before.accepted.difference.version != run_state.agreement.version:
                 return
             config = self._differences.apply([before.accepted.difference], ctx.config)
+        elif ctx.config.has_given_up(config):
+            ctx.rpc.given_up.add(config.version)
+            ctx.rpc.heard_another_generation.set()
+            return
         if config is ctx.config:
             merged = self.run_state.merge_across_epochs(run_state)
         else:

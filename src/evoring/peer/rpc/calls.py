@@ -154,6 +154,7 @@ class Rpc:
         self.proposed_generation: int | None = None  # of the next config, if this peer has accepted one
         self.other_generations: dict[int, str] = {}  # that are yet to be met, each with an address in it
         self.heard_another_generation = AutoResetEvent()
+        self.given_up: set[Version] = set()  # configs that must become another generation; see `quorum.generations`
         self.without_majority: set[int] = set()  # generations that had none when they were last met
         self.last_caller: str | None = None  # a member of a started ring
         self._watcher: Watcher | None = None
@@ -364,6 +365,8 @@ class Rpc:
             self.other_ring = address or self.other_ring[0], now()
         elif envelope.generation != config.generation and not self._is_kin(envelope):
             return self._spans_generations(envelope, call, address)
+        elif envelope.version in self.given_up:
+            return False
         elif envelope.version > config.version and envelope.version >= self.ahead[0] and address:
             self.ahead = envelope.version, address
             self.heard_ahead.set()

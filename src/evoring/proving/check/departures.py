@@ -96,16 +96,16 @@ def _order_s(facts: Facts, config: Config) -> float:
     return float(config.settings.get("members.retire_after_s", facts.setup.retire_after_s))
 
 
-def _fallen(config: Config, absent: Set[int]) -> list[str]:
+def _fallen(config: Config, absent: Set[int], newcomers: tuple[str, ...] = ()) -> list[str]:
     """The zones of which most members are absent, in a ring that has several.
 
-    Members that were retired and not replaced count as absent.
+    Members that were retired and not replaced count as absent. `newcomers` has the zones of members to leave out.
     """
     zones, worn = config.zones if len(config.zones) > 1 else {}, dict(config.worn)
     return [
         name
         for name, ids in zones.items()
-        if ids & absent and len(ids & absent) + worn.get(name, 0) > len(ids - absent)
+        if ids & absent and len(ids & absent) + worn.get(name, 0) > len(ids - absent) - newcomers.count(name)
         if not is_lone(config, ids)
     ]
 
@@ -126,7 +126,8 @@ def _too_soon(facts: Facts, event: Event) -> Iterator[Breach]:
     voters = [facts.places(config.voters, time) for config in configs]
     for config in configs:  # a majority need not count one zone that has fallen, unless another is already lost
         absent = {member for member in config.by_id if facts.ids.place_of(member, time) not in heard}
-        for zone in _fallen(config, absent) if facts.is_majority(heard, time, [config.voters]) else ():
+        fallen = _fallen(config, absent, config.replacements)
+        for zone in fallen if facts.is_majority(heard, time, [config.voters]) else ():
             if not config.lost_zone or config.lost_zone.name == zone:
                 voters.append(facts.places([each for each in config.voters if config.zone_of(each) != zone], time))
     if all(len(heard.intersection(each)) < WIDE_MARGIN * len(each) for each in voters):
