@@ -3,6 +3,16 @@
 groups:
   - name: evoring
     rules:
+      - record: evoring:outsider
+        # These peers know little of the ring, so their word that nothing is wrong does not count.
+        expr: group by (job, instance, run) (evoring_peer_info{peer=""} or evoring_ring_epoch == 0)
+
+      - record: evoring:outsider_or_cut_off
+        expr: >
+          evoring:outsider or group by (job, instance, run) (
+            evoring_ring_margin < 0 and on (run) (evoring_ring_margin >= 0 unless on (job, instance) evoring:outsider)
+          )
+
       - alert: EvoringRingDown
         # The other alerts need a peer that answers. `up` takes its run from what that target last reported, or else
         # from the launcher's target file. The wait outlasts Slurm's delay before it starts a requeued task.
@@ -25,6 +35,19 @@ groups:
         annotations:
           summary: No peer of run {{ $labels.run }} answers, and the run has not finished.
 
+      - alert: EvoringRingGone
+        # Machines that have replaced all the members answer, but know of no ring.
+        expr: >
+          max by (run) (evoring_ring_epoch) == 0 and max by (run) (max_over_time(evoring_ring_epoch[7d])) > 0
+          unless max by (run) (max_over_time(evoring_ring_epoch[7d])) == max by (run) (
+            max_over_time((evoring_ring_epoch and ignoring (state) evoring_ring_state{state="finished"} == 1)[7d:15s])
+          )
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: The peers of run {{ $labels.run }} that answer are all empty; bring its disks back, or restore a backup.
+
       - alert: EvoringStateLost
         # Looks back, because the peer's next restart replaces the outcome that the ring remembers.
         expr: time() - max by (run) (max_over_time(evoring_ring_lost_state_timestamp_seconds[1h])) < 3600
@@ -44,7 +67,7 @@ groups:
 
       - alert: EvoringRingCopiesMissing
         # Covers the peers that are not scraped. Under churn some peer often lacks copies, hence the longer wait.
-        expr: min by (run) (evoring_ring_missing_copies) > 0
+        expr: min by (run) (evoring_ring_missing_copies unless on (job, instance) evoring:outsider_or_cut_off) > 0
         for: 30m
         labels:
           severity: warning
@@ -64,7 +87,7 @@ groups:
 
       - alert: EvoringNoMajority
         expr: >
-          max by (run) (evoring_ring_margin) < 0
+          max by (run) (evoring_ring_margin unless on (job, instance) evoring:outsider) < 0
           and max by (run) (evoring_ring_state{state="running"}) == 1
         for: 2m
         labels:
@@ -74,7 +97,7 @@ groups:
 
       - alert: EvoringThinMargin
         # Peers that are gone can be retired only while a majority is left.
-        expr: min by (run) (evoring_ring_obstacles{kind="thin_margin"}) > 0
+        expr: min by (run) (evoring_ring_obstacles{kind="thin_margin"} unless on (job, instance) evoring:outsider_or_cut_off) > 0
         for: 10m
         labels:
           severity: warning
@@ -91,7 +114,7 @@ groups:
 
       - alert: EvoringPeersUnheard
         # After most peers have restarted at once, the rest are needed however few they are.
-        expr: min by (run) (evoring_ring_obstacles{kind="unheard"}) > 0
+        expr: min by (run) (evoring_ring_obstacles{kind="unheard"} unless on (job, instance) evoring:outsider_or_cut_off) > 0
         for: 10m
         labels:
           severity: warning
@@ -116,7 +139,7 @@ groups:
 
       - alert: EvoringEntriesInOneZone
         # After a zone is lost or comes back, copies take a while to move.
-        expr: min by (run) (evoring_ring_entries_at_risk) > 0
+        expr: min by (run) (evoring_ring_entries_at_risk unless on (job, instance) evoring:outsider_or_cut_off) > 0
         for: 30m
         labels:
           severity: warning

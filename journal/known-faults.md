@@ -232,7 +232,6 @@ The models that made the fixes named these. None has been reproduced since.
 - `update` takes a state file that only a program writes for data, which holds the run until that file is in `ignore`.
 - Other processes' writes in the project can make a problem that starts programs repeat evaluations, or take turns. Turns also wait for another run in that folder, and for a frozen evaluator.
 - A running peer notices only at its next start that its machine has a new address.
-- `export`, `history` and `report` of stopped folders exit with 0 after naming a disk that they could not read.
 
 `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` still fails: `niches` is incomplete in a calm ring. It is not traced, and takes a minute, so it has no test.
 

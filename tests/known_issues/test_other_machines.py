@@ -1,9 +1,7 @@
 """Commands and checks that depend on what one machine remembers or sees."""
 
 import os
-import signal
 import subprocess
-from contextlib import suppress
 
 from evoring.client import Client
 from tests.known_issues.verdict import demand, known
@@ -45,22 +43,3 @@ def test_another_user_can_repeat_the_drain_of_a_host(tmp_path, launch, monkeypat
     again = subprocess.run(argv(*drain), capture_output=True, text=True, timeout=90, check=False)
     assert again.returncode == 0 or "no member" in again.stderr, again.stderr
     demand(again.returncode == 0, again.stderr)
-
-
-@known("a peer that exits at the finish does not know that the first machine has yet to gather")
-def test_a_joined_machine_stays_for_a_launcher_that_is_paused_at_the_finish(tmp_path, launch):
-    search, ring = write_search(tmp_path / "search"), tmp_path / "ring"
-    launcher = launch("run", search, "--peers", 1, dir=ring)
-    until(lambda: launcher.ask(0, lambda client: client.top().candidates), "a leader")
-    evoring("invite", "--dir", ring, "--out", tmp_path / "invitation.toml")
-    joiner = launch("join", tmp_path / "invitation.toml", *HERE, "--exit-when-finished", dir=tmp_path / "joined")
-    until(lambda: launcher.ask(0, lambda client: client.status().up == 2), "the newcomer")
-    launcher.process.send_signal(signal.SIGSTOP)
-    try:
-        evoring("stop", "--dir", ring, "--wait", 60)
-        until(lambda: launcher.ask(0, lambda client: client.status().state == "finished"), "the finish")
-        with suppress(subprocess.TimeoutExpired):
-            assert joiner.process.wait(30) == 0
-    finally:
-        launcher.process.send_signal(signal.SIGCONT)
-    demand(joiner.process.returncode is None, "it has left before the gathering")

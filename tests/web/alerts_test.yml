@@ -84,3 +84,40 @@ tests:
       - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingDown"})
         eval_time: 30m
         exp_samples: [{labels: '{run="continued"}', value: 1}]
+
+  - name: a newcomer that waits, or a member that is cut off, silences nothing
+    interval: 1m
+    input_series:
+      - {series: 'evoring_ring_obstacles{run="r",instance="member",kind="unheard"}', values: 1x40}
+      - {series: 'evoring_ring_obstacles{run="r",instance="member",kind="thin_margin"}', values: 1x40}
+      - {series: 'evoring_ring_missing_copies{run="r",instance="member"}', values: 1x40}
+      - {series: 'evoring_ring_entries_at_risk{run="r",instance="member"}', values: 1x40}
+      - {series: 'evoring_ring_margin{run="r",instance="member"}', values: 0x40}
+      - {series: 'evoring_peer_info{run="r",instance="new"}', values: 1x40}
+      - {series: 'evoring_ring_obstacles{run="r",instance="new",kind="unheard"}', values: 0x40}
+      - {series: 'evoring_ring_missing_copies{run="r",instance="new"}', values: 0x40}
+      - {series: 'evoring_ring_epoch{run="r",instance="wiped"}', values: 0x40}
+      - {series: 'evoring_ring_entries_at_risk{run="r",instance="wiped"}', values: 0x40}
+      - {series: 'evoring_ring_margin{run="r",instance="cut off"}', values: -1x40}
+      - {series: 'evoring_ring_obstacles{run="r",instance="cut off",kind="thin_margin"}', values: 0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="EvoringPeersUnheard"}', value: 1}
+          - {labels: '{alertname="EvoringThinMargin"}', value: 1}
+          - {labels: '{alertname="EvoringRingCopiesMissing"}', value: 1}
+          - {labels: '{alertname="EvoringEntriesInOneZone"}', value: 1}
+
+  - name: a run is gone if only empty machines are left
+    interval: 1m
+    input_series:
+      - {series: 'evoring_ring_epoch{run="gone",instance="a"}', values: 3x4 stale}
+      - {series: 'evoring_ring_epoch{run="gone",instance="b"}', values: _x5 0x30}
+      - {series: 'evoring_ring_epoch{run="not begun",instance="c"}', values: 0x35}
+      - {series: 'evoring_ring_epoch{run="over",instance="d"}', values: 3x4 0x30}
+      - {series: 'evoring_ring_state{run="over",instance="d",state="finished"}', values: 0x3 1 0x30}
+    promql_expr_test:
+      - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingGone"})
+        eval_time: 30m
+        exp_samples: [{labels: '{run="gone"}', value: 1}]

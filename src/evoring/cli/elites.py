@@ -1,6 +1,6 @@
 """`evoring front` and `evoring niches`, which list the Pareto front and the best of each niche."""
 
-from evoring.cli.export import Disks, stopped_source
+from evoring.cli.export import Disks, refuse_if_unread, stopped_source
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.model.elites import Kind
 from evoring.results.elites import doubts_about, elites_of
@@ -23,6 +23,7 @@ def _list(kind: Kind, run_file: RunFile, data: Disks, partial: bool, target: Tar
     run = target.load_run(run_file)
     with stopped_source(run, target, data, partial) as source:
         found = elites_of(run, source, kind) if source else None
+    refuse_if_unread(source, partial)
     if found is None:
         with target.connect(run_file) as client, offering_partial(client):
             found = (client.front if kind == "front" else client.niches)(partial=partial)

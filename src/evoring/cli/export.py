@@ -104,7 +104,9 @@ def collect(
     with stopped_source(run := target.load_run(run_file), target, data, partial) as source:
         if source:
             disks = [each for each in source.folders if not is_backup(each)]
-            return with_held_records(from_seal(run, source, with_weights), run, disks)
+            collected = with_held_records(from_seal(run, source, with_weights), run, disks)
+            refuse_if_unread(source, partial)
+            return collected
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
         return from_ring(client, with_weights, warn, partial)
 
@@ -142,6 +144,11 @@ def stopped_source(
             * bool(gathered.backup_to_read(folder))
         )
     return gathered.source_of(run, folder)
+
+
+def refuse_if_unread(source: Sealed | None, partial: bool) -> None:
+    if source and source.errors and not partial:
+        raise Unsure(f"{source.errors[0]}. Mend that, or take what is left with --partial or --data")
 
 
 def known_disks(target: Target, given: tuple[Path, ...]) -> list[Path]:

@@ -5,11 +5,11 @@ import time
 from pathlib import Path
 
 from evoring.cli import words
-from evoring.cli.export import Disks, stopped_source
+from evoring.cli.export import Disks, refuse_if_unread, stopped_source
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.model.errors import Unsure
 from evoring.model.views import Failure
-from evoring.results.history import failures_of, history_of, write_history, writer_for
+from evoring.results.history import failures_of, history_of, write_history, write_whole, writer_for
 from evoring.system.terminal import as_json, print_json, say, warn
 
 PEERS_SHOWN = 5
@@ -36,7 +36,13 @@ def history(
     with stopped_source(run, target, data, partial) as source:
         stopped = source and history_of(run, source)
     if source and stopped:
-        write_history(found := stopped, write, out)
+
+        def write_all(draft: Path) -> None:
+            write(found, draft)
+            refuse_if_unread(source, partial)
+
+        found = stopped
+        write_whole(out, write_all)
         read, peers = source.seal.read, len(source.seal.members)
         lacks = [f"incomplete: the disks of {read} of {peers} peers were read"] * (read < peers)
     else:

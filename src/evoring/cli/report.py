@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from evoring.cli.export import Disks, stopped_source
+from evoring.cli.export import Disks, refuse_if_unread, stopped_source
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.model.errors import InvalidInput
 from evoring.results.history import write_whole
@@ -35,6 +35,7 @@ def report(
     run = target.load_run(run_file)
     with stopped_source(run, target, data, partial) as source:
         found = report_of_seal(run, source) if source else None
+    refuse_if_unread(source, partial)
     if found is None:
         with target.connect(run_file) as client, offering_partial(client):
             found = report_of_ring(client, partial)

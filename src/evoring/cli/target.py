@@ -32,9 +32,7 @@ RETRY_S = 0.25
 TELL_EVERY_S = 5.0
 
 RunFile = Annotated[str | None, Parameter(help="The run file, or a client's copy of it. Not needed with --dir.")]
-Partial = Annotated[
-    bool, Parameter(help="Without a majority, take what the peers in reach hold, though it is incomplete.")
-]
+Partial = Annotated[bool, Parameter(help="Take what the peers and disks in reach hold, though it is incomplete.")]
 Json = Annotated[bool, Parameter(help="Print JSON, for scripts.")]
 
 

@@ -27,7 +27,7 @@ from evoring.host.events import EventFile, Listener
 from evoring.host.folder import DATABASE, EVENTS, SPOOL, WRONG_PATH
 from evoring.host.history.folder import HISTORY
 from evoring.host.history.log import HistoryLog
-from evoring.host.lingering import Lingering
+from evoring.host.lingering import Lingering, detain_until_gathered
 from evoring.host.missed_finish import FinishNotes
 from evoring.host.network.addresses import Address, parse_address
 from evoring.host.network.handshake import Handshake, Refused
@@ -226,6 +226,7 @@ class Lifetime:
                 self._heed_late_refusals(network.handshake),
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
+                detain_until_gathered(peer, mark) if (mark := self._options.gathered) else _forever(),
                 follow_project(self._run, self._setup, pool, self._log, self._in_use),
                 sweeper.run(),
                 oom.guard(cgroups, pool.pids, self._log) if (cgroups := cgroups_that_die_whole()) else _forever(),

@@ -5,12 +5,17 @@ are waited for, as long as a launcher may take to start them again, and for as l
 while it loads the problem.
 """
 
+import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
 
 from evoring.host.setup import LINGER_S
+from evoring.peer.peer import Peer
 
 HEARD_S = LINGER_S / 2  # by then every live peer has heard, and none has exited
 ABSENT_S = 60.0
+DETAIN_EVERY_S = 1.0
 LOADING_S = 3600.0  # a process that crashes as it loads would knock for ever
 
 
@@ -27,3 +32,15 @@ class Lingering:
         if self._absent:
             self._until_s = max(self._until_s, min(since_s + HEARD_S, max(knocked_s, 0) + ABSENT_S, LOADING_S))
         return since_s >= self._until_s
+
+
+async def detain_until_gathered(peer: Peer, mark: Path) -> None:
+    """Keeps the other machines from exiting until this peer's launcher has their results, however late it is."""
+    while True:
+        await peer.finished.wait()
+        gathered = b""
+        with suppress(OSError):
+            gathered = await asyncio.to_thread(mark.read_bytes)
+        if gathered != b"%d" % peer.node.ctx.config.continuation:
+            peer.node.inventories.announce_a_read()
+        await asyncio.sleep(DETAIN_EVERY_S)

@@ -40,6 +40,7 @@ class PeerOptions:
     machine: str | None = None
     zone: str = ""  # as `zone_label` gives it
     is_local: bool = False  # see `Ports`
+    gathered: Path | None = None  # in which this peer's launcher notes the last finish that it has gathered
     exit_when_finished: bool = False
     linger_s: float = LINGER_S
     leave_within_s: float = 0.0  # after SIGTERM; 0: it stays a member

@@ -95,6 +95,11 @@ class RingFolder:
     def contacts_file(self) -> Path:
         return self.path / "contacts.json"
 
+    @property
+    def gathered_mark(self) -> Path:
+        """It has the number of the finish that was gathered, and goes if the ring is known to have gone on."""
+        return self.path / "gathered.ok"
+
     def contacts(self) -> Contacts:
         with suppress(OSError, msgspec.DecodeError):
             return msgspec.json.decode(self.contacts_file.read_bytes(), type=Contacts)

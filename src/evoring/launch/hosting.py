@@ -83,7 +83,8 @@ class Listening(msgspec.Struct, frozen=True):
             with Supervisor(plan, lambda _: None, lambda _: None).running():
                 pass
             self.refuse_if_cut_off(folder)  # they admitted machines until they stopped
-        return replace(plan, host=self.host, port=self.port, http_port=self.http_port, is_local=not self.is_open)
+        plan = replace(plan, host=self.host, port=self.port, http_port=self.http_port)
+        return replace(plan, is_local=not self.is_open, gathers=True)
 
 
 CLOSED = Listening()

@@ -47,6 +47,7 @@ class Plan:
     patience_s: float = PATIENCE_S  # with peers that refuse to run from the first
     options: tuple[str, ...] = ()  # further ones for `evoring peer`
     is_local: bool = False  # these peers are the whole ring
+    gathers: bool = False  # the launcher gathers other machines' results at the finish
     resolve: Callable[[], str] | None = None  # gives `host` anew for each start, as a name's address may change
 
 
@@ -234,6 +235,7 @@ class Supervisor:
             *plan.options,
         )
         options += ("--local",) if plan.is_local else ()
+        options += ("--gathered", str(plan.folder.gathered_mark.absolute())) if plan.gathers else ()
         options += ("--exit-when-finished",) if plan.exit_when_finished else ()
         others = [address for peer, address in last_seen.items() if peer != slot.peer]
         others += [each for each in plan.folder.contacts().peers if each not in (*last_seen.values(), *plan.join)]

@@ -122,6 +122,10 @@ class AskCall(Request[bytes], frozen=True):
     traffic = "archive"
 
 
+class WillRead(Request[None], frozen=True):
+    """A backup is about to begin, so the receiver should not exit yet."""
+
+
 Ask = AskInventory | AskRecords | AskCall
 
 
@@ -144,7 +148,14 @@ class Inventories:
         ctx.rpc.serve(AskInventory, lambda request, _: self._answer(request))
         ctx.rpc.serve(AskRecords, lambda request, _: self._answer(request))
         ctx.rpc.serve(AskCall, lambda request, _: self._answer(request))
+        ctx.rpc.serve(WillRead, self._on_will_read)
         self._asked_at = -math.inf
+
+    def announce_a_read(self) -> None:
+        self._ctx.rpc.tell(self._ctx.members.up, WillRead())
+
+    def _on_will_read(self, request: WillRead, sender: int) -> None:
+        self._asked_at = now()
 
     @property
     def is_being_read(self) -> bool:

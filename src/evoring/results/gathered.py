@@ -34,15 +34,15 @@ from evoring.results.seal.seal import Sealed
 from evoring.results.seal.together import Together
 from evoring.system.bundles.unread import candidate_in
 
-BACKUP, IS_CURRENT = "gathered", "gathered.ok"
+BACKUP = "gathered"
 PATIENCE_S = 20.0
 ASKED, ANSWER_S = 8, 2.0  # of the members elsewhere, before a command trusts the gathered result
 
 
 def outdate(folder: RingFolder) -> None:
     """Notes that the ring has gone on elsewhere, which the disks here cannot show."""
-    if (folder.path / IS_CURRENT).exists():
-        (folder.path / IS_CURRENT).unlink()
+    if folder.gathered_mark.exists():
+        folder.gathered_mark.unlink()
         sync(folder.path)
 
 
@@ -50,7 +50,7 @@ def is_needed(folder: RingFolder, client: Client) -> bool:
     """An earlier backup is added to even if the others have gone, as it may have all that is left of their results."""
     if folder.contacts().peers or (folder.path / BACKUP).exists():
         return True
-    return folder.contacts_file.exists() and not set(map(id_in, folder.all_data())).issuperset(client.status().members)
+    return not set(map(id_in, folder.all_data())).issuperset(client.status().members)
 
 
 def gather(
@@ -66,7 +66,7 @@ def gather(
             outdate(folder)
         backup.commit(seal, lacks := lacks + backup.add_snapshot())
     if seal.finish is not None:
-        (folder.path / IS_CURRENT).touch()
+        folder.gathered_mark.write_text(str(seal.finish))
         sync(folder.path)
     if lacks:
         report(f"the result is incomplete: {'; '.join(lacks)}. Start the other machines, and repeat this")
@@ -133,7 +133,7 @@ def _gathered(folder: RingFolder) -> Backup | None:
 
 
 def _is_current(folder: RingFolder, backup: Backup) -> bool:
-    if not (folder.path / IS_CURRENT).exists():
+    if not folder.gathered_mark.exists():
         return False
     run, seal = folder.load_run(), backup.seal
     if not has_disks(folder):

@@ -94,7 +94,7 @@ class OldFolders:
 class _Disk:
     """The seal of one simulated disk, which has no history."""
 
-    folders = ()
+    folders = errors = ()
 
     def __init__(self, run: Run, connection: sqlite3.Connection, id: int) -> None:
         self.merge = Merge(run_before(run))

@@ -94,6 +94,7 @@ class Backup:
     def __init__(self, path: Path, contents: Contents) -> None:
         self.path, self.contents, self.seal = path, contents, contents.seal
         self.folders = [path]
+        self.errors = ()  # it raises them
         self.notes = [f"incomplete: {each}" for each in contents.lacks]
 
     @classmethod

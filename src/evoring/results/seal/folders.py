@@ -41,6 +41,7 @@ class Folders:
         Otherwise it notes those errors, and goes on without that folder.
         """
         self.notes: list[str] = []
+        self.errors: list[str] = []
         self.merge = Merge(run)
         self._run, self.folders, self._is_strict = run, folders, is_strict
         self._refs: dict[Path, set[bytes]] = {}  # by database
@@ -85,7 +86,7 @@ class Folders:
                 yield from self._reading(database, read)
 
     def history(self) -> list[Store]:
-        return [history_in(folder, self._is_strict) for folder in self.folders]
+        return [history_in(folder, self._is_strict, self.errors) for folder in self.folders]
 
     def __enter__(self) -> Self:
         return self
@@ -120,7 +121,8 @@ class Folders:
             if self._is_strict:
                 self.__exit__()
                 raise
-            self.notes.append(f"{database} cannot be read: {error}")
+            self.notes.append(note := f"{database} cannot be read: {error}")
+            self.errors.append(note)
 
     def _connection(self, database: Path) -> sqlite3.Connection:
         if database not in self._open:
@@ -150,7 +152,7 @@ def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:
     raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
 
 
-def history_in(folder: Path, is_strict: bool = False) -> Store:
+def history_in(folder: Path, is_strict: bool, errors: list[str]) -> Store:
     """Readers note a store that is Unsure, and go on without it. One that `is_strict` raises OSError instead."""
 
     def call(reader: Callable[..., T], *arguments: str) -> T:
@@ -159,7 +161,8 @@ def history_in(folder: Path, is_strict: bool = False) -> Store:
         except OSError as error:
             if is_strict:
                 raise
-            raise Unsure(f"cannot read {folder / HISTORY}: {error.strerror}") from None
+            errors.append(f"cannot read {folder / HISTORY}: {error.strerror}")
+            raise Unsure(errors[-1]) from None
 
     def read(name: str) -> bytes:
         if (content := call(find, name).get(name)) is None:

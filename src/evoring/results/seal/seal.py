@@ -214,6 +214,10 @@ class Sealed(Protocol):
         """What is missing or damaged. Reading may add to them."""
 
     @property
+    def errors(self) -> Sequence[str]:
+        """The reads that have failed so far, and may work another time."""
+
+    @property
     def folders(self) -> Sequence[Path]:
         """The folders that hold the records' bundles."""
 

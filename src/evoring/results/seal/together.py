@@ -21,6 +21,10 @@ class Together:
     def notes(self) -> list[str]:
         return self._sources[0].notes
 
+    @property
+    def errors(self) -> list[str]:
+        return [error for source in self._sources for error in source.errors]
+
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
         wanted = set(refs)
         for source in self._sources:
