@@ -13,6 +13,9 @@ groups:
             evoring_ring_margin < 0 and on (run) (evoring_ring_margin >= 0 unless on (job, instance) evoring:outsider)
           )
 
+      - record: evoring:finished_epoch
+        expr: max by (run) (evoring_ring_epoch and ignoring (state) evoring_ring_state{state="finished"} == 1)
+
       - alert: EvoringRingDown
         # The other alerts need a peer that answers. `up` takes its run from what that target last reported, or else
         # from the launcher's target file. The wait outlasts Slurm's delay before it starts a requeued task.
@@ -39,9 +42,8 @@ groups:
         # Machines that have replaced all the members answer, but know of no ring.
         expr: >
           max by (run) (evoring_ring_epoch) == 0 and max by (run) (max_over_time(evoring_ring_epoch[7d])) > 0
-          unless max by (run) (max_over_time(evoring_ring_epoch[7d])) == max by (run) (
-            max_over_time((evoring_ring_epoch and ignoring (state) evoring_ring_state{state="finished"} == 1)[7d:15s])
-          )
+          unless max by (run) (max_over_time(evoring_ring_epoch[7d]))
+            == max by (run) (max_over_time(evoring:finished_epoch[7d]))
         for: 5m
         labels:
           severity: critical
