@@ -1,18 +1,17 @@
-# Rehearsing an update
+# When an update needs the user's word
 
 **The problem.** `update` took an edit of `breed` without `--same-fitness` if its text showed no change of state. Each way to change an object needed a case of its own. After `p /= x` had got one, `heapq.heappush`, `np.copyto`, a loop's variable and a cached function's result all still passed.
 
-**The decision.** An evaluator repeats one result, which fills the problem's caches. It then calls `random` and `breed` for a second, up to 2,000 times, and compares a digest of the problem and of the user's modules around the calls. The edit needs no flag only if the text shows nothing, the state is readable and unchanged, and every new call in the two methods has run. The other results are repeated after that, so breeding that changes their scores is refused even with the flag.
+**The decision.** The old and the new text must prove that the method gets hold of nothing that outlasts the call. `evaluate/confinement.py` lists what is allowed, so a missing case asks for the flag. The evaluator that repeats the results also breeds between them, so breeding that plainly changes their scores is refused even with the flag.
 
 | Option | Outcome |
 |---|---|
-| More cases for the text | Rejected. Each missing case is a wrong answer |
-| The rehearsal in place of the text | Rejected. The text also shows assignments in branches that no trial takes |
+| More signs of harm in the text | Rejected. Each missing case is a wrong answer |
+| A rehearsal, which compares the problem's state around up to 2,000 calls | Built, and last in commit 38be3ae7. It passed a helper's branch that no trial took |
 | Always ask for the flag | Rejected. Whoever always gives it is never told of an edit of `evaluate` |
-| Count the lines that have run | Built first. It took `a if rare else change()` for tried, so instructions are traced instead |
-| The hasher of `minimize` | Rejected. It must agree between processes, and so leaves things out. Within one process an address will do |
-| Compare after every call of the real run | Not built. It would close the gap below, but reads all of the problem's data for each child |
+| Breed only in processes that never evaluate | Not built. It doubles the loads, and breaks a `breed` that learns from its process's evaluations |
+| Compare after every call of the real run | Not built. It reads all of the problem's data for each child |
 
-**What it costs.** An update takes a second or two more, and reads the problem's state a few times. The flag is now needed if breeding fills a cache or draws from a generator of the problem's, or if the problem holds an object that cannot be pickled.
+**What it costs.** A harmless method needs the flag if it calls numpy or another library, or takes items from a list of the problem's.
 
-**What stays.** A branch of an unedited helper or of a library that no trial takes (`tests/known_issues/test_unvouched_edit.py`), and a library's own settings if they change none of the repeated scores.
+**What it assumes.** Arithmetic on a library's object does not change that object.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/optimize/test_last_checks.py`.
 
-**Cost.** Files that native code writes there and later evaluations read must be in `outputs`. A file that comes during an evaluation that has run a program still counts as its own.
+**Cost.** Files that native code writes there and later evaluations read must be in `outputs`. So must files that a program makes only now and then, under names that no command has. If it makes such files from the first evaluation on, any file that comes while it runs counts as its own.

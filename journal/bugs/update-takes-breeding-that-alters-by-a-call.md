@@ -2,12 +2,12 @@
 
 **Found by** a model that looked for more of a kind that a tester of the real folder had found.
 
-**How it showed.** `np.copyto(self.table, 2)` in `breed` needed no `--same-fitness`.
+**How it showed.** `np.copyto(self.table, 2)` in `breed` needed no `--same-fitness`. Nor, later, did a helper that changed the problem only on rare occasions.
 
-**Cause.** Only the text of the edit was judged.
+**Cause.** The command looked for signs of harm, first in the text and then in a rehearsal.
 
-**Fix.** The update is [rehearsed](../rehearsed-updates.md).
+**Fix.** It [asks for a proof](../rehearsed-updates.md) that there is none.
 
-**Test.** `tests/host/test_what_an_update_takes.py`.
+**Test.** `tests/host/test_what_an_update_takes.py` and `tests/host/test_edits.py`.
 
-**Cost.** A second or two, and the flag for problems whose state cannot be compared.
+**Cost.** An edited method that calls a library such as numpy needs the flag.

@@ -1,6 +1,5 @@
 """What `minimize` learns of the files of programs must catch changed data, and leave sound functions alone."""
 
-import os
 import time
 from pathlib import Path
 
@@ -35,7 +34,7 @@ def test_a_doubt_about_data_ends_when_it_is_restored_or_vouched_for(command, mon
 
 def test_data_of_a_program_that_is_edited_during_the_call_is_in_no_score():
     def gain(x):
-        if os.path.exists("a/peer-0") and int(shell("echo >> calls; wc -l < calls")) == 5:
+        if int(shell("echo >> calls; wc -l < calls")) == 5:
             shell("echo 2 > gai''n")
         return int(shell("cat gai?"))
 
@@ -48,7 +47,9 @@ def test_data_of_a_program_that_is_edited_during_the_call_is_in_no_score():
 
 def test_its_logs_and_scratch_files_and_the_users_other_files_raise_no_doubt():
     def gain(x):
-        return int(shell(f"echo {x} >> log; echo 1 > scratch; cat scratch"))
+        return int(
+            shell(f"test -e begun && cat log > /dev/null; touch begun; echo {x} >> log; echo 1 > scratch; cat scratch")
+        )
 
     shell("echo old | tee log scratch notes; sleep 0.02")
     assert gains(gain, 4) == {1}

@@ -79,6 +79,7 @@ class Programs:
             _, folders, files = next(os.walk(Unwatched(path)), (path, [], []))
             if not f"{path}/".startswith(self._declared) and (path == top or _MARKS.isdisjoint((*folders, *files))):
                 self._watched.add(path)
-                watch.add(path, _CLOSED_AFTER_READING | CLOSED_AFTER_WRITING | MODIFIED | MOVED_HERE)
+                if "launcher.lock" not in files:
+                    watch.add(path, _CLOSED_AFTER_READING | CLOSED_AFTER_WRITING | MODIFIED | MOVED_HERE)
                 below = [os.path.join(path, each) for each in sorted(folders) if not each.startswith((".", "__py"))]
                 paths += below[: MOST_FOLDERS - len(paths)]

@@ -31,6 +31,7 @@ from evoring.optimize import logs
 
 Stamps = dict[str, str]  # by a file's name. That of a missing file is empty
 ENVIRONMENT = "$"  # stands for all variables, in place of a name
+SURE_AFTER = 2  # further evaluations in a row that read a file. After fewer, the reader may have been the user
 _MAY_GO = "?"  # follows the stamp of a file that has changed during a call, and so may be the function's own
 _STATES, CHANGED = "states-of-files", "changed-files"  # logs
 _READS, _WRITES = (Use.READ, Use.UPDATE, Use.CONNECT), (Use.WRITE, Use.APPEND, Use.REPLACE, Use.REMOVE)
@@ -46,7 +47,7 @@ class Reads:
         self._read: set[str] = set()  # by this evaluation, through Python
         self._written: set[str] = set()  # likewise
         self._logged: dict[str, State | None] = {}
-        self._steady: set[str] = set()  # older than the call, and only read by a whole evaluation's programs
+        self._streaks: dict[str, int] = {}  # in how many evaluations in a row programs have read each, unchanged
         self._has_copied = False
         audit.listen(self._note)
         self._notice_copies()
@@ -60,16 +61,23 @@ class Reads:
         self._began_ns, done = 0, self._programs.done()
         if self._has_copied and not done and ENVIRONMENT not in self._logged:  # otherwise the copy was for a program
             self._log(ENVIRONMENT, None)
-        by_programs = {*filter(self._is_data, done.read_first), *done.passed & self._logged.keys()} if done else set()
+        by_programs = (
+            {*filter(self._is_old_data, done.read_first), *done.passed & self._logged.keys()} if done else set()
+        )
+        streaks = {path: self._streaks.get(path, 0) + 1 for path in by_programs - self._read - self._written}
         for path in (self._read | by_programs) - self._written | self._written & self._logged.keys():
-            if self._logged.get(path, ()) == (state := state_of(path)):
-                continue
-            if self._is_noisy and state and path in self._steady and not (path in self._written or path in self._read):
-                logs.hold(self._scratch / CHANGED, [path])
-            self._log(path, state)
-            self._steady.discard(path)
-            if done and path in by_programs and path not in done.writes and state and state[2] < self._call_ns:
-                self._steady.add(path)
+            if self._logged.get(path, ()) != (state := state_of(path)):
+                was_old = (before := self._logged.get(path)) and before[2] < self._call_ns
+                if streaks.pop(path, 0) > SURE_AFTER and was_old and self._is_noisy:
+                    logs.hold(self._scratch / CHANGED, [path])
+                self._log(path, state)
+        self._streaks = streaks
+
+    def _is_old_data(self, path: str) -> bool:
+        """A file that has changed during the call may be a log that the user reads."""
+        return path in self._logged or bool(
+            (state := state_of(path)) and state[2] < self._call_ns and self._is_data(path)
+        )
 
     def _note(self, use: Use, path: str) -> None:
         """A file that is newer than the evaluation is its own work."""

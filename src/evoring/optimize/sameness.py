@@ -92,7 +92,8 @@ def _difference_in_any(
     costs = [row.cost_s for row in rows if row.fitness is not None] or [run.problem.timeout_s]
     is_a_share = len(rows) == ROWS_READ or (has_joiners(folder) and not gathered.is_whole(folder))
     if is_a_share or (results and not can_repeat(run, request, len(results) * sum(costs) / len(costs))):
-        if run.problem.noisy and (found := _difference_in_some(folder, run, request, note)):
+        may_sample = run.problem.noisy and not outcome.saved_function(folder).listings  # or its outputs raise doubts
+        if may_sample and (found := _difference_in_some(folder, run, request, note)):
             return f"{found}, and {doubt}"
         raise Undecided(doubt)
     if not results:

@@ -1,0 +1,13 @@
+# `minimize` missed a new filter of warnings
+
+**Found by** a model that reviewed the code, as a known issue.
+
+**How it showed.** The function's hashes stayed the same when warnings became errors.
+
+**Cause.** A library counts only by its name and version.
+
+**Fix.** `optimize/settings.py` reads the settings of six libraries, and a change is a doubt. Others are still missed (`tests/known_issues/test_unseen_edits.py`), since a setting may live in native code, and a module's variables also hold its caches.
+
+**Test.** `tests/optimize/test_unseen_edits.py`.
+
+**Cost.** A folder that was made under such a setting raises one doubt after the upgrade.

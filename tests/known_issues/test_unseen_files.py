@@ -1,0 +1,20 @@
+"""Files of a function that `minimize` does not watch."""
+
+from contextlib import suppress
+
+from evoring.model.errors import InvalidInput
+from tests.known_issues.verdict import demand, known
+from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
+
+
+@known("inotify covers only the working folder, and what a command names")
+def test_an_edit_of_a_file_that_a_program_finds_elsewhere_is_a_change(monkeypatch):
+    def gain(x):
+        return int(shell("cat ../dat?/gain"))
+
+    shell("mkdir project data; echo 1 > data/gain")
+    monkeypatch.chdir("project")
+    assert gains(gain, 4) == {1}
+    shell("echo 2 > ../data/gain")
+    with suppress(InvalidInput):
+        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
