@@ -1,6 +1,6 @@
 """Where only `rescore` confirms a fitness, it must confirm the other figures too."""
 
-import random
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -8,6 +8,8 @@ import pytest
 from evoring import Result
 from evoring.evaluate.problem import reproduces
 from evoring.model.record import Traits, seal
+
+TIMES = itertools.count(100)
 
 
 def agrees(cost):
@@ -23,7 +25,7 @@ def agrees(cost):
 
 
 @pytest.mark.parametrize(
-    ("cost", "is_right"), [(lambda w: 10 * w, True), (lambda w: 5 * w, False), (lambda _: 1e9 ** random.random(), True)]
+    ("cost", "is_right"), [(lambda w: 10 * w, True), (lambda w: 5 * w, False), (lambda _: next(TIMES), True)]
 )
 def test_a_later_objective_that_repeats_must_be_the_runs(cost, is_right):
     assert agrees(cost) == is_right
