@@ -1,5 +1,6 @@
 """An invitation is a run file with the addresses of some members. So it pins the code as every run file does."""
 
+import itertools
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -55,13 +56,12 @@ def contacts_in(folder: RingFolder) -> Contacts:
 
 
 def merged(*lists: Contacts) -> Contacts:
-    peers, http = (each for one in lists for each in one.peers), (each for one in lists for each in one.http)
-    return Contacts(_spread(peers), _spread(http))
+    return Contacts(_spread(each.peers for each in lists), _spread(each.http for each in lists))
 
 
-def _spread(addresses: Iterable[str]) -> tuple[str, ...]:
-    """Every host gets a place before any gets a second."""
-    listed, first = list(addresses), dict[str, str]()
+def _spread(lists: Iterable[Iterable[str]]) -> tuple[str, ...]:
+    """The lists take turns, as any may be out of date. Every host gets a place before any gets a second."""
+    listed, first = [each for turn in itertools.zip_longest(*lists) for each in turn if each], dict[str, str]()
     for address in listed:
         first.setdefault(address.rpartition(":")[0], address)
     return tuple(dict.fromkeys([*first.values(), *listed]))[:MOST_CONTACTS]
