@@ -13,6 +13,7 @@ from evoring.peer.storage.leaders import Part
 from evoring.peer.termination.progress import ProgressSnapshot
 
 META_TYPES = {
+    "aside/": Record,
     "best": Record,
     "catalogue/": list[int],
     "config": Config,

@@ -34,6 +34,7 @@ FEW_STEPS = 10
 
 Cell = tuple[int, ...]
 Kind = Literal["front", "niches"]
+Order = tuple[tuple[float, bytes], int]  # a result's precedence, and its checksum
 
 _HEAD_BYTES = 2
 _MOST_STEPS = 2**53
@@ -60,8 +61,13 @@ def is_repeat(packed: bytes) -> bool:
 
 
 def precedence(score: float, traits: bytes) -> tuple[float, bytes]:
-    """The one order of a structure's results, of which its id names the highest. Equal ones stand for each other."""
+    """How good one of a structure's results is. Equal ones have the same place in every list."""
     return score, traits
+
+
+def order_of(record: Record, sign: float) -> Order:
+    """The one order of a structure's results, of which its id names the highest. Their contents break ties."""
+    return precedence(record.fitness * sign, pack(record.traits)), record.checksum
 
 
 def as_repeat(score: float, id: bytes, traits: bytes) -> tuple[bytes, bytes]:

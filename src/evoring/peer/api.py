@@ -326,7 +326,7 @@ class PeerApi:
         id = ref[:ID_BYTES]
         if peer is None and _names(usual := await self.record(id.hex()), name):
             return usual
-        # If it was evaluated twice with one fitness, each holder keeps the result that it got first.
+        # If it was evaluated twice with one fitness, the holders differ until repair has compared them.
         for holder in (await self._find(id, False)).holders if peer is None else [peer]:
             for record in msgspec.msgpack.decode(await self.holdings(holder, [ref]), type=list[Record]):
                 if _names(record, name):

@@ -72,7 +72,7 @@ def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     if best := meta.get(connection, best_copy.KEY, Record):
         rows.append((best.ref, best.fitness, len(best.body), Retention.LEADER, elites.pack(best.traits)))
     try:
-        for id, *label in archive.labels(connection):
+        for id, *label, _ in archive.labels(connection):
             rows.append((entry_refs[id], *label))
         held = msgspec.convert(rows, list[Held], builtin_types=(bytes,))
     except (msgspec.ValidationError, KeyError):

@@ -15,12 +15,11 @@ from evoring.client import Client
 from evoring.host.stopped import DAMAGE, untouched
 from evoring.model import limits
 from evoring.model.candidate import Candidate, parse_id
-from evoring.model.elites import is_repeat
+from evoring.model.elites import Order, is_repeat, order_of
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.model.views import Described, Listed, Top
-from evoring.peer.archive.store import Label, label_of
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
@@ -126,7 +125,7 @@ def one_of_seal(source: Sealed, id: str) -> Collected:
     records = source.records([ref for ref in refs if ref.startswith(key)])
     if not (held := [each for each in records if not each.violation]):
         raise NotFound("; ".join([f"no peer's disk holds {id}", *source.notes]))
-    found = candidate_in(max(held, key=lambda each: label_of(each, seal.sign).precedence), source.folders)
+    found = candidate_in(max(held, key=lambda each: order_of(each, seal.sign)), source.folders)
     return Collected([found], list(source.notes), 0, 1, settings=seal.settings, is_chosen=True)
 
 
@@ -140,15 +139,15 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     seal, sign = source.seal, run.problem.sign
     found: dict[bytes, Candidate] = {}
     best: dict[bytes, Record] = {}
-    labels: dict[bytes, Label] = {}
+    orders: dict[bytes, Order] = {}
     for record in source.records([ref for ref in seal.entries() if not is_repeat(seal.results[ref].traits)]):
         if record.violation:  # an island's member that has the id and the score of an entry
             continue
         if (bundle := record.bundle) and not on_disks(bundle, [each / BUNDLES for each in source.folders]).exist():
             continue
-        label = label_of(record, sign)
-        if record.id not in labels or label.outdoes(labels[record.id]):
-            found[record.id], best[record.id], labels[record.id] = record.without_weights(), record, label
+        order = order_of(record, sign)
+        if record.id not in orders or order > orders[record.id]:
+            found[record.id], best[record.id], orders[record.id] = record.without_weights(), record, order
             if len(best) > 2 * top:
                 best = _best(best, top, run)
     held, notes = {id: each.fitness * sign for id, each in found.items()}, list(dict.fromkeys(source.notes))

@@ -11,10 +11,10 @@ from evoring.host.stopped import agreed_on, noting_errors, untouched
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
 from evoring.model.candidate import Candidate, parse_id, require_weights
+from evoring.model.elites import order_of
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.peer.archive.store import label_of
 from evoring.peer.membership.config import Phase
 from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, led_by
@@ -131,5 +131,5 @@ class FinishedRing:
             held.update((peer, each) for each in saved_records(data / DATABASE, "lineage_bests") if each.id == key)
         if not held:
             raise errors[0] if errors else NotFound(f"no peer's disk holds {key.hex()}")
-        best = max(held.values(), key=lambda each: label_of(each, self._run.problem.sign).precedence)
+        best = max(held.values(), key=lambda each: order_of(each, self._run.problem.sign))
         return candidate_in(best, list(self._folders.values())), archived, list(held)

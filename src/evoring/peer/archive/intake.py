@@ -48,6 +48,7 @@ class Offer(Request[Answer], frozen=True):
 
 class Page(Message, frozen=True):
     labels: list[Label]
+    checksums: list[int]  # of their records
     next_leaf: int
 
 
@@ -64,6 +65,7 @@ class ListSegment(Request[Page], frozen=True):
 @dataclass(eq=False)
 class _Walk:
     wanted: dict[bytes, Label] = field(default_factory=dict)
+    checksums: dict[bytes, int] = field(default_factory=dict)  # by id, of all that were listed
     writes: list[asyncio.Task[bool]] = field(default_factory=list)
     skipped: list[Label] = field(default_factory=list)
     listed: list[Label] = field(default_factory=list)
@@ -171,7 +173,7 @@ class Intake:
         if not all([await write for write in walk.writes]) or not (is_served or walk.has_received):
             return Stored.CANNOT
         rest = list(walk.wanted.values())  # these came from another sender, or not at all
-        if not is_served or any(map(self._is_wanted, rest)):
+        if not is_served or any(self._is_wanted(walk, each) for each in rest):
             return Stored.NOT_YET
         if offer.only_in and any(map(self._archive.lacks, walk.listed)):
             return Stored.NOT_YET  # a leader that is under this peer's floor, which the sender has yet to hear of
@@ -191,7 +193,8 @@ class Intake:
             if (page := await ctx.rpc.call(sender, request, 2 * ASK_S, ctx.health.tries(TRIES))) is None:
                 return False
             labels = [each for each in page.labels if each.retention > Retention.LEADER or not ctx.is_applicant]
-            walk.wanted.update((each.id, each) for each in labels if self._is_wanted(each))
+            walk.checksums.update(zip((each.id for each in page.labels), page.checksums, strict=True))
+            walk.wanted.update((each.id, each) for each in labels if self._is_wanted(walk, each))
             walk.listed += labels
             here = [each for each in labels if each.id not in walk.wanted]
             walk.writes.append(ctx.spawn(self._archive.follow_retentions(here)))  # or a leader could be evicted
@@ -199,7 +202,7 @@ class Intake:
         return True
 
     def _claim(self, walk: _Walk, queue: list[Label]) -> Iterator[bytes]:
-        for label in filter(self._is_wanted, queue):
+        for label in (each for each in queue if self._is_wanted(walk, each)):
             other = self._asked.get(label.id)
             is_taken = other and not (walk.is_back and now() - other[1] > OVERDUE_S)
             if is_taken or label.id in self._archive.arriving:
@@ -257,25 +260,26 @@ class Intake:
             async with walk.turns:
                 storing = self._ctx.spawn(self._archive.put([record], {record.id: retention}, sender=sender))
                 await self._ctx.bundles.arrival(record.bundle, storing)
-            return await storing or not self._is_wanted(label)
+            return await storing or not self._archive.wants(label, record.checksum)
 
-    def _is_wanted(self, label: Label) -> bool:
-        return self._archive.wants(label)
+    def _is_wanted(self, walk: _Walk, label: Label) -> bool:
+        return self._archive.wants(label, walk.checksums[label.id])
 
     def _segment(self, span: Span) -> HeldSegment:
-        return self._archive.segments.get(span) or HeldSegment()
+        return self._archive.segments.get(span) or HeldSegment({})
 
     def _on_list(self, request: ListSegment, sender: int) -> Page | None:
         if request.segment not in self._ctx.config.spans:
             return None
-        segment, labels = self._segment(request.segment), list[Label]()
+        segment, labels, next_leaf = self._segment(request.segment), list[Label](), LEAVES
         for leaf in sorted(segment.leaves):
             if len(labels) >= PAGE_LABELS:
-                return Page(labels, leaf)
+                next_leaf = leaf
+                break
             is_asked = leaf >= request.first_leaf and leaf % BUCKETS in request.buckets
             if is_asked and segment.leaf_digests[leaf] != request.digests.get(leaf):
                 labels += segment.leaves[leaf].values()
-        return Page(labels, LEAVES)
+        return Page(labels, [self._archive.checksums[each.id] for each in labels], next_leaf)
 
 
 def _in_order(labels: list[Label], from_the_end: bool) -> list[Label]:

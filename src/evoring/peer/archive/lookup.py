@@ -60,6 +60,7 @@ class Summary(Message, frozen=True):
     origin: Origin | None
     record_bytes: int  # with the weights
     traits: Traits | None = None
+    checksum: int = 0
 
     @property
     def size_bytes(self) -> int:
@@ -67,6 +68,9 @@ class Summary(Message, frozen=True):
 
     def precedence(self, sign: float) -> tuple[float, bytes]:
         return elites.precedence(self.fitness * sign, elites.pack(self.traits))
+
+    def order(self, sign: float) -> elites.Order:
+        return self.precedence(sign), self.checksum
 
 
 class Described(Message, frozen=True):
@@ -278,7 +282,7 @@ class Lookup:
                 if not awaited:
                     break
                 ends = began + ASK_S * HOLDER_TRIES + health.readers_slack_for(*awaited)
-        holders = sorted(found, key=lambda peer: found[peer].precedence(self._ctx.sign), reverse=True)
+        holders = sorted(found, key=lambda peer: found[peer].order(self._ctx.sign), reverse=True)
         return Found(found[holders[0]], archived, holders) if holders else None
 
     async def _here(self, id: bytes) -> list[Record]:
@@ -299,7 +303,8 @@ class Lookup:
 
     def _on_describe(self, request: Describe, sender: int) -> Described | Awaitable[Described]:
         summary, label = self._summaries.pop(request.id, None), self._archive.label(request.id)
-        if summary is None or label is None or summary.precedence(self._ctx.sign) != label.precedence:
+        held = label and (label.precedence, self._archive.checksums[label.id])
+        if summary is None or summary.order(self._ctx.sign) != held:
             return self._describe_from_disk(request.id)
         self._summaries[request.id] = summary
         return Described(summary, self._is_archived(request.id))
@@ -351,4 +356,13 @@ def _cache(cache: dict[bytes, T], id: bytes, value: T, summary: Summary) -> None
 
 def _summary(record: Record) -> Summary:
     body = record.open()
-    return Summary(record.fitness, body.structure, body.metrics, body.parents, body.origin, record.size, body.traits)
+    return Summary(
+        record.fitness,
+        body.structure,
+        body.metrics,
+        body.parents,
+        body.origin,
+        record.size,
+        body.traits,
+        record.checksum,
+    )

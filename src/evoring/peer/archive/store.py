@@ -6,6 +6,7 @@ read until its room is needed.
 
 An entry is here only with its bundle. One whose bundle is lost counts as damaged, until that is back. One whose
 bundle only cannot be read stays listed, but confirms nothing. Either row names its bundle for as long as it is there.
+If another result then takes the row, the first is set *aside*, and takes it back once its bundle can be read.
 """
 
 import asyncio
@@ -93,8 +94,9 @@ class Segment:
 class HeldSegment(Segment):
     """A segment on this disk. Its buckets are divided into leaves, so that repair lists little beyond what differs."""
 
-    def __init__(self) -> None:
+    def __init__(self, checksums: Mapping[bytes, int]) -> None:
         super().__init__()
+        self._checksums = checksums
         self.leaves: dict[int, dict[bytes, Label]] = {}
         self.leaf_digests: dict[int, int] = {}
         self._best: Label | None = None  # None until it is asked for
@@ -105,7 +107,7 @@ class HeldSegment(Segment):
         return self._best
 
     def _toggle(self, label: Label, digest: int) -> None:
-        number = label.id[-1]
+        number, digest = label.id[-1], digest * (self._checksums[label.id] + 1) % (2**61 - 1)
         self.digests[number % BUCKETS] ^= digest
         self.leaf_digests[number] = self.leaf_digests.get(number, 0) ^ digest
         leaf = self.leaves.setdefault(number, {})
@@ -129,6 +131,8 @@ class ArchiveStore:
         self.bundles: dict[bytes, Bundle] = {}  # by id, of every row on the disk
         self.unreadable: set[bytes] = set()  # the entries whose bundles are, as far as it has been noticed
         self._lost: dict[bytes, Label] = {}  # the rows whose bundles are
+        self.checksums: dict[bytes, int] = {}  # by id, of every row
+        self.aside: dict[bytes, Record] = {}  # by ref
         self._misses_bundles = asyncio.Event()
         self._ctx = ctx
         self._register = register
@@ -186,11 +190,15 @@ class ArchiveStore:
             return False
         return not self._lacks_as_a_repeat(label)
 
-    def wants(self, label: Label) -> bool:
+    def wants(self, label: Label, checksum: int) -> bool:
         """Whether to fetch an entry of another peer."""
-        if label.is_a_repeat_beside(held := self._labels.get(label.id)):
-            return self.wants(label.as_repeat())
-        return (held is None or label.outdoes(held)) and not self.is_displaced(label)
+        if label.is_a_repeat_beside(self._labels.get(label.id)):
+            return self.wants(label.as_repeat(), 0)
+        return self._would_take_the_row(label, checksum) and not self.is_displaced(label)
+
+    def _would_take_the_row(self, label: Label, checksum: int) -> bool:
+        held = self._labels.get(label.id)
+        return held is None or (label.precedence, checksum) > (held.precedence, self.checksums[label.id])
 
     def follow_the_elites(self, outdone: Sequence[Label]) -> None:
         """Given entries that are no leaders any more."""
@@ -248,6 +256,11 @@ class ArchiveStore:
 
     async def load(self) -> None:
         labels, bundles = await self._ctx.store.read(lambda c: (archive.labels(c), archive.bundles(c))) or ([], {})
+        for id, *_, checksum in labels:
+            self.checksums.setdefault(id, checksum)
+        self.aside.update((each.ref, each) for each in await self._ctx.store.read(archive.aside) or ())
+        if self.aside:
+            self._misses_bundles.set()
         async for some in in_slices(sorted(map(self._from_disk, labels))):
             for label in some:
                 self._add(label)
@@ -259,14 +272,17 @@ class ArchiveStore:
     async def obtain(self, record: Record, retention: Retention, sender: int | None = None) -> Got:
         """Its bundle, unless this result is not needed. The caller is to hold that."""
         ctx, label = self._ctx, label_of(record, self._ctx.sign, retention)
-
-        label = label.as_repeat() if label.is_a_repeat_beside(self._labels.get(label.id)) else label
+        checksum = record.checksum
+        if label.is_a_repeat_beside(self._labels.get(label.id)):
+            label, checksum = label.as_repeat(), elites.repeat_of(record, ctx.sign).checksum
 
         def is_wanted() -> bool:
             return not self.is_displaced(label) and (ctx.is_applicant or ctx.members.stays(ctx.me))
 
         held = self._labels.get(label.id)
-        if not (bundle := record.bundle) or not self.lacks(label):
+        if not (bundle := record.bundle) or (
+            self.has_weights(label.id) and not self._would_take_the_row(label, checksum)
+        ):
             return Got.HERE
         if held and held.outdoes(label):  # which cannot be read just now, and must not give way for that
             return Got.NO_ROOM
@@ -284,12 +300,11 @@ class ArchiveStore:
         sender: int | None = None,
     ) -> bool:
         """Whether each, or a better evaluation of it, is now synced here. The caller has checked them."""
-        ids, bundles = [record.id for record in records], dict[bytes, Bundle]()
+        ids, bundles, aside = [record.id for record in records], dict[bytes, Bundle](), list[Record]()
         bundled = [record for record in records if record.bundle or record.id in self.bundles]
 
         def work(connection: sqlite3.Connection) -> list[archive.LabelRow]:
-            if lost:
-                archive.void(connection, lost)
+            aside.extend(archive.set_aside(connection, lost))
             stored = archive.put_all(connection, records, self._ctx.sign, retentions)
             if bundled or self._ctx.bundles.in_use.is_set():  # an earlier write may have just stored one
                 bundles.update(archive.bundles(connection, [id for id, *_ in stored]))
@@ -308,14 +323,17 @@ class ArchiveStore:
             self.size_bytes += size_bytes
             stored = await self._write(evicted, work, commit_delay_s)
             self.size_bytes -= size_bytes
-            for label in map(self._from_disk, stored or ()):
-                if self.lacks(label):
+            for row in stored or ():
+                if self.lacks(label := self._from_disk(row)):
                     self._arrived[label.id] = now()
-                self._add(label)
+                self._add(label, checksum=row[-1])
                 self.bundles.pop(label.id, None)
                 self._lost.pop(label.id, None)
             if stored:
                 self.bundles.update(bundles)
+                self.aside.update((each.ref, each) for each in aside)
+                if aside:
+                    self._misses_bundles.set()
                 self._review(list(bundles))
         self._make_room()
         return stored is not None and all(self.has_weights(id) for id, *_ in stored)
@@ -404,6 +422,7 @@ class ArchiveStore:
                 self._review([label.id])
             else:
                 self.bundles.pop(label.id, None)
+                self.checksums.pop(label.id, None)
         return stored
 
     def _review(self, ids: Sequence[bytes]) -> None:
@@ -425,10 +444,22 @@ class ArchiveStore:
         while await self._misses_bundles.wait():
             self._review(list(self.bundles))
             self.unreadable = {id for id in self.unreadable if id in self._labels and not self.has_weights(id)}
-            if not (self._lost or self.unreadable):
+            if not (self._lost or self.unreadable or self.aside):
                 self._misses_bundles.clear()
+            for record in list(self.aside.values()):
+                await self._take_back(record)
             await self._delete_lost(list(filter(self.is_displaced, self._lost.values())))
             await asyncio.sleep(REVIEW_S)
+
+    async def _take_back(self, record: Record) -> None:
+        """A result stays aside until it has its row again, or that has gone or holds a higher one with its weights."""
+        id, held = record.id, self._labels.get(record.id) or self._lost.get(record.id)
+        is_outdone = not self._would_take_the_row(label_of(record, self._ctx.sign), record.checksum)
+        is_over = id not in self.checksums or (is_outdone and self.has_weights(id))
+        if held and not is_over and self._ctx.bundles.has_all(filter(None, [record.bundle])):
+            is_over = await self.put([record], {id: held.retention})
+        if is_over and await self._ctx.store.write(lambda connection: archive.delete_aside(connection, record)):
+            self.aside.pop(record.ref, None)
 
     async def _delete_lost(self, labels: list[Label]) -> None:
         if labels := [self._lost.pop(label.id) for label in labels if label.id not in self.arriving]:
@@ -464,7 +495,7 @@ class ArchiveStore:
 
     def _segment_for(self, id: bytes) -> Segment:
         span = self._config.span_of(id)
-        return self.segments.get(span) or self.segments.setdefault(span, HeldSegment())
+        return self.segments.get(span) or self.segments.setdefault(span, HeldSegment(self.checksums))
 
     def _follow_the_floor(self) -> None:
         before, self._floor = self._floor, self._register.run_state.floor.rank
@@ -481,12 +512,14 @@ class ArchiveStore:
             self._ctx.spawn(self.drop(evicted))
 
     def _from_disk(self, stored: archive.LabelRow) -> Label:
-        id, fitness, size_bytes, retention, traits = stored
+        id, fitness, size_bytes, retention, traits, _ = stored
         return Label(fitness * self._ctx.sign + 0.0, id, charge(size_bytes), retention, traits)
 
-    def _add(self, label: Label) -> None:
+    def _add(self, label: Label, checksum: int | None = None) -> None:
+        """Without a checksum, it is the result that has had the row."""
         if before := self._labels.get(label.id):
             self._forget(before)
+        self.checksums[label.id] = self.checksums.get(label.id, 0) if checksum is None else checksum
         self._labels[label.id] = label
         if label.traits and not label.is_repeat:
             self._originals[key_of(label.id)] = label.id

@@ -9,6 +9,7 @@ import msgspec
 
 from evoring.model import elites
 from evoring.model.record import Bundle, Record, ref_of
+from evoring.peer.storage import meta
 from evoring.peer.storage.rows import intact_record
 
 
@@ -20,9 +21,10 @@ class Retention(enum.IntEnum):
     ARCHIVED = 0x44  # known to be pinned on enough disks (P1)
 
 
-LabelRow = tuple[bytes, float, int, Retention, bytes]  # id, fitness, size in bytes, and the packed traits
+LabelRow = tuple[bytes, float, int, Retention, bytes, int]  # id, fitness, size in bytes, packed traits, checksum
 
 ROWS_AT_ONCE = 500
+ASIDE = "aside/"  # begins the key of a result that gave up its row while its weights were not to be had
 
 _RETENTIONS = {each.value: each for each in Retention}
 
@@ -35,12 +37,12 @@ def put(connection: sqlite3.Connection, record: Record, sign: float, retention: 
     kept = get(connection, record.id)
     retention = max(retention, retention_of(connection, record.id) or retention)
     other: Record | None = record
-    if kept is None or _precedence(record, sign) > _precedence(kept, sign):
+    if kept is None or elites.order_of(record, sign) > elites.order_of(kept, sign):
         kept, other = record, kept
         _replace(connection, [record], {record.id: retention})
     else:
         promote(connection, [record.id], retention)
-    stored = [(kept.id, kept.fitness, kept.size, retention, _traits(kept))]
+    stored = [_label(kept, retention)]
     if other and _traits(other) not in (b"", _traits(kept)):
         stored += put(connection, elites.repeat_of(other, sign), sign, Retention.LEADER)
     return stored
@@ -57,7 +59,7 @@ def put_all(
         held = {id for (id,) in connection.execute(query, [each.id for each in some])}
         if new := [each for each in some if each.id not in held]:
             _replace(connection, new, retentions)
-        stored += [(each.id, each.fitness, each.size, retentions[each.id], _traits(each)) for each in new]
+        stored += [_label(each, retentions[each.id]) for each in new]
         for each in some:
             stored += put(connection, each, sign, retentions[each.id]) if each.id in held else ()
     return stored
@@ -107,10 +109,13 @@ def delete(connection: sqlite3.Connection, ids: Iterable[bytes]) -> int:
 
 
 def labels(connection: sqlite3.Connection) -> list[LabelRow]:
-    rows = connection.execute("SELECT id, fitness, size, label_checksum, retention, traits FROM archive").fetchall()
+    columns = "id, fitness, size, label_checksum, retention, traits, CAST(ifnull(checksum, 0) AS INTEGER)"
+    rows = connection.execute(f"SELECT {columns} FROM archive").fetchall()
     if any(not isinstance(row[5], bytes) or row[3] != _checksum(row[:3], row[5]) for row in rows):
         raise sqlite3.DatabaseError("an archive label is damaged")
-    return [(id, fitness, size, decode_retention(kept), traits) for id, fitness, size, _, kept, traits in rows]
+    return [
+        (id, fitness, size, decode_retention(kept), traits, crc) for id, fitness, size, _, kept, traits, crc in rows
+    ]
 
 
 def refs(connection: sqlite3.Connection) -> dict[bytes, bytes]:
@@ -128,10 +133,22 @@ def bundles(connection: sqlite3.Connection, ids: Iterable[bytes] | None = None) 
     return {id: bundle for id in ids if (record := get(connection, id)) and (bundle := record.bundle)}
 
 
-def void(connection: sqlite3.Connection, lost: Mapping[bytes, Bundle]) -> None:
-    """The entries that still name these bundles count as damaged: they keep their retention, and any result wins."""
-    ids = [(id,) for id, bundle in bundles(connection, lost).items() if bundle == lost[id]]
-    connection.executemany("UPDATE archive SET body = x'' WHERE id = ?", ids)
+def set_aside(connection: sqlite3.Connection, lost: Mapping[bytes, Bundle]) -> list[Record]:
+    """Gives the entries that still name these bundles. Their rows keep their retention, and go to any result."""
+    records = [record for id, bundle in lost.items() if (record := get(connection, id)) and record.bundle == bundle]
+    for record in records:
+        meta.put(connection, ASIDE + record.ref.hex(), record)
+        connection.execute("UPDATE archive SET body = x'' WHERE id = ?", (record.id,))
+    return records
+
+
+def aside(connection: sqlite3.Connection) -> list[Record]:
+    return list(meta.items(connection, ASIDE, Record).values())
+
+
+def delete_aside(connection: sqlite3.Connection, record: Record) -> bool:
+    meta.delete(connection, ASIDE + record.ref.hex())
+    return True
 
 
 def read_all(connection: sqlite3.Connection) -> Iterator[Record]:
@@ -149,8 +166,8 @@ def _traits(record: Record) -> bytes:
     return elites.pack(record.traits)
 
 
-def _precedence(record: Record, sign: float) -> tuple[float, bytes]:
-    return elites.precedence(record.fitness * sign, _traits(record))
+def _label(record: Record, retention: Retention) -> LabelRow:
+    return record.id, record.fitness, record.size, retention, _traits(record), record.checksum
 
 
 def _checksum(label: tuple[bytes, float, int], traits: bytes) -> int:

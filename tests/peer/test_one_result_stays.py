@@ -1,0 +1,72 @@
+"""All holders of an entry come to keep the same result, and it is the best whose weights still exist."""
+
+import asyncio
+
+import pytest
+
+from evoring.model.candidate import Result
+from evoring.model.record import Traits, seal
+from evoring.peer.archive.store import Retention
+from evoring.proving.faults import Kill
+from tests.peer.test_bundles import MB, heavy, rest
+from tests.peer.test_configure import follow
+from tests.peer.test_two_results import ID, made, with_niches
+from tests.peer.watched import evolving
+
+
+async def archive_tied_results(machines):
+    nodes = await rest(machines, 3)
+    holders = list(nodes[0].writer.nearest(ID))
+    for peer in holders:
+        bundle = (await made(machines[peer], -5.0, peer)).bundle
+        result = seal(ID, b'{"n":1}', (), Result(-5.0), traits=Traits(niche=(999,)), bundle=bundle)
+        nodes[peer].ctx.spawn(nodes[peer].archive.put([result], {ID: Retention.ARCHIVED}))
+    return [nodes[peer] for peer in holders]
+
+
+def test_the_holders_of_an_entry_come_to_keep_the_same_weights():
+    async def script(stage, machines):
+        holders = await archive_tied_results(machines)
+        await asyncio.sleep(20)
+        return {node.archive.bundles[ID].name for node in holders}
+
+    assert len(with_niches(script)) == 1
+
+
+def test_a_tied_result_that_a_client_has_read_outlives_the_holder_that_gave_it():
+    async def script(stage, machines):
+        holders = await archive_tied_results(machines)
+        await asyncio.sleep(1)
+        read = await machines[0].request("record", ID.hex())
+        (first,) = (node.ctx.me for node in holders if node.archive.bundles[ID] == read.bundle)
+        await asyncio.sleep(15)
+        machines[first].take_down("kill")
+        await asyncio.sleep(5)
+        return read, await machines[(first + 1) % 5].request("record", ID.hex())
+
+    read, later = with_niches(script)
+    assert later == read
+
+
+@pytest.mark.parametrize("faults", [(), (Kill(at_s=12, for_s=1, victims=(0, 1, 2)),)], ids=["running", "restarted"])
+def test_a_result_whose_weights_were_away_takes_its_row_back_from_a_worse_one(faults):
+    async def plain(machine, score):
+        return seal(ID, b'{"n":1}', (), Result(score), bundle=(await made(machine, score, 0)).bundle)
+
+    async def script(stage, machines):
+        nodes = await rest(machines, 3)
+        for peer, node in nodes.items():
+            node.ctx.spawn(node.archive.put([better := await plain(machines[peer], -4.0)], {ID: Retention.ARCHIVED}))
+        await asyncio.sleep(1)
+        stage.harmed.add(name := better.bundle.name)
+        away = {peer: machines[peer].medium.files.pop(name) for peer in nodes}
+        for peer, node in nodes.items():
+            await node.ctx.bundles.port.verify(better.bundle)
+            node.ctx.spawn(node.archive.put([await plain(machines[peer], -5.0)], {ID: Retention.PINNED}))
+        await asyncio.sleep(20)
+        for peer, file in away.items():
+            machines[peer].medium.files[name] = file
+        await asyncio.sleep(20)
+        return [(node.archive.label(ID).score, node.ctx.bundles.has(name)) for node in evolving(machines).values()]
+
+    assert follow(heavy(3, size=MB, duration_s=60, faults=faults), script)[1] == [(-4.0, True)] * 3
