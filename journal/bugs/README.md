@@ -4,6 +4,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
+- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [A spare copy was dropped although a holder lacked it](spare-leader-dropped-unconfirmed.md)
 - [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md)
@@ -111,6 +113,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
+- [Damage to the very end of the write-ahead log went unseen](damaged-end-of-the-log-goes-unseen.md)
 - [An update changed the fitness of structures that were no leaders](update-mixes-two-functions.md)
 - [A fork kept scores of an undeclared file that only the old peers had seen](fork-ignores-what-the-old-peers-read.md)
 - [A variable whose name began like a volatile one was not compared](variable-ignored-by-prefix.md)
@@ -326,6 +330,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
 - [A fork that scored large weights again never ended](fork-of-large-weights-never-ends.md)
 - [A limit on a measured time passed for a changed function](measured-violation-passes-for-a-change.md)
 - [Two launchers held the same port](two-launchers-hold-one-port.md)

@@ -11,6 +11,6 @@ At first the note counted only commits with new results. A voter that had evalua
 
 **Test.** `test_a_lone_peer_whose_log_was_lost_shows_no_best` in `tests/ring/test_restores.py`, and `test_a_voter_that_has_evaluated_nothing_since_notices_a_lost_log` in `tests/peer/test_damaged_copies.py`.
 
-**Cost.** A byte in the note. An idle peer overwrites and syncs it as a busy one does. Damage to only the part of the log after the last such commit still goes unseen.
+**Cost.** A byte in the note. An idle peer overwrites and syncs it as a busy one does. Damage to only the part of the log after the last such commit is [found by a count of commits](damaged-end-of-the-log-goes-unseen.md).
 
 **Tried and failed.** Using the note as it was would have called a full disk lost, since the note also counts work that only a holder has saved.

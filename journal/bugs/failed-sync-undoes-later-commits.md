@@ -10,6 +10,6 @@
 
 **Test.** `test_no_commit_is_chained_to_a_log_that_may_be_only_in_the_cache` in `tests/host/test_trusted_database.py`.
 
-**Cost.** After a crash, the first write waits for a checkpoint of up to 16 MB. A peer that starts on a disk with no room for that checkpoint takes no write until there is.
+**Cost.** After a crash, the first write waits for a checkpoint of up to 16 MB. That checkpoint [needs no room](log-cannot-be-written-back.md).
 
 **Tried and failed.** Dropping the log from the cache with `posix_fadvise` was rejected: it is only advice, and some file systems ignore it. Rebuilding the database after each failed sync was rejected, because the next process cannot know that one failed.

@@ -11,6 +11,6 @@ Once the database cannot grow, the log cannot be written back, so not even a del
 
 **Cost.** One `statvfs` after a commit while the log has over 2 MiB, and more checkpoints on a disk with under 64 MiB to spare.
 
-**Still open.** The scenario [failed in the same way once more](../outside-check-of-0.4.0.md#on-the-released-code).
+The scenario [failed in the same way once more](../outside-check-of-0.4.0.md#on-the-released-code), from [a deeper cause](log-cannot-be-written-back.md).
 
 **Test.** `test_the_log_leaves_a_small_disk_to_the_database` stores 25 MB on a disk of 30 MB.

@@ -6,14 +6,15 @@
 
 **Cause.** A holder that does not answer an offer in 8 s gets a stand-in, which copies the whole segment. If all disks are that slow, the stand-ins are too, and get stand-ins of their own.
 
-**Fix.** A stand-in declines while its own writes take over 4 s. No wait is longer, so a quick disk stands in as soon as before. It does not decline if it replaces a peer that is down or a disk that fails, or if the sender has the last copy.
+**Fix.** A stand-in declines while its own writes take over 4 s. No wait is longer, so a quick disk stands in as soon as before. It does not decline if it replaces a peer that is down, refuses or is silent, or a disk that fails, or if the sender has the last copy.
 
 **Test.** `tests/peer/test_slow_stand_ins.py`. The run of 44 real peers has not been repeated, so it is not known whether its copies now take under 30 s.
 
-**Cost.** An offer has one more field. A holder that is up but refuses or cannot be reached leaves its segment with two copies while the disks of all its stand-ins are slow, and for up to 20 s after. Those entries count as missing a copy.
+**Cost.** An offer has one more field.
 
 **Tried and failed.**
 
+- A stand-in also declined in place of a holder that was up, but refused or could not be reached. That left two copies for as long as the stand-ins were slow. A stand-in now declines with another answer than a refusal, so the sender can tell the two apart.
 - A disk counted as slow for 8 s after its last slow write. Five spare copies were still made as the disks recovered, since the holders' last writes took longer than that.
 - The receiver judged whether it was a stand-in. Under a partial cut it sees other peers up than the sender does, and declined a copy that was due. The sender now says so.
 - Rejected: to wait longer for an answer when the sender's own disk is slow. Silence may be a broken link, whose stand-in would then take up to 28 s.

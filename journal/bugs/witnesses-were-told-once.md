@@ -6,8 +6,8 @@
 
 **Cause.** The witnesses were told once, and did not answer.
 
-**Fix.** They are told until they answer, and the acknowledgement waits up to 0.5 s for that.
+**Fix.** They are told until they answer, and the acknowledgement waits for that. After 0.5 s of silence the next peers are told in their place, up to eight, until two without a copy have answered. Without those, two witnesses that were cut off still left the loss uncounted.
 
 **Test.** `tests/peer/test_witnesses_answer.py`.
 
-**Cost.** Up to four more small messages for an acknowledgement, and 0.5 s while a witness has just died. A witness that is cut off still knows nothing. To the survivors that looks the same as a ring in which nothing was acknowledged, so only refusing acknowledgements during a partition could end it.
+**Cost.** Up to four more small messages for an acknowledgement, and 0.5 s while a witness has just died. If a whole side of a partition is lost, the other still knows nothing. To the survivors that looks the same as a ring in which nothing was acknowledged, so only refusing acknowledgements during a partition could end it.

@@ -7,7 +7,7 @@ import pytest
 
 from evoring.client import Client
 from evoring.host.folder import DATABASE, DataFolder
-from evoring.host.witness import WITNESS
+from evoring.host.witness import WITNESS, Witness
 from evoring.model.errors import Unsure
 from tests.ring.harness import ask, evoring, until, write_search
 
@@ -81,7 +81,7 @@ def test_a_lone_peer_whose_log_was_lost_shows_no_best(tmp_path, new_ring):
     ring.boot(0)  # which moves the config from the log into the database
     ring.await_voting(0)
     ring.await_evaluations(0, 5)
-    until(lambda: notes.add((ring.data(0) / WITNESS).read_bytes()) or len(notes) > 2, "commits of that work")
+    until(lambda: notes.add(Witness(ring.data(0)).read()) or len(notes) > 2, "commits of that work")
     ring.kill(0)
     (ring.data(0) / "peer.db-wal").unlink()
     ring.boot(0)

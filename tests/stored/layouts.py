@@ -16,6 +16,7 @@ META_TYPES = {
     "aside/": Record,
     "best": Record,
     "catalogue/": list[int],
+    "commits": int,
     "config": Config,
     "format": int,
     "grant": int,

@@ -6,9 +6,13 @@ Whoever needs both locks takes `_writing` before `_reading`.
 
 A commit counts only if the next process would find it. SQLite does not see to that in two cases: it goes on writing to
 files that have lost their names, and it builds on a log that the kernel has in its cache but failed to write.
+
+A log that cannot be written back takes no more commits once the disk is full, not even deletions. So the database's
+file grows before the commit that needs it, and not at the checkpoint.
 """
 
 import contextlib
+import errno
 import math
 import os
 import shutil
@@ -43,6 +47,7 @@ _CHECKPOINT_BYTES = 16 * 1024 * 1024
 _QUICK_COMMIT_S = 0.5  # where commits take longer, the log may grow in proportion
 _LONGEST_LOG_BYTES = 32 * _CHECKPOINT_BYTES
 _SHORTEST_LOG_BYTES = _CHECKPOINT_BYTES // 8
+_LOG_STEPS = 16  # the database grows only if that leaves the log so many times as much
 _WAL_SETTINGS = (
     "journal_mode = WAL",
     "wal_autocheckpoint = 0",
@@ -65,12 +70,16 @@ class Outcome(NamedTuple):
 class Hooks(NamedTuple):
     """`check` may refuse a file that has just been opened. `sign` ends each transaction.
 
+    `number` ends one that changes something, and `vouch` follows its commit before anybody is told of that.
+
     `adopt` is the first work in a file that has taken the place of a deleted one, with all that it held.
     """
 
     check: Work = lambda connection: None
     sign: Work = lambda connection: None
     adopt: Work = lambda connection: None
+    number: Callable[[sqlite3.Connection], int] = lambda connection: 0
+    vouch: Callable[[int], None] = lambda commits: None
 
 
 NO_HOOKS = Hooks()
@@ -122,6 +131,7 @@ class Database:
         self._hooks = hooks
         self._files: dict[Path, os.stat_result] = {}  # that the connection has open
         self.loss = ""  # why they cannot be found. The connection is then all that can still read them
+        self._descriptor: int | None = None  # of the database. Closing it would drop the connections' locks
         self._trusts_log = False
         self._shares_transactions = True
         self._next_checkpoint = 0.0
@@ -157,8 +167,7 @@ class Database:
         """Call this after answering a commit, which SQLite's own checkpoints would delay.
 
         A checkpoint keeps the next commit waiting for three more syncs, so a slower disk makes fewer of them.
-        It may also grow the database by all of the log, and a log that cannot be written back never frees its room.
-        So a disk that is nearly full keeps a shorter log.
+        A disk that is nearly full keeps a shorter log.
         """
         due_bytes = min(_CHECKPOINT_BYTES * max(1.0, self._commit_s / _QUICK_COMMIT_S), _LONGEST_LOG_BYTES)
         with self._writing, contextlib.suppress(OSError, sqlite3.Error):
@@ -224,6 +233,10 @@ class Database:
             self._files, self.loss, self._trusts_log = {}, "", False
             for connection in filter(None, connections):
                 connection.close()
+            descriptor, self._descriptor = self._descriptor, None
+            if descriptor is not None:
+                with contextlib.suppress(OSError):
+                    os.close(descriptor)
 
     def close_for_good(self) -> None:
         """Leaves an empty log. A backup then has one too, which replaces the log of a folder that it is copied over.
@@ -278,15 +291,20 @@ class Database:
                 _empty_the_log(connection)
                 self._trusts_log = True
             connection.execute("BEGIN")
+            changes = connection.total_changes
             for work in works:
                 outcomes.append(_attempt(connection, work, is_first=not outcomes))
                 if not connection.in_transaction:
                     break
             else:
                 self._hooks.sign(connection)
+                commits = self._hooks.number(connection) if connection.total_changes != changes else 0
+                self._grow(connection)
                 began = time.monotonic()
                 connection.commit()
                 self._commit_s = time.monotonic() - began
+                if commits:
+                    self._hooks.vouch(commits)
                 return outcomes
             # The last work ended the transaction. If it failed, or even if not, nothing vouches for those before it.
             lost = _translated(outcomes[-1].error or DiskError("another write ended the transaction"))
@@ -302,6 +320,25 @@ class Database:
         if not isinstance(lost, DiskDamaged | DiskError):
             lost = DiskError(str(lost))
         return [Outcome(error=outcome.error or lost) for outcome in outcomes] + vouched_for
+
+    def _grow(self, connection: sqlite3.Connection) -> None:
+        """Raises OSError. Only a small step, as for a vote, may take the room that the log needs."""
+        pages, page_bytes = (connection.execute(f"PRAGMA page_{each}").fetchall()[0][0] for each in ("count", "size"))
+        if self._descriptor is None:
+            if not self._is_in_place(self._path):  # it is put back after this commit
+                return
+            self._descriptor = os.open(self._path, os.O_RDWR)
+        size_bytes = os.fstat(self._descriptor).st_size
+        if (more_bytes := pages * page_bytes - size_bytes) > 0:
+            disk = os.fstatvfs(self._descriptor)
+            left_bytes = disk.f_bavail * disk.f_frsize + _size_bytes(self._log) - more_bytes
+            if disk.f_bavail and left_bytes < min(_LOG_STEPS * more_bytes, _SHORTEST_LOG_BYTES):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            try:
+                os.posix_fallocate(self._descriptor, size_bytes, more_bytes)
+            except OSError as error:
+                if error.errno not in (errno.EINVAL, errno.EOPNOTSUPP):  # which a file system without it gives
+                    raise
 
     def _abandon_transaction(self) -> None:
         try:

@@ -24,11 +24,16 @@ def prepare(folder: Path) -> None:
     with contextlib.suppress(FileNotFoundError):
         is_backdated = (status := witness.stat()).st_ctime - status.st_mtime > BACKDATED_S
     if is_backdated or not (folder / ORIGINAL).exists():
-        (folder / ORIGINAL).touch(0o600)
-        sync(folder / ORIGINAL)
-        sync(folder)
+        renew(folder)
     if is_backdated:
         os.utime(witness)
+
+
+def renew(folder: Path) -> None:
+    """The database no longer passes for the original. Raises OSError."""
+    (folder / ORIGINAL).touch(0o600)
+    sync(folder / ORIGINAL)
+    sync(folder)
 
 
 def mark_of(folder: Path) -> str:

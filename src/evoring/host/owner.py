@@ -1,6 +1,9 @@
 """A database names its run and its peer, so that one from the wrong backup is refused before anything is read of it.
 
 One that passes is migrated and stamped in one transaction, so the peer only ever sees the present format.
+
+SQLite drops a damaged end of its log without a word. So commits are numbered, and a database that has fewer than its
+witness has seen is taken for a copy.
 """
 
 import contextlib
@@ -9,8 +12,10 @@ from functools import partial
 
 import msgspec
 
+from evoring.host import mark
 from evoring.host.database import Hooks
 from evoring.host.folder import DATABASE, DataFolder
+from evoring.host.witness import Witness
 from evoring.migrate import unnamed
 from evoring.migrate.database import is_old, upgrade
 from evoring.migrate.step import Source
@@ -19,6 +24,7 @@ from evoring.peer.ports import PeerStopped
 from evoring.peer.storage import meta, schema
 
 KEY = "owner"
+COMMITS = "commits"
 
 
 class Owner(msgspec.Struct, array_like=True, frozen=True):
@@ -37,7 +43,8 @@ def source_of(folder: DataFolder, run: Run) -> Source:
 
 
 def owned(folder: DataFolder, run: Run) -> Hooks:
-    return Hooks(partial(_admit, folder, run), partial(_sign, folder), partial(_adopt, folder))
+    vouch = Witness(folder.path).write_commits
+    return Hooks(partial(_admit, folder, run), partial(_sign, folder), partial(_adopt, folder), _number, vouch)
 
 
 def _admit(folder: DataFolder, run: Run, connection: sqlite3.Connection) -> None:
@@ -47,6 +54,8 @@ def _admit(folder: DataFolder, run: Run, connection: sqlite3.Connection) -> None
             f"{folder.path / DATABASE} {refusal}. Put this peer's own in its place, or move it away with "
             f"{DATABASE}-wal, so that the peer fetches its state from the ring"
         )
+    if version and _commits(connection) < Witness(folder.path).read_commits():
+        mark.renew(folder.path)
     if is_old(connection):
         _empty_the_log(connection)
         with connection:
@@ -78,6 +87,17 @@ def _sign(folder: DataFolder, connection: sqlite3.Connection) -> None:
     owner = Owner(folder.run_id, folder.ids | before.ids if before else folder.ids)
     if owner != before and schema.is_current(connection):
         meta.put(connection, KEY, owner)
+
+
+def _commits(connection: sqlite3.Connection) -> int:
+    return meta.get(connection, COMMITS, int) or 0
+
+
+def _number(connection: sqlite3.Connection) -> int:
+    if not schema.is_current(connection):
+        return 0
+    meta.put(connection, COMMITS, commits := _commits(connection) + 1)
+    return commits
 
 
 def _adopt(folder: DataFolder, connection: sqlite3.Connection) -> None:

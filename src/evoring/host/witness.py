@@ -2,6 +2,8 @@
 
 The database cannot show what it lacks: a full disk takes no commit, and SQLite drops a damaged log without a word. The
 note is overwritten in place, which needs no room. If even that fails it is left empty, which vouches for nothing.
+
+Behind the note stands the number of the database's last commit.
 """
 
 import contextlib
@@ -19,6 +21,7 @@ WITNESS = "witness"
 SYNC_EVERY_S = 5.0
 SYNC_SHARE = 0.05  # of a slow disk's time, since commits wait meanwhile
 _NOTE = struct.Struct(">?123p")  # then a CRC-32
+_COMMITS_AT = _NOTE.size + 4
 
 
 class Note(NamedTuple):
@@ -57,6 +60,20 @@ class Witness:
             with contextlib.suppress(OSError):
                 os.truncate(self._path, 0)
                 sync(self._path)
+
+    def write_commits(self, commits: int) -> None:
+        """It is synced with the next note. If it is not written, the earlier number is still true."""
+        packed = commits.to_bytes(8)
+        with contextlib.suppress(OSError), self._path.open("r+b", buffering=0) as file:
+            if file.seek(0, os.SEEK_END) >= _COMMITS_AT:
+                os.pwrite(file.fileno(), packed + zlib.crc32(packed).to_bytes(4), _COMMITS_AT)
+
+    def read_commits(self) -> int:
+        """At least so many were made."""
+        stored = b""
+        with contextlib.suppress(OSError):
+            stored = self._path.read_bytes()[_COMMITS_AT:]
+        return int.from_bytes(stored[:8]) if stored[8:] == zlib.crc32(stored[:8]).to_bytes(4) else 0
 
     def read(self) -> Note | None:
         """None if nothing was ever noted."""

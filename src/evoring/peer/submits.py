@@ -17,7 +17,7 @@ from evoring.peer.copies.stock import at_hand
 from evoring.peer.node import Node
 from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.search.claims import Known, replicas
-from evoring.peer.waiting import within
+from evoring.peer.waiting import now, within
 
 ACKNOWLEDGE_S = 10.0
 BUNDLE_BYTES_PER_S = 2e6  # the copies go on if they take longer, and the client asks again
@@ -55,12 +55,15 @@ class Submit:
             raise Unsure(
                 f"a submit needs {node.register.copies} peers in reach; start those that are down, or add some"
             )
+        await self._await_the_leavers()
         record = node.outbox.records[id] if id in node.outbox.submitted else await self._admit()
         patience_s = ACKNOWLEDGE_S + (record.size - len(record.body)) / BUNDLE_BYTES_PER_S
         holders = await within(patience_s, asyncio.shield(node.migration.send_with_receipt(record)))
         if holders is None:
             raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
         node.state.note_finished([id])
+        if len(holders) < node.ctx.run.archive.copies:
+            await self._await_the_leavers()
         for peer in replicas(node.ctx, node.ctx.members.position_of(id)):
             node.ctx.rpc.call(peer, Known(id), TELL_S, node.ctx.health.tries(4))
         shown = node.token.best_score
@@ -68,6 +71,13 @@ class Submit:
             with contextlib.suppress(Unsure):  # without a majority it is answered all the same: the entry is safe
                 await node.best.best()
         return views.Acknowledged(id.hex(), record.fitness, holders)
+
+    async def _await_the_leavers(self) -> None:
+        ends = now() + ACKNOWLEDGE_S * self._node.ctx.members.stays(self._node.ctx.me)
+        while self._node.writer.awaits_leavers():
+            if now() >= ends:
+                raise Unsure("too few members stay for all copies; try again once the others have left, or add peers")
+            await asyncio.sleep(TELL_S)
 
     async def _admit(self) -> Record:
         node, id = self._node, self._id

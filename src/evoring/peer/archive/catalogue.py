@@ -34,6 +34,7 @@ DIFFERENCES_BORNE = 1  # two censuses at once make one that soon passes
 PEERS_COMPARED = 3  # after a wave of lost disks, one may know no more
 COMMIT_DELAY_S = 2.0
 TELL_S, TELL_TRIES = 0.1, 20
+ANSWER_S = 0.5
 EVERYWHERE: Span = (0, 0)
 
 
@@ -96,18 +97,30 @@ class Catalogue:
     def verdict(self) -> Verdict:
         return self._verdict
 
-    def acknowledge(self, ids: list[bytes], holders: Collection[int]) -> list[asyncio.Future[bool | None]]:
+    def acknowledge(self, ids: list[bytes], holders: Collection[int]) -> list[asyncio.Task[None]]:
         """Entries of one segment. The witnesses leave a trace even if all holders fail before the next census.
 
-        Each is told until it answers. Gives the calls that are worth waiting for.
+        Gives what an acknowledgement is to wait for.
         """
         keys, members = [key for key in map(key_of, ids) if key not in self.published], self._ctx.members
         self._note(keys)
         if not (keys and members.config.spans):  # damage may have taken the config
             return []
-        told = (peer for peer in witnesses.to_tell(members, members.position_of(ids[0]), holders) if peer != members.me)
-        calls = {peer: self._ctx.rpc.call(peer, Witness(keys), TELL_S, TELL_TRIES) for peer in told}
-        return [call for peer, call in calls.items() if peer not in members.suspects]
+        told = witnesses.to_tell(members, position := members.position_of(ids[0]), holders)
+        stand_ins = witnesses.stand_ins(members, position, [*told, *holders])
+        return [self._ctx.spawn(self._tell(Witness(keys), told, stand_ins, holders))]
+
+    async def _tell(self, witness: Witness, peers: list[int], stand_ins: list[int], holders: Collection[int]) -> None:
+        """Ends when enough peers without a copy have answered, or all have been tried."""
+        ctx, calls = self._ctx, dict[int, asyncio.Future[bool | None]]()
+        while True:
+            calls |= {peer: ctx.rpc.call(peer, witness, TELL_S, TELL_TRIES) for peer in peers}
+            if awaited := [calls[peer] for peer in peers if peer not in ctx.members.suspects]:
+                await asyncio.wait(awaited, timeout=ANSWER_S)
+            heard = sum(peer not in holders and call.done() and bool(call.result()) for peer, call in calls.items())
+            if (lacking := witnesses.WITNESSES - heard) <= 0 or not stand_ins:
+                return
+            peers, stand_ins = stand_ins[:lacking], stand_ins[lacking:]
 
     def news(self) -> CatalogueNews | None:
         return CatalogueNews(list(itertools.islice(self.fresh, KEYS_PER_CENSUS))) if self.fresh else None

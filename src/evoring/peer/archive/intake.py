@@ -115,8 +115,10 @@ class Intake:
         if not self._differing(offer):
             if not offer.read_back:
                 return Answer(self._confirmed(offer.segment))
-        elif ctx.store.has_just_failed or (offer.is_optional and ctx.store.is_slow):
+        elif ctx.store.has_just_failed:
             return Answer(Stored.CANNOT)
+        elif offer.is_optional and ctx.store.is_slow:
+            return Answer(Stored.SLOW)
         if (offer.segment, sender) in self._taking:
             return Answer(Stored.NOT_YET)
         self._taking.add((offer.segment, sender))

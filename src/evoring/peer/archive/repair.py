@@ -78,6 +78,7 @@ class Repair(Keeper[Span, Version]):
         self._held: list[Span] = []
         self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
         self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
+        self._failed: set[tuple[Span, int]] = set()  # holders whose last offer ended in a refusal or in silence
         register.listeners.append(self._on_run_state)
         transfer.serve(ENTRIES, self._read, self._priority)
         transfer.serve(SMALL_BUNDLES, self._read_bundles, self._priority)
@@ -187,6 +188,7 @@ class Repair(Keeper[Span, Version]):
     async def _look(self) -> None:
         await super()._look()
         self._from_the_end = {each: end for each, end in self._from_the_end.items() if each in self._offering}
+        self._failed = {(span, peer) for span, peer in self._failed if peer in self._refusing.get(span, ())}
         before, self._new_since = self._new_since, {}
         for span, peer in sorted(self._offering):
             segment = self._archive.segments.get(span)
@@ -214,7 +216,7 @@ class Repair(Keeper[Span, Version]):
 
     def _is_optional(self, span: Span, peer: int) -> bool:
         """It stands in for a holder that may only be slow, and a third peer has confirmed the segment."""
-        failing = set(self._ctx.members.failing_disks)
+        failing = {*self._ctx.members.failing_disks, *(peer for each, peer in self._failed if each == span)}
         others = (other for other in self.holders(span) if other != peer and other not in failing)
         is_stand_in = peer not in self.holders(span, failing)
         return is_stand_in and any(self._confirmation(span, other) for other in others)
@@ -237,6 +239,13 @@ class Repair(Keeper[Span, Version]):
         is_fallback = peer not in members.usual_holders(members.config.spans[span], self._register.copies)
         is_starting = now() < self._ring_due and len(members.alive()) < 0.75 * members.size
         return is_fallback and is_starting and members.stays(self._ctx.me)
+
+    async def _supply(self, key: Span, version: Version, peer: int) -> Stored | None:
+        if (stored := await super()._supply(key, version, peer)) in (Stored.CANNOT, None):
+            self._failed.add((key, peer))
+        else:
+            self._failed.discard((key, peer))
+        return stored
 
     async def _on_supplied(self, key: Span, peer: int, is_new_holder: bool) -> None:
         self._new_since.get(key, {}).pop(peer, None)

@@ -1,4 +1,5 @@
 """What is archived stays for ever, so nothing is admitted that would take a disk far past its budget.
+Nor is anything that would make a segment more than a holder's `link` can copy in time.
 
 A submit has its holders set room aside: the usual size before it is evaluated, and its own size before it is sent. Any
 holder's refusal is enough, since one that is being repaired sees too much room. A reservation is in memory, and ends
@@ -38,8 +39,10 @@ class Verdict(enum.IntEnum):
 
     SILENT = 0
     GRANTED = 1
-    RESERVED_BY_OTHERS = 2
-    USED_UP = 3
+    MEASURING = 2
+    RESERVED_BY_OTHERS = 3
+    LINK_IS_TOO_SLOW = 4
+    USED_UP = 5
 
 
 class Reserve(Request[Verdict], frozen=True):
@@ -87,12 +90,17 @@ class Room:
         """Raises NoRoom or Unsure. A result that has a size holds up the finish, so its wait is short."""
         began = heard = now()
         while (verdict := await self._ask_holders(Reserve(id, size_bytes))) not in (Verdict.GRANTED, Verdict.USED_UP):
-            if verdict == Verdict.SILENT:
-                if now() > heard + PATIENCE_S:
+            if verdict in (Verdict.SILENT, Verdict.MEASURING):
+                if now() > heard + PATIENCE_S * (1 if verdict == Verdict.SILENT else 3):
                     raise Unsure(f"the peers that would hold {id.hex()} do not answer; try again")
                 await asyncio.sleep(ASK_S)
                 continue
             await self.release(id)
+            if verdict == Verdict.LINK_IS_TOO_SLOW and now() > began + PATIENCE_S:
+                raise Unsure(
+                    f"a peer that would hold {id.hex()} has too slow a link to copy its entries in 30 s; "
+                    "try again, or add peers, so that each has fewer entries"
+                )
             if (heard := now()) > began + PATIENCE_S + (RESERVED_S if size_bytes is None else 0):
                 raise Unsure("the archive's last room is set aside for other submits; try again when they have ended")
             await asyncio.sleep(self._ctx.rng.uniform(WAIT_S, 2 * WAIT_S))
@@ -146,6 +154,9 @@ class Room:
         free_bytes = self.submits_share_bytes - archive.segment_of(id).pinned_bytes
         if size_bytes > max(held_bytes, free_bytes - others_bytes):
             return Verdict.USED_UP if size_bytes > free_bytes else Verdict.RESERVED_BY_OTHERS
+        in_time = self._writer.link.sends_in_time(archive.segment_of(id).pinned_bytes + others_bytes + size_bytes)
+        if not in_time and size_bytes > held_bytes:
+            return Verdict.MEASURING if in_time is None else Verdict.LINK_IS_TOO_SLOW
         self._reserved[id] = size_bytes, now() + RESERVED_S
         return Verdict.GRANTED
 

@@ -4,12 +4,14 @@ Machines fail with their neighbours and with their zone, so the witnesses divide
 as little as they can with the holders. They follow from the config alone, so survivors can tell if none is left.
 """
 
+import itertools
 from collections.abc import Collection
 
 from evoring.peer.membership.members import Members
 from evoring.peer.membership.placement import NEARBY, Placement
 
 WITNESSES = 2
+STAND_INS = 8
 
 
 def usual(placement: Placement, position: int) -> list[int]:
@@ -33,3 +35,11 @@ def to_tell(members: Members, position: int, holders: Collection[int]) -> list[i
             following = members.clockwise(members.positions[witness])
             told += next(([peer] for peer in following if peer not in told and peer not in holders), [])
     return told
+
+
+def stand_ins(members: Members, position: int, asked: Collection[int]) -> list[int]:
+    """For witnesses that do not answer: the peers that follow each of them, in turn."""
+    peers = usual(members.placement, position)
+    following = (members.clockwise(members.positions[each]) for each in peers[members.placement.copies :])
+    near = itertools.islice(itertools.chain.from_iterable(zip(*following, strict=False)), 4 * STAND_INS)
+    return [peer for peer in dict.fromkeys(near) if peer not in peers and peer not in asked][:STAND_INS]

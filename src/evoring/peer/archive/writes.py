@@ -27,6 +27,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.peer.archive.index import Index
+from evoring.peer.archive.link import Link
 from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import Got
@@ -101,6 +102,7 @@ class Writer:
     ) -> None:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
         self.on_archived: Callable[[list[bytes], Sequence[int]], Sequence[asyncio.Future[Any]]] = lambda *_: ()
+        self.link = Link(ctx)
         self._ctx = ctx
         self._archive = archive
         self._index = index
@@ -117,6 +119,11 @@ class Writer:
 
     def has_enough_peers(self) -> bool:
         return len(self._ctx.members.up & self._ctx.config.staying) >= self._register.copies
+
+    def awaits_leavers(self) -> bool:
+        """Whether an entry would lack a copy only because members that are still up are leaving."""
+        leaving = self._ctx.members.up & self._register.unretired - self._ctx.config.staying
+        return bool(leaving) and self._register.copies < self._ctx.run.archive.copies
 
     def nearest(self, id: bytes, spare: int = 0) -> Iterator[int]:
         """The live peers that should hold an entry, and some more after them."""
@@ -172,7 +179,7 @@ class Writer:
         told = self.on_archived([label.id for label in labels], peers) if retention == Retention.ARCHIVED else ()
         calls = {peer: self._ctx.rpc.call(peer, Promote(labels, retention), timeout_s / 2, tries=2) for peer in peers}
         if told:
-            await asyncio.wait(told, timeout=HEDGE_S)
+            await asyncio.wait(told)
         if calls:
             await asyncio.wait(calls.values())
         holders: dict[bytes, list[int]] = {}
@@ -182,8 +189,14 @@ class Writer:
         return holders
 
     async def _on_promote(self, request: Promote, sender: int) -> list[bytes]:
-        held = [label.id for label in request.labels if not self._archive.lacks(label)]
-        return await self._archive.promote(held, request.retention)
+        archive = self._archive
+        held = [each for label in request.labels if not archive.lacks(label) and (each := archive.label(label.id))]
+        new_bytes = sum(each.size_bytes for each in held if each.retention == Retention.LEADER)
+        if held and request.retention == Retention.PINNED and self._register.awaited:
+            size_bytes = archive.segment_of(held[0].id).pinned_bytes + new_bytes
+            if self.awaits_leavers() or not self.link.sends_in_time(size_bytes):
+                return []
+        return await archive.promote([each.id for each in held], request.retention)
 
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
         """A large record goes without its body, which the receiver pulls within its credit."""

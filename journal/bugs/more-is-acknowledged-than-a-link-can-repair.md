@@ -1,0 +1,17 @@
+# More was acknowledged than a link could copy again in 30 s
+
+**Found by** a model that audited the exceptions to the guarantees.
+
+**How it showed.** In the simulator, a ring on links of 0.2 MB/s acknowledged 12 MB in one segment, which its last holder needs 60 s to send. A ring of three also acknowledged submits with two copies while its third member was still leaving.
+
+**Cause.** Only the disks' room limited acknowledgements, and a member stopped counting as soon as it began to leave.
+
+**Fix.** A holder reserves room for a submit, and pins leaders, only while its link sends the segment's pinned bytes in 25 s. It measures that with padding (`archive/link.py`), and trusts the result for five minutes. Submits and promotions also wait while members that are up are leaving, if too few stay.
+
+The speed of ordinary copies was rejected as the only measure, by reading. Small batches wait for round trips, so it would refuse submits on quick links.
+
+**Test.** `tests/peer/test_repairable_acknowledgements.py`.
+
+**Cost.** Once a segment has over 1 MB, each holder sends a 25th of that every five minutes, and every few seconds while its link is too slow. Submits are then refused with 503.
+
+**What is left.** A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.

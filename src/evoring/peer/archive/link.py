@@ -1,0 +1,65 @@
+"""Finds out whether this peer could send a segment's acknowledged entries in time, if it had their last copy (P1).
+
+Ordinary copies mostly wait for round trips and disks, so they show only that a link is at least so quick. Where that
+is not enough, the peer sends padding to some others: a second's worth at the speed that it needs.
+"""
+
+import asyncio
+import math
+
+from evoring.peer.context import Context
+from evoring.peer.rpc.calls import Request
+from evoring.peer.waiting import now
+
+SEND_S = 25.0  # of P1's 30 s. The rest is for noticing a failure, and for the syncs
+UNMEASURED_BYTES = 1_000_000  # any link that can carry the ring's own messages sends this much in time
+PROBE_S = 1.0
+PADDING_BYTES = 500_000  # in one message
+RECEIVERS = 3
+TRUSTED_S = 300.0
+AGAIN_S = 3.0  # after a measurement that was too low
+
+
+class Padding(Request[bool], frozen=True):
+    traffic = "repair"
+    content: bytes
+
+
+class Link:
+    def __init__(self, ctx: Context) -> None:
+        self._ctx = ctx
+        self._bytes_per_s = 0.0
+        self._measured_at = -math.inf
+        self._measuring: asyncio.Task[None] | None = None
+        ctx.rpc.serve(Padding, lambda *_: True)
+
+    def sends_in_time(self, size_bytes: int) -> bool | None:
+        """None while that is being measured."""
+        needed, age_s = size_bytes / SEND_S, now() - self._measured_at
+        if size_bytes <= UNMEASURED_BYTES or min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
+            return True
+        if needed <= max(self._ctx.bundles.lender.bytes_per_s, self._bytes_per_s * (age_s < TRUSTED_S)):
+            return True
+        if age_s < AGAIN_S:
+            return False
+        self._measuring = self._measuring or self._ctx.spawn(self._measure(math.ceil(needed * PROBE_S)))
+        return None
+
+    async def _measure(self, size_bytes: int) -> None:
+        """It ends once enough has arrived, so that a receiver which is slow or silent does not count."""
+        ctx, began, arrived_bytes, bytes_per_s = self._ctx, now(), 0, 0.0
+        receivers = ctx.members.others(RECEIVERS) * 2  # so that the link is in use while an answer comes back
+        padding = Padding(ctx.rng.randbytes(min(size_bytes // max(len(receivers), 1) + 1, PADDING_BYTES)))
+
+        async def send(peer: int) -> None:
+            nonlocal arrived_bytes, bytes_per_s
+            while arrived_bytes < size_bytes and now() - began < 2 * PROBE_S:
+                if not await ctx.rpc.call(peer, padding, 2 * PROBE_S):
+                    return
+                arrived_bytes += len(padding.content)
+                bytes_per_s = max(bytes_per_s, arrived_bytes / max(now() - began, 1e-3))
+
+        sending = {ctx.spawn(send(peer)) for peer in receivers}
+        while sending and arrived_bytes < size_bytes:
+            _, sending = await asyncio.wait(sending, return_when=asyncio.FIRST_COMPLETED)
+        self._bytes_per_s, self._measured_at, self._measuring = bytes_per_s, now(), None

@@ -1,0 +1,45 @@
+"""Nothing is acknowledged that would have too few copies, or that its holders could not copy again in 30 s (P1)."""
+
+import asyncio
+
+import pytest
+
+from evoring.model.candidate import structure_id
+from evoring.model.search import ArchiveSettings
+from evoring.peer.archive.repair import Repair
+from evoring.proving.faults import Preempt
+from tests.peer.test_configure import follow
+from tests.peer.test_narrow_uplinks import narrow
+from tests.peer.test_poor_links import acknowledged
+from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.watched import calm, evolving
+
+
+@pytest.mark.parametrize(("mb_s", "least", "most"), [(0.2, 10, 30), (2, 60, 60)])
+def test_no_more_is_acknowledged_than_a_link_sends_in_30_s(mb_s, least, most):
+    async def script(stage, machines):
+        await asyncio.sleep(2)
+        narrow(machines, mb_s)
+        node = evolving(machines)[0]
+        structures = [each for each in poor(250, size=200_000) if node.ctx.members.owner_of(structure_id(each)) == 0]
+        for structure in structures[:60]:
+            if await submit_all(machines, [structure]) != {"Acknowledged": 1}:
+                break
+        return len(acknowledged(node) & set(map(structure_id, structures)))
+
+    scenario = calm(3, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=40 / mb_s + 20)
+    assert least <= follow(scenario, script, Inheriting())[1] <= most
+
+
+def test_no_submit_gets_two_copies_while_a_third_member_is_still_there(monkeypatch):
+    async def script(stage, machines):
+        with monkeypatch.context() as patch:
+            patch.setattr(Repair, "has_handed_over", lambda *_: False)
+            await asyncio.sleep(8)
+            during = await submit_all(machines, poor(1))
+        await asyncio.sleep(10)
+        return during, await submit_all(machines, poor(1))
+
+    notice = Preempt(at_s=3, victims=(2,), notice_s=30, leave_within_s=25)
+    scenario = calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=40, faults=(notice,))
+    assert follow(scenario, script, Inheriting())[1] == ({"Unsure": 1}, {"Acknowledged": 1})
