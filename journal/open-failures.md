@@ -212,7 +212,7 @@ Probably the last read took longer than its 0.2 s, and the peers had exited befo
 [Another page](harder-scenarios.md#the-last-one-in-a-thousand) has the causes that are mended.
 
 **A new best voids one list** (40514243, `29ba642`). A `top` showed the old best, and called no rank exact, 70 ms after a better result had got its copies. Probably the poll or the index
-had that result before the best did, and `exact_ranks` gives 0 if either is above the head. That is inferred from the times. It is cautious, not wrong: a result under 5 s old could be left out.
+had that result before the best did, and `exact_ranks` gives 0 if either is above the head. That is inferred from the times. It is [fixed](bugs/new-best-voids-a-list.md).
 
 **Ties crowd one segment.** Ranks order ties by id, and the id's first bytes choose the segment. So on a plateau the best ties all lie in one segment, and a
 tight budget fits fewer leaders than it could: 29 for 39 in seed 8400865. No list is wrong for it. Breaking ties by the id's last bytes would spread them, but a rank is

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model import elites
+from evoring.model.candidate import structure_id
 from evoring.model.record import Traits, seal
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.index import Index
@@ -15,7 +16,7 @@ from evoring.peer.archive.leaderboard import EXACT_FOR_S, SLOW_S
 from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.poll import HIGHEST, LeaderPoll
 from evoring.peer.archive.promotion import HOLD_UP_THE_FINISH_S, Promoter
-from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.node import Node
 from evoring.peer.quorum.run_state import Floor, RunState
@@ -24,6 +25,8 @@ from evoring.peer.storage.leaders import LOWEST
 from evoring.proving.faults import Fault
 from evoring.proving.history import Call
 from evoring.proving.workload import Shape
+from tests.peer.test_bundles import rest
+from tests.peer.test_configure import follow
 from tests.peer.watched import calm, events, evolving, watch
 
 TINY = IslandSettings(count=1, population=2)
@@ -269,3 +272,18 @@ def test_an_entry_that_the_index_lacks_ends_the_exact_ranks_unless_it_is_a_repea
     monkeypatch.setattr(LeaderPoll, "_on_poll", report_it)
     watch(ring(3, ArchiveSettings(), duration_s=4), look, must_pass=is_repeat)
     assert (entry[:2] in unsure) != is_repeat
+
+
+def test_ranks_are_exact_though_the_index_has_a_new_best_a_moment_before_the_register():
+    async def script(stage, machines):
+        nodes = await rest(machines, 3)
+        nodes[0].index.add([label_of(best := seal(structure_id(1), b"1", (), Result(1e9)), 1.0)])
+
+        async def deliver():
+            nodes[1].outbox.post(best)
+
+        spawn(stage, machines[1], deliver())
+        return await machines[0].request("top", 5)
+
+    top = follow(ring(3, ArchiveSettings(size=5), warm_up=0, duration_s=15), script)[1]
+    assert top.exact_to == 5 and top.candidates[0].fitness == 1e9

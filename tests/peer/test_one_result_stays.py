@@ -49,7 +49,8 @@ def test_a_tied_result_that_a_client_has_read_outlives_the_holder_that_gave_it()
 
 
 @pytest.mark.parametrize("faults", [(), (Kill(at_s=12, for_s=1, victims=(0, 1, 2)),)], ids=["running", "restarted"])
-def test_a_result_whose_weights_were_away_takes_its_row_back_from_a_worse_one(faults):
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_a_result_whose_weights_were_away_takes_its_row_back_from_a_worse_one(faults, has_moved):
     async def plain(machine, score):
         return seal(ID, b'{"n":1}', (), Result(score), bundle=(await made(machine, score, 0)).bundle)
 
@@ -63,7 +64,10 @@ def test_a_result_whose_weights_were_away_takes_its_row_back_from_a_worse_one(fa
         for peer, node in nodes.items():
             await node.ctx.bundles.port.verify(better.bundle)
             node.ctx.spawn(node.archive.put([await plain(machines[peer], -5.0)], {ID: Retention.PINNED}))
-        await asyncio.sleep(20)
+        await asyncio.sleep(15)
+        for node in evolving(machines).values() if has_moved else ():
+            node.ctx.spawn(node.archive.drop([node.archive.label(ID)]))
+        await asyncio.sleep(5)
         for peer, file in away.items():
             machines[peer].medium.files[name] = file
         await asyncio.sleep(20)

@@ -9,11 +9,12 @@ from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Head
+from evoring.peer.storage.archive import Aside
 from evoring.peer.storage.leaders import Part
 from evoring.peer.termination.progress import ProgressSnapshot
 
 META_TYPES = {
-    "aside/": Record,
+    "aside/": Aside,
     "best": Record,
     "catalogue/": list[int],
     "commits": int,

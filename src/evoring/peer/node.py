@@ -292,7 +292,7 @@ class Node:
         heads = [each.head for owner in self.snapshots.manifests for each in self.snapshots.of(owner)]
         return [
             *self.archive.bundles.values(),
-            *(record.bundle for record in self.archive.aside.values()),
+            *(record.bundle for record, _ in self.archive.aside.values()),
             *(bundle for head in heads for bundle in head.bundles + head.lacking),
             *self.state.bundles(committed.manifest.version.step if committed else 0),
             *self.replicator.bundles_offered(),

@@ -28,6 +28,7 @@ REFRESH_AFTER_S = 2.3  # a heartbeat has been missed
 REFRESH_WAIT_S = 2.5  # then the list is given with no rank exact
 SLOW_S = 0.2  # of slack. Heartbeats are then late because of the load, which more polls would add to
 EXACT_FOR_S = 3.3  # after its poll began; with `outbox.OVERDUE_S`, less than P8's 5 s
+REREADS, REREAD_S = 4, 0.15
 
 
 class Top(NamedTuple):
@@ -79,6 +80,10 @@ class Leaderboard:
         unsure = outcome.unsure if is_exact(outcome) else HIGHEST
         try:
             best = await self._best.best()
+            for _ in range(REREADS if ranking and unsure < ranking[-1][:2] else 0):
+                if best is None or ranking[-1][:2] > (best.score, best.id):  # its finder is about to offer it
+                    await asyncio.sleep(REREAD_S)
+                    best = await self._best.best()
         except Unsure:
             if not partial:
                 raise

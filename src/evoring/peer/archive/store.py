@@ -132,7 +132,7 @@ class ArchiveStore:
         self.unreadable: set[bytes] = set()  # the entries whose bundles are, as far as it has been noticed
         self._lost: dict[bytes, Label] = {}  # the rows whose bundles are
         self.checksums: dict[bytes, int] = {}  # by id, of every row
-        self.aside: dict[bytes, Record] = {}  # by ref
+        self.aside: dict[bytes, archive.Aside] = {}  # by ref
         self._misses_bundles = asyncio.Event()
         self._ctx = ctx
         self._register = register
@@ -258,7 +258,7 @@ class ArchiveStore:
         labels, bundles = await self._ctx.store.read(lambda c: (archive.labels(c), archive.bundles(c))) or ([], {})
         for id, *_, checksum in labels:
             self.checksums.setdefault(id, checksum)
-        self.aside.update((each.ref, each) for each in await self._ctx.store.read(archive.aside) or ())
+        self.aside.update((each[0].ref, each) for each in await self._ctx.store.read(archive.aside) or ())
         if self.aside:
             self._misses_bundles.set()
         async for some in in_slices(sorted(map(self._from_disk, labels))):
@@ -300,7 +300,7 @@ class ArchiveStore:
         sender: int | None = None,
     ) -> bool:
         """Whether each, or a better evaluation of it, is now synced here. The caller has checked them."""
-        ids, bundles, aside = [record.id for record in records], dict[bytes, Bundle](), list[Record]()
+        ids, bundles, aside = [record.id for record in records], dict[bytes, Bundle](), list[archive.Aside]()
         bundled = [record for record in records if record.bundle or record.id in self.bundles]
 
         def work(connection: sqlite3.Connection) -> list[archive.LabelRow]:
@@ -331,7 +331,7 @@ class ArchiveStore:
                 self._lost.pop(label.id, None)
             if stored:
                 self.bundles.update(bundles)
-                self.aside.update((each.ref, each) for each in aside)
+                self.aside.update((each[0].ref, each) for each in aside)
                 if aside:
                     self._misses_bundles.set()
                 self._review(list(bundles))
@@ -446,18 +446,18 @@ class ArchiveStore:
             self.unreadable = {id for id in self.unreadable if id in self._labels and not self.has_weights(id)}
             if not (self._lost or self.unreadable or self.aside):
                 self._misses_bundles.clear()
-            for record in list(self.aside.values()):
-                await self._take_back(record)
+            for each in list(self.aside.values()):
+                await self._take_back(*each)
             await self._delete_lost(list(filter(self.is_displaced, self._lost.values())))
             await asyncio.sleep(REVIEW_S)
 
-    async def _take_back(self, record: Record) -> None:
-        """A result stays aside until it has its row again, or that has gone or holds a higher one with its weights."""
-        id, held = record.id, self._labels.get(record.id) or self._lost.get(record.id)
-        is_outdone = not self._would_take_the_row(label_of(record, self._ctx.sign), record.checksum)
-        is_over = id not in self.checksums or (is_outdone and self.has_weights(id))
-        if held and not is_over and self._ctx.bundles.has_all(filter(None, [record.bundle])):
-            is_over = await self.put([record], {id: held.retention})
+    async def _take_back(self, record: Record, retention: Retention) -> None:
+        """A result stays aside until it has its row again, is outdone by one with its weights, or is displaced."""
+        label = label_of(record, self._ctx.sign, retention)
+        is_outdone = not self._would_take_the_row(label, record.checksum) and self.has_weights(record.id)
+        is_over = is_outdone or (self.is_displaced(label) and record.id not in self.checksums)
+        if not is_over and self._ctx.bundles.has_all(filter(None, [record.bundle])):
+            is_over = await self.put([record], {record.id: retention})
         if is_over and await self._ctx.store.write(lambda connection: archive.delete_aside(connection, record)):
             self.aside.pop(record.ref, None)
 

@@ -22,6 +22,7 @@ class Retention(enum.IntEnum):
 
 
 LabelRow = tuple[bytes, float, int, Retention, bytes, int]  # id, fitness, size in bytes, packed traits, checksum
+Aside = tuple[Record, Retention]
 
 ROWS_AT_ONCE = 500
 ASIDE = "aside/"  # begins the key of a result that gave up its row while its weights were not to be had
@@ -133,17 +134,18 @@ def bundles(connection: sqlite3.Connection, ids: Iterable[bytes] | None = None) 
     return {id: bundle for id in ids if (record := get(connection, id)) and (bundle := record.bundle)}
 
 
-def set_aside(connection: sqlite3.Connection, lost: Mapping[bytes, Bundle]) -> list[Record]:
+def set_aside(connection: sqlite3.Connection, lost: Mapping[bytes, Bundle]) -> list[Aside]:
     """Gives the entries that still name these bundles. Their rows keep their retention, and go to any result."""
     records = [record for id, bundle in lost.items() if (record := get(connection, id)) and record.bundle == bundle]
-    for record in records:
-        meta.put(connection, ASIDE + record.ref.hex(), record)
+    found = [(record, retention_of(connection, record.id) or Retention.PINNED) for record in records]
+    for record, retention in found:
+        meta.put(connection, ASIDE + record.ref.hex(), (record, retention))
         connection.execute("UPDATE archive SET body = x'' WHERE id = ?", (record.id,))
-    return records
+    return found
 
 
-def aside(connection: sqlite3.Connection) -> list[Record]:
-    return list(meta.items(connection, ASIDE, Record).values())
+def aside(connection: sqlite3.Connection) -> list[Aside]:
+    return list(meta.items(connection, ASIDE, Aside).values())
 
 
 def delete_aside(connection: sqlite3.Connection, record: Record) -> bool:

@@ -1,0 +1,75 @@
+"""What the count of lost entries cannot know, and repair that takes more rounds of syncs than P1 allows."""
+
+import asyncio
+
+from evoring.model.candidate import Result, structure_id
+from evoring.model.record import Bundle, seal
+from evoring.peer.archive.store import Retention
+from evoring.peer.search.islands import Islands
+from evoring.proving.faults import SlowDisk, Stop
+from evoring.proving.sim.files import File
+from tests.known_issues.verdict import demand, known
+from tests.peer.test_bundles import heavy, rest
+from tests.peer.test_census import ask
+from tests.peer.test_configure import follow
+from tests.peer.test_lost_entries import an_entry, holders_of, ring, said, wipe
+from tests.peer.test_submits import Inheriting, poor
+from tests.peer.watched import evolving
+
+
+def keep_it_off_the_islands(monkeypatch):
+    id, add, note_best = structure_id(poor(61)[-1]), Islands.add, Islands.note_best
+    monkeypatch.setattr(Islands, "add", lambda own, at, new, *more: new.id != id and add(own, at, new, *more))
+    monkeypatch.setattr(Islands, "note_best", lambda own, new, *more: new.id != id and note_best(own, new, *more))
+
+
+@known("the survivors know only the last row of a member that is down, which is older than its copy")
+def test_an_entry_is_not_called_lost_while_a_stand_in_that_has_just_taken_it_is_down(monkeypatch):
+    keep_it_off_the_islands(monkeypatch)
+
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        usual = holders_of(machines, id := await an_entry(machines))
+        *_, far = evolving(machines)[0].writer.nearest(id, 5)
+        records = await ask(stage, machines[usual[0]], lambda api: api.node.archive.get([id]))
+        await ask(stage, machines[far], lambda api: api.node.archive.put(records, {id: Retention.ARCHIVED}))
+        machines[far].take_down("kill")
+        for peer in usual:
+            await ask(stage, machines[peer], lambda api: api.node.archive.drop([api.node.archive.label(id)]))
+        await asyncio.sleep(20)
+        assert not holders_of(machines, id)
+        return await said(stage, machines)
+
+    demand((counts := follow(ring(size=1), script, Inheriting())[1]) == {0}, counts)
+
+
+@known("the catalogue has no scores, so only a leader can be told from a worse result of its structure")
+def test_a_worse_result_on_an_island_does_not_pass_for_a_lost_entry(monkeypatch):
+    keep_it_off_the_islands(monkeypatch)
+
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        await wipe(machines, holders := holders_of(machines, id := await an_entry(machines)))
+        await asyncio.sleep(20)
+        assert await said(stage, machines) != {0}
+        node = next(node for peer, node in evolving(machines).items() if peer not in holders)
+        node.catalogue.judge(node.catalogue.verdict.lost)
+        return node.losses.still_in([seal(id, b"1", (), Result(-1e9))])
+
+    demand(not (taken := follow(ring(size=1), script, Inheriting())[1]), taken)
+
+
+@known("a peer syncs at most 256 large bundles at once")
+def test_a_thousand_bundles_are_repaired_in_30_s_on_a_disk_that_takes_6_s_to_sync():
+    async def script(stage, machines):
+        nodes, records = await rest(machines, 0), []
+        for bundle in (Bundle(structure_id(n), 130_000, is_folder=True) for n in range(1000)):
+            machines[0].medium.files[bundle.name] = File(bundle.size, is_synced=True)
+            nodes[0].ctx.bundles.port._had.add(bundle.name)
+            records.append(seal(bundle.name, b"1", (), Result(-1.0), bundle=bundle))
+        nodes[0].ctx.spawn(nodes[0].archive.put(records, {each.id: Retention.ARCHIVED for each in records}))
+        await asyncio.sleep(30)
+        return sum(each.id in nodes[1].archive.bundles for each in records)
+
+    faults = Stop(at_s=1), SlowDisk(at_s=5, for_s=35, sync_s=6.5, victims=(1,))
+    demand((held := follow(heavy(2, size=130_000, duration_s=45, faults=faults), script)[1]) == 1000, held)
