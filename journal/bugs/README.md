@@ -115,6 +115,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
 - [Damage to the very end of the write-ahead log went unseen](damaged-end-of-the-log-goes-unseen.md)
+- [An exact list lacked the results of a peer that was restoring its state](exact-list-lacks-a-restoring-peers-results.md)
 - [An update changed the fitness of structures that were no leaders](update-mixes-two-functions.md)
 - [A fork kept scores of an undeclared file that only the old peers had seen](fork-ignores-what-the-old-peers-read.md)
 - [A variable whose name began like a volatile one was not compared](variable-ignored-by-prefix.md)

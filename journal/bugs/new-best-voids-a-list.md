@@ -8,6 +8,6 @@
 
 **Fix.** `top` then reads the best again, up to four times. Calling the list exact without the result was rejected, since the index does not say how old that is.
 
-**Test.** The last in `tests/peer/test_exact_ranks.py`, which makes the race by hand. The seed no longer gives the same run.
+**Test.** `test_ranks_are_exact_though_the_index_has_a_new_best_a_moment_before_the_register` in `tests/peer/test_exact_ranks.py`, which makes the race by hand. The seed no longer gives the same run.
 
 **Cost.** Up to 0.6 s for such a read.

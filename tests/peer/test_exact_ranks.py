@@ -20,6 +20,7 @@ from evoring.peer.archive.store import ArchiveStore, label_of
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.node import Node
 from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.restart.restore import Restart
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
 from evoring.proving.faults import Fault
@@ -287,3 +288,22 @@ def test_ranks_are_exact_though_the_index_has_a_new_best_a_moment_before_the_reg
 
     top = follow(ring(3, ArchiveSettings(size=5), warm_up=0, duration_s=15), script)[1]
     assert top.exact_to == 5 and top.candidates[0].fitness == 1e9
+
+
+def test_no_rank_is_exact_while_a_peer_that_is_up_has_yet_to_read_its_results(monkeypatch):
+    read_disk = Restart._read_disk
+
+    async def read_slowly(restart, manifests):
+        await asyncio.sleep(15 * bool(manifests))
+        return await read_disk(restart, manifests)
+
+    async def script(stage, machines):
+        await asyncio.sleep(18)
+        during = await machines[0].request("top", 5)
+        assert 1 not in evolving(machines) and not during.unreachable
+        await asyncio.sleep(12)
+        return during.exact_to, (await machines[0].request("top", 5)).exact_to
+
+    monkeypatch.setattr(Restart, "_read_disk", read_slowly)
+    kill = {"kind": "kill", "at_s": 4, "for_s": 1, "victims": [1]}
+    assert follow(ring(4, ArchiveSettings(size=5), kill, warm_up=0, duration_s=35), script)[1] == (0, 5)

@@ -41,6 +41,7 @@ class Outbox:
         self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a check or a sync, and since when
         self.to_import: Callable[[], Iterable[Rank]] = tuple  # an old run's leaders, which may yet come or be lost
         self.highest_score = -math.inf  # of all that were posted
+        self.restoring_since = math.inf  # until that has ended, the saved outbox may have any result
         self.posted = AutoResetEvent()
         self._ctx = ctx
         self._register = register

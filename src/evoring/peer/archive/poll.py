@@ -39,7 +39,7 @@ from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
 from evoring.peer.storage.leaders import LOWEST, Coverage
-from evoring.peer.waiting import Batcher, within
+from evoring.peer.waiting import Batcher, now, within
 
 T = TypeVar("T")
 Ranked = TypeVar("Ranked", Label, Entry)
@@ -70,6 +70,7 @@ class Findings(Message, frozen=True):
     lowest_best: Rank
     rows: list[bytes]  # the answers to the heartbeat's `census`
     lacks_elites: bool = False  # one is stuck in an outbox
+    lacks_an_outbox: bool = False  # a peer has been restoring its own for as long as one may be silent
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -97,6 +98,7 @@ class PollLeaders(Query[Findings], frozen=True):
             min((answer.lowest_best for answer in answers), default=HIGHEST),
             list(dict.fromkeys(rows for answer in answers for rows in answer.rows)),
             any(answer.lacks_elites for answer in answers),
+            any(answer.lacks_an_outbox for answer in answers),
         )
 
 
@@ -219,7 +221,7 @@ class LeaderPoll:
             unsure = max(unsure, self._complete.unsure if is_recent else HIGHEST)
             has_all_elites &= is_recent and self._complete.has_all_elites
         is_short = len(index.ranking) < run_state.floor.indexed  # the floor has come first, or disks were lost
-        is_sure = members.is_majority(agreed) and index.coverage.is_built and not is_short
+        is_sure = members.is_majority(agreed) and index.coverage.is_built and not (is_short or first.lacks_an_outbox)
         if is_sure and unsure == coverage.gap:  # nothing above it is still to come
             index.coverage = coverage
         lost = {label.id for label in missing}
@@ -324,6 +326,7 @@ class LeaderPoll:
             run_state.best_rank,
             self._give_rows(query.heartbeat) if query.heartbeat else [],
             self._outbox.has_overdue_elites(),
+            now() - self._outbox.restoring_since > SILENT_S,
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 from typing import Literal
 
 from evoring.model.candidate import ID_BYTES
@@ -76,6 +77,7 @@ class Restart:
         self._torn: list[SavedState] = []  # merged without some of their candidates
 
     async def restore(self, disk_was_damaged: bool) -> None:
+        self._state.outbox.restoring_since = now()
         own = self._snapshots.of(self._ctx.me)
         self.evidence.on_disk = [manifest.head.stamp for manifest in own]
         self.evidence.disk_was_damaged = disk_was_damaged
@@ -104,6 +106,7 @@ class Restart:
         for snapshot in await on_disk:
             if not self._state.vector.includes(snapshot.manifest.version):
                 await self._merge_disk(snapshot)
+        self._state.outbox.restoring_since = math.inf
         self._report()
 
     async def keep_asking(self) -> None:
