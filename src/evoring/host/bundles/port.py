@@ -3,6 +3,7 @@
 Work on one name takes turns in the order of the calls, whether or not its callers still wait. Its outcomes reach the
 loop in that order too, so a deletion undoes all that was asked for before it and nothing that was asked for after.
 A file that gives an error is *unsure*: neither whole nor lost. Any file is whole again once it verifies.
+Every file is unsure if a folder that has had bundles is absent or empty at the start, since it may only be away.
 The threads are daemons, since a disk that hangs must not keep the process from exiting.
 """
 
@@ -46,6 +47,7 @@ class FileBundles(CheckedBundles):
         self._lost: Callable[[bytes], None] = lambda name: None
         self._whole: set[bytes] = set()
         self._unsure: dict[bytes, float] = {}  # since when
+        self._bare_since: float | None = None  # as `_unsure`, for all files of a folder that may be away
         self._left: set[bytes] | None = None  # the drafts of earlier processes, once the folder has been read
         self._offered: set[bytes] = set()  # to `adopt`, which has not succeeded
         self._pinned: set[bytes] = set()
@@ -59,6 +61,8 @@ class FileBundles(CheckedBundles):
         """If the disk fails now, `names` tries again."""
         with contextlib.suppress(DiskError):
             found = await self._on_thread(self._shelf.recover)
+            if all(suffix for _, suffix, _ in found) and await self._on_thread(self._shelf.was_used):
+                self._bare_since = time.monotonic()
             self._left = {name for name, suffix, _ in found if suffix == DRAFT}
             self._whole |= {name for name, suffix, _ in found if not suffix and name not in self._turns}
 
@@ -69,12 +73,12 @@ class FileBundles(CheckedBundles):
         return name in self._whole
 
     def is_unsure(self, name: bytes) -> bool:
-        return not self.has(name) and (self._left is None or name in self._unsure)
+        return not self.has(name) and (self._left is None or self._bare_since is not None or name in self._unsure)
 
     async def names(self) -> dict[bytes, int]:
         if self._left is None:
             await self.open()
-        if self._unsure:
+        if self._unsure or self._bare_since is not None:
             await self._give_up_the_unreadable()
         sizes = Counter[bytes]()
         for name, suffix, size in await self._on_thread(self._shelf.survey):
@@ -193,6 +197,9 @@ class FileBundles(CheckedBundles):
             await self._on_thread(self._shelf.probe)
         except DiskError:
             self._unsure = dict.fromkeys(self._unsure, time.monotonic())
+            self._bare_since = self._bare_since and time.monotonic()
+        if self._bare_since is not None and time.monotonic() - self._bare_since >= UNSURE_S:
+            self._bare_since = None
         self._unsure = {name: since for name, since in self._unsure.items() if time.monotonic() - since < UNSURE_S}
 
     async def _outcome(self, bundle: Bundle, work: Callable[[], bool | None], is_fetch: bool = False) -> bool:

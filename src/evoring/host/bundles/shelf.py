@@ -31,6 +31,7 @@ from evoring.system.bundles.format import (
 
 LOCKED_WITHIN_S = 600.0
 BLOCK_BYTES = 4096
+USED = ".used"  # beside the folder: a file that says that the folder has had bundles
 _syncs = threading.Semaphore(SYNCS)  # each takes a descriptor
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
 
@@ -40,6 +41,7 @@ class Shelf:
         self.folder = folder
         self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
         self._handle: int | None = None  # follows the folder if that is moved or unmounted
+        self._is_marked = False  # as used
 
     def survey(self) -> list[tuple[bytes, str, int]]:
         """Each file's name, suffix and size. It deletes what workers left as they died."""
@@ -64,9 +66,14 @@ class Shelf:
     def recover(self) -> list[tuple[bytes, str, int]]:
         """The first survey. The last process may have died between a rename and its sync."""
         if found := self.survey():
+            self._mark_as_used()
             sync(self.folder)
             sync(self.folder.parent)
         return found
+
+    def was_used(self) -> bool:
+        """If so, a folder that is absent or empty may only have been moved or unmounted."""
+        return exists(self.folder.with_suffix(USED))
 
     def holds(self, name: bytes) -> bool:
         """Whether its whole file is there. An absence counts only in the folder that had it."""
@@ -174,7 +181,14 @@ class Shelf:
         """A file in a bare mount point is hidden once the volume is back."""
         self._take_the_handle()
         self._require_in_place()
+        self._mark_as_used()
         _settle(*paths)
+
+    def _mark_as_used(self) -> None:
+        if not self._is_marked:
+            with contextlib.suppress(OSError):  # the next bundle tries again
+                self.folder.with_suffix(USED).touch(0o600)
+                self._is_marked = True
 
     def _require_in_place(self) -> None:
         if not self._is_in_place():

@@ -3,6 +3,7 @@
 import functools
 import os
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from evoring.host.absence import exists
@@ -28,7 +29,7 @@ class Files:
         self.unread: dict[str, Path] = {}  # the files whose sizes are not known
         self._is_named = False  # the folder's own name is synced
         self._room_bytes = limit_bytes - self.segment_bytes
-        self._aside: dict[str, bytes] = {}  # files that are only in memory
+        self._aside: dict[str, bytes] = {}  # tables and descents that are only in memory
         self._on_disk: dict[str, int] = {}  # the bytes of each segment
         self._loose: dict[str, float] = {}  # the segments that need packing, and when each last grew
 
@@ -50,29 +51,26 @@ class Files:
         self.unread.pop(name, None)
         return size
 
-    def read_again(self) -> None:
+    def known_sizes(self) -> dict[str, int] | None:
+        """For any thread, since it asks no disk. None if the folder has yet to be listed."""
+        return None if (sizes := vars(self).get("sizes")) is None else dict(sizes)
+
+    def read_sizes(self) -> None:
+        """Those that are not known yet."""
         self.sizes.update({name: self._size(name, path) for name, path in list(self.unread.items())})
 
     def list_again(self) -> None:
         vars(self).pop("sizes", None)
 
     def new_name(self, peer: int, suffix: str) -> str:
-        """Later than any that is here, whatever the clock says, as the order of names is the order of rotation."""
-        times = [order_of(name)[0] + 1 for name in self.sizes if name.startswith(f"{peer}-")]
-        return f"{peer}-{max([int(time.time() * 1000), *times])}{suffix}"
+        return name_after(self.sizes, peer, suffix)
 
     def find(self, pattern: str, offset: int) -> dict[str, bytes]:
         found = folder.find(self.path, pattern, offset)
         for name in [name for name in found if not found[name] and name != self.being_written]:
             if offset < self.sizes.get(name, 0):  # its end is damaged, and a larger copy can now mend that
                 self.sizes[name] = folder.intact_end_of(self.path / name)
-        for name, content in self._aside.items():
-            if folder.matches(name, pattern):
-                is_cut = offset and name.endswith(SEGMENT)
-                found[name] = (
-                    segments.joined(segments.in_order(segments.frames_in(content), offset)) if is_cut else content
-                )
-        return found
+        return found | {name: content for name, content in self._aside.items() if folder.matches(name, pattern)}
 
     def latest_aside(self, peer: int, suffix: str) -> tuple[str, bytes]:
         """A file in memory that may still grow, or else a new one."""
@@ -104,7 +102,7 @@ class Files:
 
     def read_back(self, name: str) -> int:
         """As `History.read_back`."""
-        if not (held := self.sizes.get(name, 0)) or not name.endswith(SEGMENT) or name in self._aside:
+        if not (held := self.sizes.get(name, 0)) or not name.endswith(SEGMENT):
             return held or self.keep(name, 0, b"")
         intact = 0
         for frame in self._frames(name):
@@ -122,7 +120,7 @@ class Files:
         if not content or name == self.being_written:
             return held
         if name.endswith(SEGMENT):
-            if offset < held and name not in self._aside:
+            if offset < held:
                 return self._merge(name, segments.frames_in(content))
             if offset > held or not (frames := segments.in_order(segments.frames_in(content), held)):
                 return held
@@ -238,6 +236,12 @@ class Files:
             for name in earlier:
                 if order_of(name)[1] not in with_rows:
                     self.discard(name, 1)
+
+
+def name_after(names: Iterable[str], peer: int, suffix: str) -> str:
+    """Later than any of these, whatever the clock says, as the order of names is the order of rotation."""
+    times = [order_of(name)[0] + 1 for name in names if name.startswith(f"{peer}-")]
+    return f"{peer}-{max([int(time.time() * 1000), *times])}{suffix}"
 
 
 def _write_synced(path: Path, mode: str, content: bytes) -> None:

@@ -1,8 +1,8 @@
 """The History port.
 
-Rows gather in memory, and one thread does all that touches the disk. So a disk that hangs costs rows of the
-history, whose numbers then show the gap, and never time or a result. What a full one refuses is copied from memory.
-A healthy disk costs none: a full block wakes the thread, and it stops compressing if it falls behind.
+Rows gather in memory, and one thread does all that touches the disk. So a disk that hangs never costs time or a
+result. The rows that it has not taken are copied from memory, as are those that a full one refuses.
+A full block wakes the thread, and it stops compressing if it falls behind.
 """
 
 import asyncio
@@ -19,8 +19,10 @@ import msgspec
 
 from evoring.host.history.batching import Batcher, purpose_of
 from evoring.host.history.files import Files
+from evoring.host.history.folder import matches
 from evoring.host.history.tables import Tables
 from evoring.host.history.writer import Backlog, Writer
+from evoring.model import segments
 from evoring.model.errors import Unsure
 from evoring.model.gaps import NO_SESSION, Descent
 from evoring.model.history import NAME
@@ -34,6 +36,8 @@ T = TypeVar("T")
 
 WRITE_AFTER_S = 2.0
 CLOSE_S = 3.0
+STALLED_S = 0.5  # after which memory answers for the disk, where it can
+HUNG_S = 20.0  # after which a read fails
 
 
 class HistoryLog(History):
@@ -89,28 +93,49 @@ class HistoryLog(History):
         self._write_soon(peer)
 
     async def sizes(self) -> dict[str, int]:
-        def work() -> dict[str, int]:
-            self._files.read_again()
-            return dict(self._files.sizes)
-
-        return await self._on_the_thread(work)
+        limit_s = None if self._files.known_sizes() is None else STALLED_S
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._on_the_thread(self._files.read_sizes), limit_s)
+        unwritten = self._writer.in_memory(only_unwritten=True)
+        if (sizes := self._files.known_sizes()) is None:
+            return await self.sizes()
+        return sizes | {name: frames[-1].end for name, frames in unwritten.items()}
 
     async def find(self, pattern: str, offset: int = 0) -> dict[str, bytes]:
-        return await self._on_the_thread(lambda: self._files.find(pattern, offset))
+        def from_memory(only_unwritten: bool) -> dict[str, bytes]:
+            found = (each for each in self._writer.in_memory(only_unwritten).items() if matches(each[0], pattern))
+            return {name: segments.joined(segments.in_order(frames, offset)) for name, frames in found}
+
+        def work() -> dict[str, bytes]:
+            unwritten = from_memory(only_unwritten=True)
+            return unwritten if pattern in unwritten else self._files.find(pattern, offset) | unwritten
+
+        spare = from_memory(only_unwritten=False) if NAME.fullmatch(pattern) else {}
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(self._on_the_thread(work), STALLED_S if spare else HUNG_S)
+        if not spare:
+            raise Unsure("the history's disk hangs")
+        return spare
 
     async def set_aside(self) -> None:
         def work() -> None:
             if self._was_refused:  # or they have only just come
-                self._writer.set_aside(self._peer)
                 self._tables.set_aside(self._peer)
             else:
-                with suppress(OSError):
-                    self._files.write_aside()
+                self._files.write_aside()
 
-        await self._on_the_thread(work)
+        self._try_later(work)
+        try:
+            await asyncio.wait_for(self._on_the_thread(lambda: None), STALLED_S)
+        except TimeoutError:
+            for _ in range(len(self._backlog.blocks)):
+                self._writer.place()
+                await asyncio.sleep(0)
 
     async def read_back(self, name: str) -> int:
         def work() -> int:
+            if frames := self._writer.in_memory(only_unwritten=True).get(name):
+                return frames[-1].end
             intact = self._files.read_back(name)
             if name == self._files.being_written and intact < self._files.sizes[name]:
                 self._writer.close()  # so that a copy can mend it
@@ -120,6 +145,8 @@ class HistoryLog(History):
 
     async def keep(self, name: str, offset: int, content: bytes) -> int:
         def work() -> int:
+            if frames := self._writer.in_memory(only_unwritten=True).get(name):
+                return frames[-1].end
             held = self._files.sizes.get(name, 0)
             if (size := self._files.keep(name, offset, content)) > held:
                 self._tables.forget(name)

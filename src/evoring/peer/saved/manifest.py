@@ -190,6 +190,7 @@ class Head(Message, frozen=True):
     lacking: tuple[Bundle, ...] = ()  # that the peer has yet to get back, and that a holder keeps if it has them
     clock: tuple[int, int] = (0, 0)  # whole seconds of the run, at its latest finish and now; see `termination.clock`
     borrowed: tuple[bytes, ...] = ()  # refs of the members whose bundles other peers answer for
+    set_aside: tuple[tuple[int, bytes], ...] = ()  # islands and refs of the candidates that wait for their bundles
 
 
 class Manifest(Message, frozen=True):

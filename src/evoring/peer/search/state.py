@@ -159,10 +159,11 @@ class State:
         if for_good and self.outbox.delivered.get(record.id) == record:
             del self.outbox.delivered[record.id]
 
-    def take_back(self, record: Record) -> None:
-        """Its bundle is here."""
-        if record.ref in self.set_aside:
-            self.islands.inherit(*self.set_aside.pop(record.ref))
+    def take_back(self) -> None:
+        """The candidates that were set aside, and whose bundles are now here."""
+        for ref, (_, record) in list(self.set_aside.items()):
+            if record.bundle and self._ctx.bundles.has(record.bundle.name):
+                self.islands.inherit(*self.set_aside.pop(ref))
 
     def _members(self) -> list[Record]:
         return [*self.islands.records.values(), *(each for child in self.children.values() for each in child.parents)]
@@ -176,7 +177,8 @@ class State:
         outbox = {record.ref: record for record in self.outbox.saved()}
         bests = {record.ref: record for record in self.islands.bests.values()}
         to_retry = self.to_retry.records()
-        other_refs = {ref: record for ref, record in (outbox | bests | to_retry).items() if ref not in members}
+        aside = {ref: record for ref, (_, record) in self.set_aside.items()}
+        other_refs = {ref: record for ref, record in (outbox | bests | to_retry | aside).items() if ref not in members}
         children = sorted(self.children.values(), key=lambda child: child.job or math.inf)
         waiting = tuple([child.waiting for child in children])
         parents = {
@@ -214,6 +216,7 @@ class State:
             lacking=tuple([each for each in owed if not has(each.name)]),
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
+            set_aside=tuple([(island, ref) for ref, (island, _) in self.set_aside.items()]),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -255,6 +258,7 @@ class State:
             self.islands.resume(island, stats[island] if stats else IslandStats(population), members)
         for ref in filter(records.__contains__, head.lineage_bests):
             self.islands.note_best(records[ref])
+        self.set_aside |= {ref: (island, records[ref]) for island, ref in head.set_aside if ref in records}
         self.to_retry.merge(records[ref] for ref in head.to_retry if ref in records)
         self.outbox.note_cut(head.cut)
         for ref in head.outbox:

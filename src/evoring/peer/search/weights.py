@@ -117,6 +117,7 @@ class Weights:
         """Gets back the bytes of this peer's own work, after a restore from a copy or after damage."""
         await self._bundles.in_use.wait()
         while True:
+            self._state.take_back()
             for bundle, record in self._state.owed().items():
                 if not self._bundles.has(bundle.name) and bundle.name not in self._mending:
                     self._mending.add(bundle.name)
@@ -199,7 +200,6 @@ class Weights:
             sources = self._sources(record, bundle)
             got = await self._bundles.obtain(bundle, sources, Priority.FURTHER_COPIES, lambda: bundle in state.owed())
             if got == Got.HERE:
-                state.take_back(record)
                 self.given_up -= is_reported
                 break
             failing_since = min(failing_since, now()) if got < Got.UNWANTED else math.inf
