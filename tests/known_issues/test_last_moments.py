@@ -2,9 +2,6 @@
 
 import asyncio
 
-from evoring.evaluate.protocol import Scored
-from evoring.launch.folder import RingFolder
-from evoring.optimize.outcome import stored
 from evoring.peer.archive import witnesses
 from evoring.peer.archive.promotion import Promoter
 from tests.host.support import on_uvloop
@@ -16,8 +13,6 @@ from tests.peer.test_recover import insist
 from tests.peer.test_submits import ISLANDS, Inheriting, poor, structure_id
 from tests.peer.test_uncounted_losses import ORDER
 from tests.peer.watched import calm, evolving
-from tests.results.test_export import record
-from tests.results.test_killed_folders import BEST, LAST_JOB, killed
 
 SCRIPT = """
 import os, signal, sys
@@ -46,14 +41,6 @@ def test_recover_counts_an_entry_whose_witnesses_were_not_reached(monkeypatch):
     scenario = calm(9, ISLANDS, warm_up=0, duration_s=30, settle_s=1, finish_within_s=1)
     lost = follow(scenario, script, Inheriting())[1]
     demand(lost.acknowledged == 1 or lost.uncounted, lost)
-
-
-@known("the history is written from the results that the peer has taken, and not from the spool")
-def test_an_evaluation_that_is_only_in_the_spool_has_a_row(tmp_path):
-    _, folder = killed(tmp_path, Scored(LAST_JOB + 1, record(BEST), 0.0))
-    result = stored(RingFolder(folder.parent))
-    assert result.evaluations == 41
-    demand(len(result.history()) == 1, "no row")
 
 
 @known("a worker learns only every 20 ms what its scripts have read")

@@ -61,6 +61,13 @@ def test_a_backup_has_the_outcomes_that_are_only_in_the_spool(tmp_path):
     assert [each.weights for each in candidates_of([folder], [(BEST.id, BEST.fitness)])] == [BEST.weights]
 
 
+def test_an_evaluation_that_is_only_in_the_spool_has_a_row(tmp_path):
+    _, folder = killed(tmp_path, Scored(LAST_JOB + 1, record(BEST), 0.0))
+    result = stored(RingFolder(folder.parent))
+    assert result.evaluations == 41
+    assert len(result.history()) == 1
+
+
 def test_no_rank_is_exact_below_a_spooled_result_without_weights(tmp_path):
     fitness = (ENTRIES[2].fitness + ENTRIES[3].fitness) / 2
     run, _ = killed(tmp_path, Scored(LAST_JOB + 1, None, 0.0, is_loser=True, id=bytes(16), fitness=fitness))

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.arena import Block
 from evoring.model.candidate import Metrics
-from evoring.model.record import Bundle, Record, Traits
+from evoring.model.record import Bundle, Record, Subject, Traits
 from evoring.system.framing import LENGTH
 
 BATCH_S = 0.25  # the shortest time between two looks
@@ -199,6 +199,7 @@ class Scored(Message, frozen=True):
     began: float = 0.0  # Unix seconds
     metrics: Metrics | None = None
     traits: Traits | None = None
+    subject: Subject | None = None  # only in a spool
 
 
 def settled(doubted: Scored, record: Record) -> Scored:
@@ -265,6 +266,7 @@ class Raised(Message, frozen=True):
     may_be_at_fault: bool = False  # the structure, although the machine is blamed
     id: bytes = b""  # of the structure, if it was being evaluated
     lacks: Bundle | None = None  # a parent's, which was missing or damaged, and so interrupted the job
+    subject: Subject | None = None  # only in a spool
 
 
 Request = Start | Amend | Leave | Reproduce | Invent | Rehearse | Hash | Resume

@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 
 from evoring.evaluate.protocol import Raised, Scored
-from evoring.peer.orders import WITHDRAWN, Evaluated, Failed, Spooled
+from evoring.model.record import Subject
+from evoring.peer.orders import WITHDRAWN, Details, Evaluated, Failed, Spooled
 
 
 def evaluated(rows: Sequence[Scored], snapshot: str, code: str) -> Evaluated:
@@ -24,10 +25,16 @@ def evaluated(rows: Sequence[Scored], snapshot: str, code: str) -> Evaluated:
 
 def spooled(entry: Scored | Raised) -> Spooled:
     if isinstance(entry, Raised):
-        return Spooled(entry.previous, entry.job, entry.id, failure_of(entry))
-    if (record := entry.record) is None:
-        return Spooled(entry.previous, entry.job, entry.id, entry.fitness)
-    return Spooled(entry.previous, entry.job, record.id, record.fitness if entry.is_loser else record)
+        details = Details(entry.subject, entry.seconds) if entry.subject else None
+        return Spooled(entry.previous, entry.job, entry.id, failure_of(entry), details)
+    record, subject = entry.record, entry.subject
+    if record and not subject:
+        body = record.open()
+        subject = Subject(body.structure, body.parents, record.lineage, entry.began)
+    details = Details(subject, entry.seconds, entry.metrics, entry.traits) if subject else None
+    if record is None:
+        return Spooled(entry.previous, entry.job, entry.id, entry.fitness, details)
+    return Spooled(entry.previous, entry.job, record.id, record.fitness if entry.is_loser else record, details)
 
 
 def failure_of(raised: Raised) -> Failed:

@@ -39,7 +39,7 @@ from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
 from evoring.evaluate.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
-from evoring.model.record import Record
+from evoring.model.record import Record, Subject
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 T = TypeVar("T")
@@ -278,7 +278,8 @@ class Worker:
                 break
             parents = taker.parents.get(names, stop, stop := stop + count * NAME_BYTES)
             outcome = self._evaluate(job, id, structure, parents, bar, may_prune)
-            self._hand_over(outcome, floor)
+            lineage, began = parents[0].lineage if parents else id.hex(), time.time() - outcome.seconds
+            self._hand_over(outcome, floor, Subject(structure, tuple([each.id for each in parents]), lineage, began))
             seconds = outcome.seconds
             self._is_spent |= self._leak_watch.leaks(seconds)
         return seconds
@@ -359,14 +360,15 @@ class Worker:
         origin = Origin(self._peer or 0, began_at, self._inputs.code, "", self._inputs.snapshot)
         return problem.sealed(id, structure, parents, result, origin)
 
-    def _hand_over(self, outcome: protocol.Scored | protocol.Raised, floor: float) -> None:
+    def _hand_over(self, outcome: protocol.Scored | protocol.Raised, floor: float, subject: Subject) -> None:
         """To the spool first, so that whatever the peer has counted is there."""
         channel = self._channel
         if isinstance(outcome, protocol.Raised) and (outcome.is_interrupted or outcome.blames_machine):
             channel.tell(outcome)
             return
         self._previous = channel.progress[HANDING_OVER] = outcome.job
-        self._spool.append(entry := protocol.encode(outcome))
+        self._spool.append(protocol.encode(msgspec.structs.replace(outcome, subject=subject)))
+        entry = protocol.encode(outcome)
         if isinstance(outcome, protocol.Raised) or not self._taker.rows.put(entry):
             channel.add(msgspec.Raw(entry))
             channel.flush()

@@ -54,6 +54,15 @@ class Body(msgspec.Struct, array_like=True, frozen=True):
     bundle: Bundle | None = None
 
 
+class Subject(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What was evaluated. It is stored in spools."""
+
+    structure: bytes
+    parents: tuple[bytes, ...]  # ids
+    lineage: str
+    began: float  # Unix seconds
+
+
 class _Descent(msgspec.Struct, array_like=True, gc=False):
     """A body, decoded without copying its weights."""
 

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 import msgspec
 
 from evoring.model.candidate import Metrics
-from evoring.model.record import Record, Traits
+from evoring.model.record import Record, Subject, Traits
 
 WITHDRAWN = "withdrawn"
 COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, and of a `Held`
@@ -133,6 +133,15 @@ class Held(msgspec.Struct, frozen=True):
     record: Record
 
 
+class Details(msgspec.Struct, frozen=True, gc=False):
+    """What a row of the history needs beside the outcome."""
+
+    subject: Subject
+    seconds: float
+    metrics: Metrics | None = None
+    traits: Traits | None = None
+
+
 class Spooled(msgspec.Struct, frozen=True, gc=False):
     """The outcome of one evaluation, as a worker of the previous process wrote it down."""
 
@@ -140,6 +149,8 @@ class Spooled(msgspec.Struct, frozen=True, gc=False):
     job: int
     id: bytes  # a failure may have none
     outcome: Record | Failed | float  # of a loser, the fitness
+    details: Details | None = None
+    is_submitted: bool = False  # as far as the saved state shows
 
 
 Job = Breed | Evaluate

@@ -12,7 +12,7 @@ from random import Random
 from typing import Any, Protocol, TypeVar
 
 from evoring.model.errors import EvoringError
-from evoring.model.gaps import NO_SESSION, Descent
+from evoring.model.gaps import NO_SESSION, Count, Descent
 from evoring.model.record import Bundle
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
@@ -150,7 +150,13 @@ class History:
     def add(
         self, order: Evaluate, output: Evaluated | Failed, number: int, session: int = NO_SESSION, place: int = 0
     ) -> None:
-        """`number` and `place` are those of the first row. It never blocks or raises, and nor do the next three."""
+        """`number` and `place` are those of the first row. It never blocks or raises, and nor do the next five."""
+
+    def add_unsaved(self, peer: int, saved: Count, made: list[Spooled]) -> None:
+        """Those of the last session's evaluations, made after its saved count, that have no row yet."""
+
+    def write_now(self) -> None:
+        """Begins to write the rows so far, as a commit is about to count them."""
 
     def add_descent(self, peer: int, descent: Descent) -> None: ...
 

@@ -3,7 +3,7 @@
 import time
 
 from evoring.host.history.writer import Backlog, Encoded
-from evoring.model.record import Record
+from evoring.model.record import Record, Traits
 from evoring.model.rows import Block, Outcome, Purpose, Stretch
 from evoring.peer.orders import Evaluate, Evaluated, Failed
 
@@ -20,6 +20,26 @@ def purpose_of(order: Evaluate, output: Evaluated | Failed, number: int) -> Purp
         return "search"
     parents = order.parents[offset := output.job - order.job]
     return "import" if parents and parents[0].id == order.ids[offset] else "submit"
+
+
+def add_failure(block: Block, failure: Failed, offset: int, began: float) -> None:
+    outcome: Outcome = "pruned" if failure.pruned is not None else "infeasible" if failure.infeasible else "failed"
+    block.fitness.append(None)
+    block.began_ms.append(int(began * 1e3))
+    block.cost_us.append(int(failure.seconds * 1e6))
+    block.lineages.append("")
+    block.outcomes[offset], block.errors[offset] = outcome, failure.error
+    if failure.pruned:
+        block.metrics[offset] = failure.pruned
+
+
+def add_traits(block: Block, traits: Traits, offset: int) -> None:
+    if traits.objectives:
+        block.objectives[offset] = traits.objectives
+    if traits.niche:
+        block.niches[offset] = traits.niche
+    if traits.violation:
+        block.violations[offset] = traits.violation
 
 
 class Batcher:
@@ -50,7 +70,8 @@ class Batcher:
             block.parents += [parent.id for each in parents for parent in each]
         block.add_stretch(stretch)
         if isinstance(output, Failed):
-            self._add_failure(output, before)
+            add_failure(block, output, before, time.time() - output.seconds)
+            self._bytes += len(output.error)
             return
         block.fitness += output.fitness
         block.began_ms += [int(each * 1e3) for each in output.began]
@@ -61,12 +82,7 @@ class Batcher:
             for id, each in zip(ids, parents, strict=True)
         ]
         for offset, traits in output.traits.items():
-            if traits.objectives:
-                block.objectives[before + offset] = traits.objectives
-            if traits.niche:
-                block.niches[before + offset] = traits.niche
-            if traits.violation:
-                block.violations[before + offset] = traits.violation
+            add_traits(block, traits, before + offset)
         if output.metrics:
             block.metrics.update({before + offset: each for offset, each in output.metrics.items()})
             self._bytes += METRIC_BYTES * sum(map(len, output.metrics.values()))
@@ -76,18 +92,6 @@ class Batcher:
         if (block := self._block).ids:
             began, self._block, self._bytes, self._began = self._began, Block(), 0, time.monotonic()
             self._backlog.add(Encoded(block.stretches[0].peer, len(block.ids), block.encode(), self._began - began))
-
-    def _add_failure(self, failure: Failed, offset: int) -> None:
-        block = self._block
-        outcome: Outcome = "pruned" if failure.pruned is not None else "infeasible" if failure.infeasible else "failed"
-        block.fitness.append(None)
-        block.began_ms.append(int((time.time() - failure.seconds) * 1e3))
-        block.cost_us.append(int(failure.seconds * 1e6))
-        block.lineages.append("")
-        block.outcomes[offset], block.errors[offset] = outcome, failure.error
-        self._bytes += len(failure.error)
-        if failure.pruned:
-            block.metrics[offset] = failure.pruned
 
     def _learn_lineage(self, parent: Record) -> str:
         lineage = parent.lineage

@@ -29,7 +29,7 @@ class Files:
         self.unread: dict[str, Path] = {}  # the files whose sizes are not known
         self._is_named = False  # the folder's own name is synced
         self._room_bytes = limit_bytes - self.segment_bytes
-        self._aside: dict[str, bytes] = {}  # tables and descents that are only in memory
+        self._aside: dict[str, bytes] = {}  # files that are only in memory
         self._on_disk: dict[str, int] = {}  # the bytes of each segment
         self._loose: dict[str, float] = {}  # the segments that need packing, and when each last grew
 
@@ -91,18 +91,17 @@ class Files:
             self.put(name, content)
             del self._aside[name]
 
-    def add_descent(self, peer: int, content: bytes) -> None:
+    def add(self, name: str, content: bytes) -> None:
         """If the disk refuses it, its copies are made from memory."""
-        name = self.new_name(peer, DESCENT)
         try:
             self.put(name, content)
-            self.sizes[name] = 1
+            self.sizes[name] = size_of(name, content)
         except OSError:
             self.set_aside(name, content)
 
     def read_back(self, name: str) -> int:
         """As `History.read_back`."""
-        if not (held := self.sizes.get(name, 0)) or not name.endswith(SEGMENT):
+        if not (held := self.sizes.get(name, 0)) or not name.endswith(SEGMENT) or name in self._aside:
             return held or self.keep(name, 0, b"")
         intact = 0
         for frame in self._frames(name):
@@ -120,7 +119,7 @@ class Files:
         if not content or name == self.being_written:
             return held
         if name.endswith(SEGMENT):
-            if offset < held:
+            if offset < held and name not in self._aside:
                 return self._merge(name, segments.frames_in(content))
             if offset > held or not (frames := segments.in_order(segments.frames_in(content), held)):
                 return held
@@ -238,10 +237,10 @@ class Files:
                     self.discard(name, 1)
 
 
-def name_after(names: Iterable[str], peer: int, suffix: str) -> str:
+def name_after(names: Iterable[str], peer: int, suffix: str, time_ms: int = 0) -> str:
     """Later than any of these, whatever the clock says, as the order of names is the order of rotation."""
     times = [order_of(name)[0] + 1 for name in names if name.startswith(f"{peer}-")]
-    return f"{peer}-{max([int(time.time() * 1000), *times])}{suffix}"
+    return f"{peer}-{max([time_ms or int(time.time() * 1000), *times])}{suffix}"
 
 
 def _write_synced(path: Path, mode: str, content: bytes) -> None:

@@ -21,14 +21,15 @@ from evoring.host.history.batching import Batcher, purpose_of
 from evoring.host.history.files import Files
 from evoring.host.history.folder import matches
 from evoring.host.history.tables import Tables
+from evoring.host.history.unsaved import lacking_rows
 from evoring.host.history.writer import Backlog, Writer
 from evoring.model import segments
 from evoring.model.errors import Unsure
-from evoring.model.gaps import NO_SESSION, Descent
-from evoring.model.history import NAME
+from evoring.model.gaps import NO_SESSION, Count, Descent
+from evoring.model.history import DESCENT, NAME
 from evoring.model.rows import Stretch
 from evoring.model.vitals import Build, Gauge, Vitals
-from evoring.peer.orders import Evaluate, Evaluated, Failed
+from evoring.peer.orders import Evaluate, Evaluated, Failed, Spooled
 from evoring.peer.ports import History, until_tick
 from evoring.web import late
 
@@ -80,10 +81,22 @@ class HistoryLog(History):
         self._batcher.add(order, output, Stretch(order.peer, session, purpose, number, place, rows))
         self._write_soon(order.peer)
         if self._batcher.is_full:
-            self._write_now()
+            self.write_now()
+
+    def add_unsaved(self, peer: int, saved: Count, made: list[Spooled]) -> None:
+        def work() -> None:
+            for name, content in lacking_rows(self._files.path, peer, saved, made).items():
+                self._files.add(name, content)
+
+        self._try_later(work)
+
+    def write_now(self) -> None:
+        self._batcher.seal()
+        if self._backlog.blocks:
+            self._wake_the_thread()
 
     def add_descent(self, peer: int, descent: Descent) -> None:
-        self._try_later(lambda: self._files.add_descent(peer, msgspec.json.encode(descent)))
+        self._try_later(lambda: self._files.add(self._files.new_name(peer, DESCENT), msgspec.json.encode(descent)))
 
     def count_apart(self, peer: int) -> None:
         self._try_later(lambda: self._tables.count_apart(peer))
@@ -181,10 +194,10 @@ class HistoryLog(History):
 
     def _on_timer(self) -> None:
         self._timer = None
-        self._write_now()
-
-    def _write_now(self) -> None:
         self._batcher.seal()
+        self._wake_the_thread()
+
+    def _wake_the_thread(self) -> None:
         if self._chores.empty():  # the thread writes before any chore
             self._chores.put(self._learn_version)
 

@@ -32,7 +32,7 @@ from evoring.peer.search.islands import OPEN
 from evoring.peer.search.pooled import islands_for
 from evoring.peer.search.retries import Retries
 from evoring.peer.search.tallies import Tallies, Tally, tally_of
-from evoring.peer.search.unsaved import counting, made_since
+from evoring.peer.search.unsaved import count_of, counting, made_since
 from evoring.peer.storage.leaders import Rank
 
 JOB_BITS = 28  # for the numbers that a session uses between two commits
@@ -173,6 +173,7 @@ class State:
 
     def snapshot(self, holders: tuple[int, ...]) -> SavedState:
         self._step += 1
+        self._ctx.history.write_now()
         members = self.islands.records
         outbox = {record.ref: record for record in self.outbox.saved()}
         bests = {record.ref: record for record in self.islands.bests.values()}
@@ -272,6 +273,8 @@ class State:
         """
         if (made := made_since(manifest.head, spool)) is None:
             return False
+        if made:
+            self._ctx.history.add_unsaved(self._ctx.me, count_of(manifest.head), made)
         before_them = self._tally
         for each in made:
             if isinstance(each.outcome, Failed):

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from evoring.model.gaps import Count
 from evoring.peer.orders import WITHDRAWN, Failed, Spooled
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.tallies import with_failures
@@ -24,7 +25,15 @@ def made_since(head: Head, spool: Sequence[Spooled]) -> list[Spooled] | None:
     if any(each.job in unsaved and is_unsaved(each.previous) and each.previous not in unsaved for each in spool):
         return None
     made = filter(_was_made, unsaved.values())
-    return [each if each.id else replace(each, id=saved_ids.get(each.job, b"")) for each in made]
+    return [
+        replace(each, id=each.id or saved_ids.get(each.job, b""), is_submitted=each.job in head.submitted)
+        for each in made
+    ]
+
+
+def count_of(head: Head) -> Count:
+    vector = head.stamp.vector
+    return Count(vector.evaluations, vector.current.session, vector.current.evaluations)
 
 
 def counting(head: Head, made: Sequence[Spooled]) -> Head:

@@ -3,7 +3,7 @@
 import functools
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -12,14 +12,15 @@ from msgspec.structs import replace
 from evoring.host.beside import has_read_undeclared
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.history.folder import HISTORY, find, sizes
+from evoring.host.history.unsaved import lacking_rows
 from evoring.host.stopped import untouched
 from evoring.model.errors import InvalidInput, NotFound, Unsure
-from evoring.model.history import Store, catalogue
+from evoring.model.history import Store, catalogue, size_of
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer import inventory
 from evoring.peer.ports import DiskDamaged
-from evoring.peer.search.unsaved import counting
+from evoring.peer.search.unsaved import count_of, counting
 from evoring.peer.storage import meta, schema
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
@@ -46,6 +47,7 @@ class Folders:
         self._refs: dict[Path, set[bytes]] = {}  # by database
         self._open: dict[Path, tuple[ExitStack, sqlite3.Connection]] = {}
         self._damaged: set[Path] = set()
+        self._spooled_rows: dict[str, bytes] = {}  # segments, by name
         with ExitStack() as unless_it_works:
             unless_it_works.push(self)
             self.seal = self._seal(run, folders)
@@ -57,10 +59,13 @@ class Folders:
         for record in self._spooled.values():
             self.merge.add_doubted(record)
         heads = []
-        for owner, head, unsaved in with_unsaved(self.merge.versions(), folders):
+        for owner, head, unsaved, spooled_in in with_unsaved(self.merge.versions(), folders):
             self.merge.add_unsaved(unsaved)
             self._spooled |= {each.outcome.ref: each.outcome for each in unsaved if isinstance(each.outcome, Record)}
             heads.append((owner, counting(head, unsaved)))
+            if unsaved:
+                with suppress(OSError):  # the reader of that folder's history reports it
+                    self._spooled_rows |= lacking_rows(spooled_in / HISTORY, owner, count_of(head), unsaved)
         made = progress_of(self.merge.config, tables, heads, run.problem.sign)
         seal = replace(self.merge.seal(), progress=made, history=catalogue(self.history()).sizes)
         if seal.read < (peers := len(seal.members)):
@@ -85,7 +90,9 @@ class Folders:
                 yield from self._reading(database, read)
 
     def history(self) -> list[Store]:
-        return [history_in(folder, self._is_strict) for folder in self.folders]
+        rows = self._spooled_rows
+        spools = Store("the spools", lambda: {name: size_of(name, rows[name]) for name in rows}, rows.__getitem__)
+        return [history_in(folder, self._is_strict) for folder in self.folders] + [spools] * bool(rows)
 
     def __enter__(self) -> Self:
         return self

@@ -19,14 +19,15 @@ from evoring.peer.search.unsaved import made_since
 
 def with_unsaved(
     versions: Iterable[tuple[int, Manifest]], folders: Sequence[Path]
-) -> Iterator[tuple[int, Head, list[Spooled]]]:
-    """Each version's owner and head, and the evaluations that were made after it."""
+) -> Iterator[tuple[int, Head, list[Spooled], Path]]:
+    """Each version's owner and head, the evaluations that were made after it, and the folder that has those."""
     of_owner: dict[int | None, list[Path]] = defaultdict(list)
     for folder in folders:
         of_owner[id_in(folder)].append(folder)
     for owner, manifest in versions:
-        found = (made_since(manifest.head, trusted_outcomes(folder)) or [] for folder in of_owner[owner])
-        yield owner, manifest.head, max(found, key=len, default=[])  # one folder may be a copy of another
+        found = ((made_since(manifest.head, trusted_outcomes(folder)) or [], folder) for folder in of_owner[owner])
+        most = max(found, key=lambda each: len(each[0]), default=([], Path()))  # one may be a copy of another
+        yield owner, manifest.head, *most
 
 
 def trusted_outcomes(folder: Path) -> list[Spooled]:

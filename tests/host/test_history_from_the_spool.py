@@ -1,0 +1,37 @@
+"""Every evaluation that a resume takes from the spool has exactly one row."""
+
+import random
+
+from evoring.evaluate.protocol import Raised, Scored
+from evoring.evaluate.replies import spooled
+from evoring.model.gaps import Count
+from evoring.model.record import Subject
+from evoring.peer.orders import Evaluate, Evaluated
+from tests.host.test_history import read, session
+
+SESSION = 7
+
+
+def id_of(job):
+    return random.Random(job).randbytes(16)
+
+
+def test_only_the_lacking_rows_are_added_however_often_the_peer_starts(tmp_path):
+    def take(log):
+        for place, job in enumerate((1, 2, 4), 1):
+            output = Evaluated(job, [float(job)], [5.0], [0.25], {}, {})
+            log.add(Evaluate.one(job, id_of(job), b"%d" % job), output, place, SESSION, place)
+
+    def loser(job):
+        subject = Subject(b"%d" % job, (id_of(1),), "line", 5.0)
+        return Scored(job, None, 0.25, is_loser=True, id=id_of(job), fitness=float(job), subject=subject)
+
+    failure = Raised(5, "ValueError", "", 0.5, id=id_of(5), subject=Subject(b"5", (), "", 6.0))
+    made = list(map(spooled, (loser(3), loser(4), failure)))
+    session(tmp_path, take)
+    for _ in range(2):
+        session(tmp_path, lambda log: log.add_unsaved(0, Count(2, SESSION, 2), made))
+    rows, _ = read([tmp_path], {0: 5})
+    assert [(row.place, row.structure) for row in rows] == [(1, 1), (2, 2), (3, 4), (4, 3), (5, 5)]
+    assert (rows[3].fitness, rows[3].parents, rows[3].lineage) == (3.0, (id_of(1).hex(),), "line")
+    assert (rows[4].outcome, rows[4].error, rows[4].time) == ("failed", "ValueError", 6.0)
