@@ -42,6 +42,7 @@ class Folders:
         Otherwise it notes those errors, and goes on without that folder.
         """
         self.notes: list[str] = []
+        self.errors: list[str] = []
         self.merge = Merge(run)
         self._run, self.folders, self._is_strict = run, folders, is_strict
         self._refs: dict[Path, set[bytes]] = {}  # by database
@@ -92,7 +93,7 @@ class Folders:
     def history(self) -> list[Store]:
         rows = self._spooled_rows
         spools = Store("the spools", lambda: {name: size_of(name, rows[name]) for name in rows}, rows.__getitem__)
-        return [history_in(folder, self._is_strict) for folder in self.folders] + [spools] * bool(rows)
+        return [history_in(folder, self._is_strict, self.errors) for folder in self.folders] + [spools] * bool(rows)
 
     def __enter__(self) -> Self:
         return self
@@ -127,7 +128,8 @@ class Folders:
             if self._is_strict:
                 self.__exit__()
                 raise
-            self.notes.append(f"{database} cannot be read: {error}")
+            self.notes.append(note := f"{database} cannot be read: {error}")
+            self.errors.append(note)
 
     def _connection(self, database: Path) -> sqlite3.Connection:
         if database not in self._open:
@@ -157,7 +159,7 @@ def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:
     raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
 
 
-def history_in(folder: Path, is_strict: bool = False) -> Store:
+def history_in(folder: Path, is_strict: bool, errors: list[str]) -> Store:
     """Readers note a store that is Unsure, and go on without it. One that `is_strict` raises OSError instead."""
 
     def call(reader: Callable[..., T], *arguments: str) -> T:
@@ -166,7 +168,8 @@ def history_in(folder: Path, is_strict: bool = False) -> Store:
         except OSError as error:
             if is_strict:
                 raise
-            raise Unsure(f"cannot read {folder / HISTORY}: {error.strerror}") from None
+            errors.append(f"cannot read {folder / HISTORY}: {error.strerror}")
+            raise Unsure(errors[-1]) from None
 
     def read(name: str) -> bytes:
         if (content := call(find, name).get(name)) is None:
