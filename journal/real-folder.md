@@ -29,6 +29,8 @@ Only the last was built. A review judged the others by reading, and had tried a 
 
 ## Who used a file
 
+This part has since been [revised](who-used-a-file.md).
+
 inotify shows every process's use of a file, in order, but not whose it was. The audit hook shows whose, but only for Python. Unprivileged fanotify hides other processes' ids, by its manual, and was not tried.
 So a use that only inotify shows is judged by whether it recurs in a repeat, and by the file's kind. That part is a guess, and not true by construction: an unseen read of a README or a notebook never counts, nor one of code, prose or a log if the problem starts no program.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Writes to a listed file count only once it has been opened again. If its creation follows, the events alone count.
 
-**Test.** `tests/host/test_activity.py`. The first test then passed 50 of 50 times.
+Versions are [no longer counted](../who-used-a-file.md), so that fix and its unit tests have gone.
+
+**Test.** The one that found it, which then passed 50 of 50 times.
 
 **Cost.** None.

@@ -6,10 +6,8 @@
 
 **Cause.** From reading: a clash needed a write after a close. A second writer that opens the file before the first has closed it shows none, since the kernel merges like events that follow each other.
 
-**Fix.** A write after a second opening counts too. And a file that is written and then read during the first call, which runs alone, starts the turns before any clash.
+**Fix.** No second writer needs to show. A file that is written during a call and then read by that evaluator needs a turn, and [fanotify tells who read it](../who-used-a-file.md). An earlier fix counted a write after a second opening, which still missed two writers whose every event was merged.
 
-**Test.** The two on clashes in `tests/host/test_who_used_a_file.py`.
+**Test.** `test_a_native_scratch_file_needs_a_turn_even_if_no_second_writer_shows` in `tests/host/test_changed_project.py`.
 
-**Cost.** Twenty evaluations in turn, if an unrelated process does that during the first call.
-
-**What remains.** If the first call does not use the file or cannot run alone, two writers whose every event is merged still look like one.
+**Cost.** Without fanotify, a file that an unrelated process writes and reads in the project costs a repeat, and twenty evaluations in turn.

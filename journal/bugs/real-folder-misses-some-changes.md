@@ -1,6 +1,6 @@
 # The watch on the real folder misses some changes, and mistakes others
 
-**Found by** a model that tested the working folder after its first fixes. All of these are open.
+**Found by** a model that tested the working folder after its first fixes.
 
 **How it showed.** Each was a noisy `run` of three peers. The first five were repeated, passed without their trigger, and exited 0. The last three were seen once, with no control. The causes are from reading.
 
@@ -15,6 +15,15 @@
 | A program rewrites a file of which the snapshot has the header | Exit 2 at the start | `pins.py` takes that for an append |
 | The problem runs `flock . COMMAND` | No evaluation ends | `turns.py` locks that folder itself |
 
-The first five come from guessing whether a read or write was the problem's. Those guesses were added so that unrelated activity would not hold a run, and they err towards counting the score.
+**Cause.** The first five come from guessing whether a read or write was the problem's. Those guesses were added so that unrelated activity would not hold a run, and they err towards counting the score.
 
-**Test.** `tests/known_issues/test_project_folder.py` has the first, third and fourth. `test_folders.py` beside it has the fifth's cause, with a `.toml` file. The others have none.
+**Fix.** [Evidence replaces most of those guesses](../who-used-a-file.md). That covers the removals, `sim.out` and the tailed log. It also covers three bugs that had only tests: a native read of an edited `.toml`, a file added under a name that the problem looks for, and a run held by an unrelated reader. For the rest:
+
+- A link is switched if the snapshot has other files at its target than under its own name. A use of the target then holds the run.
+- A started Python's `tokenize` reads the snapshot, as the evaluator's did already.
+- A file counts as appended to only if it still begins with all that the last call left, and not just with the snapshot's header.
+- Turns use locks on the folder's bytes, which `flock` does not meet.
+
+**Test.** `tests/host/test_changed_project.py`.
+
+**Cost.** Each evaluator takes a fanotify group. The next in line for a turn polls, and is up to 5 ms late. An evaluator does not wait for the turn of one from an older release, so a machine's peers must be upgraded together.

@@ -1,38 +1,26 @@
-"""Changes to the project that reach a score unnoticed: journal/bugs/real-folder-misses-some-changes.md."""
-
-import subprocess
-
-import pytest
+"""What a program does in the project cannot be told from what the user does: journal/who-used-a-file.md."""
 
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import a_machine, put
-from tests.host.test_snapshot import a_noisy_run
-from tests.host.test_working_folder import home  # noqa: F401
+from tests.host.test_other_data import put
+from tests.host.test_working_folder import a_pool, home, outcome  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
-RUN = "__import__('subprocess').check_output"
-CHANGES = {
-    "a switched link": ("Path('data/k.csv').read_text()", "ln -sfn v2 data"),
-    "a removed module": (
-        "sum(__import__('importlib').import_module('terms.' + each.stem).K for each in Path('terms').glob('*.py'))",
-        "rm terms/penalty.py",
-    ),
-    "quoted source": (f"{RUN}([__import__('sys').executable, 'train.py'])", "sed -i s/1/1000/ model.py"),
-}
 
-
-@known("the watch on the project does not tie that change to what the problem reads")
-@pytest.mark.parametrize("kind", CHANGES)
+@known("no event tells of a name that a program has looked for in vain, so the file looks like a cache")
 @on_uvloop
-async def test_a_change_to_the_project_is_in_no_score(home, kind):  # noqa: F811
-    files = {"v1/k.csv": "1", "v2/k.csv": "1000"}
-    files |= {"terms/gain.py": "K = 1000", "terms/penalty.py": "K = -999", "model.py": "def k():\n    return 1\n"}
-    files["train.py"] = "import inspect, model\nexec(inspect.getsource(model.k))\nprint(k())\n"
-    for name, text in files.items():
-        put(home / name, text)
-    subprocess.run("rm -rf data && ln -s v1 data", shell=True, cwd=home, check=True)
-    value, change = CHANGES[kind]
-    with a_machine(await a_noisy_run(home, value), home) as evaluate:
-        assert await evaluate() == 1
-        subprocess.run(change, shell=True, cwd=home, check=True)
-        demand((found := await evaluate()) != 1000, found)
+async def test_a_file_that_is_added_under_a_name_that_only_a_program_knows_is_in_no_score(home):  # noqa: F811
+    with a_pool(home) as pool:
+        code = "shell('cat $(echo gain).txt || echo 1')"
+        assert await outcome(pool, code) == 1
+        put(home / "gain.txt", "2")
+        demand((found := await outcome(pool, code)) != 2, found)
+
+
+@known("a read of a module passes for an editor's if the last evaluation's programs read none")
+@on_uvloop
+async def test_an_edited_module_that_a_program_reads_only_now_and_then_is_in_no_score(home):  # noqa: F811
+    put(home / "cost.py", "print(1)")
+    with a_pool(home) as pool:
+        assert await outcome(pool, "shell('echo 1')") == 1
+        put(home / "cost.py", "print(2)")
+        demand((found := await outcome(pool, "shell(os.sys.executable + ' -Em cost')")) != 2, found)

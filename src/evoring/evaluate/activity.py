@@ -15,6 +15,7 @@ import msgspec
 
 from evoring.evaluate import watch
 from evoring.evaluate.contents import FOLDER, state_of
+from evoring.evaluate.openings import Openings
 from evoring.evaluate.tree import MARKS, Listing, Tree, changed_between
 from evoring.evaluate.watch import CLOSED_AFTER_WRITING, CREATED, IS_A_FOLDER, MODIFIED, OPENED, READ, REMOVED
 
@@ -33,19 +34,7 @@ class Traffic(msgspec.Struct, gc=False):
     is_written: bool = False  # by a writer that came and went, unlike that of a redirected log
     is_read_after: bool = False
     is_guessed: bool = False  # events were lost, so it counts as read
-    is_listed: bool = False  # found in a new folder, where its writer may still be at work
     is_made: bool = False
-    is_complete: bool = False  # a writer has closed it, or it was renamed into place
-    is_reopened: bool = False
-    is_rewritten: bool = False  # after either of those
-    is_read_unfinished: bool = False
-
-    @property
-    def may_be_a_clash(self) -> bool:
-        """A reader got the second of two versions, or half of one. No writer alone, and no log, shows that."""
-        return self.is_guessed or (
-            self.is_read_after and self.is_complete and (self.is_rewritten or self.is_read_unfinished)
-        )
 
     @property
     def is_read(self) -> bool:
@@ -56,6 +45,8 @@ class Activity:
     def __init__(self, tree: Tree) -> None:
         self.lock = threading.RLock()
         self._tree, self._watch = tree, watch.Watch()
+        self.own = Openings()
+        self.listed: set[str] = set()  # folders
         self._traffic: dict[str, Traffic] = {}
         self._names: dict[str, str | None] = {}  # by path; None if it is not watched
         self._began_ns, self._has_gaps = 0, False
@@ -83,6 +74,8 @@ class Activity:
         self._traffic, self._began_ns, self._has_gaps = {}, time.time_ns(), False
         if self._watch.is_blind:
             self._before = self._listing()
+        self.own.forget()
+        self.listed.clear()
         return {name for name, each in before.items() if each.is_written}
 
     def so_far(self) -> dict[str, Traffic]:
@@ -100,6 +93,7 @@ class Activity:
             self._add(folder)
 
     def _add(self, path: str) -> None:
+        self.own.add(path)
         self._watch.add(path, _KINDS)
         self._watch.add(path + _BYTECODE, OPENED | READ)
 
@@ -109,8 +103,11 @@ class Activity:
                 self._has_gaps = True
             elif path.endswith(_BYTECODE):
                 self._watch.add(path, OPENED | READ)
-            elif not (kinds & IS_A_FOLDER and kinds & (OPENED | READ)) and (name := self._name_of(path)):
+            elif kinds & IS_A_FOLDER and kinds & (OPENED | READ):
+                self.listed.add(self._tree.name_of(path))
+            elif name := self._name_of(path):
                 self._note(name, kinds)
+        self.own.take()
         return self._traffic
 
     def _name_of(self, path: str) -> str | None:
@@ -123,30 +120,20 @@ class Activity:
 
     def _note(self, name: str, kinds: int) -> None:
         file = self._traffic.get(name) or self._traffic.setdefault(name, Traffic())
-        if file.is_listed:
-            if kinds & (MODIFIED | CLOSED_AFTER_WRITING):
-                return
-            file.is_listed = False
-            if kinds & CREATED and not kinds & watch.MOVED_HERE:  # so all its events follow
-                file = self._traffic[name] = Traffic()
         if kinds & OPENED:
-            file.is_reopened, file.is_opened = file.is_opened, True
+            file.is_opened = True
         elif kinds & READ:
             file.is_read_after |= file.is_opened and file.is_changed
             file.is_read_first |= file.is_opened and not file.is_changed
-            file.is_read_unfinished |= file.is_made and not file.is_complete
         else:
             was_changed = file.is_changed
-            file.is_rewritten |= (file.is_complete or file.is_reopened) and not kinds & REMOVED
             file.is_made |= bool(kinds & CREATED)
-            file.is_complete |= bool(kinds & (CLOSED_AFTER_WRITING | watch.MOVED_HERE))
             file.is_changed |= kinds != CLOSED_AFTER_WRITING or self._is_new(name)  # a mapping is written unseen
             file.is_written |= file.is_changed and kinds != MODIFIED
             if kinds & CREATED and kinds & IS_A_FOLDER:
                 for each in self._tree.files(name, self._add):  # these came before their folder was watched
-                    if not (again := each in self._traffic) or was_changed:
-                        found = self._traffic[each] = Traffic(True, False, True, True, True, is_listed=True)
-                        found.is_complete, found.is_rewritten = True, again
+                    if each not in self._traffic or was_changed:
+                        self._traffic[each] = Traffic(True, False, True, True, True)
             if kinds & CREATED and os.path.basename(name) in MARKS:
                 self._tree.exempt(os.path.dirname(name))
             if kinds & CREATED and not self._tree.is_watched(name):
@@ -162,6 +149,8 @@ class Activity:
         """With folders, whose times tell of files that came and went."""
         folders: list[str] = []
         files = self._tree.listing(folders.append)
+        for path in folders:
+            self.own.add(path)
         return files | {self._tree.name_of(path) or ".": state_of(path + FOLDER) for path in folders}
 
     def _fill_gaps(self) -> None:
@@ -171,6 +160,7 @@ class Activity:
         else:
             self._watch_all()
             changed = list(filter(self._is_new, (*self._tree.files(), *self._tree.folders, ".")))
+        self.listed.update(self._tree.folders, [""])
         for name in self._tree.entries.keys() - self._traffic.keys():
             self._traffic[name] = Traffic(True, True, is_guessed=True)
         for name in changed:

@@ -73,6 +73,7 @@ _EVENTS = frozenset(
 )
 _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
+has_connected = False  # to a server, which may use files for it
 call_began_ns = 0  # by the clock of files
 
 
@@ -122,7 +123,10 @@ def is_installed(path: str) -> bool:
 
 
 def _hook(event: str, arguments: tuple[Any, ...]) -> None:
-    if event in _EVENTS:
+    global has_connected
+    if event == "socket.connect":
+        has_connected = True
+    elif event in _EVENTS:
         with suppress(OSError, ValueError, TypeError):  # a descriptor, or an argument that the call will refuse
             for use, name in _uses(event, arguments):
                 if path := _path_of(use, name):

@@ -1,34 +1,43 @@
-"""What one call of the problem is known to have done with the project's files, as `audit` and `scripts` tell it."""
+"""What one call of the problem has done with the project's files, by `audit`, `scripts` and `openings`."""
 
 import os
 import re
 import time
 
 from evoring.evaluate.audit import Use
+from evoring.evaluate.openings import Openings
 from evoring.model.search import SLOW_REFERENCE_S
 
 _WRITES = frozenset((Use.WRITE, Use.REPLACE, Use.REMOVE))
 _NOTES = re.compile(r"(?i)(^|/)(readme|notes|todo|changelog|licen[cs]e)(\.(md|rst|txt|org))?$|\.ipynb$")
 _TEXTS = ".py", ".md", ".rst", ".tex", ".html", ".log", ".sbatch"
-_FOR_PROGRAMS = ".sh", ".out", ".toml"  # like those, they are no native library's data
+
+
+def is_a_note(name: str) -> bool:
+    return bool(_NOTES.search(name))
 
 
 def is_text(name: str) -> bool:
     """Code, prose or a log, which people open all day."""
-    return name.endswith(_TEXTS) or bool(_NOTES.search(name))
+    return name.endswith(_TEXTS) or is_a_note(name)
 
 
 class Call:
-    def __init__(self, is_a_load: bool = False, is_alone: bool = False) -> None:
-        self.is_a_load, self.is_alone = is_a_load, is_alone
+    def __init__(self, own: Openings, is_a_load: bool = False, is_alone: bool = False) -> None:
+        self.own, self.is_a_load, self.is_alone = own, is_a_load, is_alone
         self.began_ns = time.time_ns()
         self.runs_programs = False  # this call or an earlier one, whose program may still be there
+        self.has_started_one = False
+        self.has_helpers = False  # such as a server to which it is connected
         self.is_first = False  # on this machine
-        self.logs: set[str] = set()  # earlier calls have only appended to them through Python
+        self.logs: set[str] = set()  # an evaluation has appended to them through Python, and nothing read them
         self.reads_code = ""  # see `ledger.READS_CODE`
         self.uses: dict[str, list[Use]] = {}  # in the order of their first times
         self.changed_before: set[str] = set()  # since the last call began
-        self.looked_at: set[str] = set()  # the paths that Python has given to `os.stat`, which makes no event
+        self.looked_at: set[str] = set()  # those that Python has given to `os.stat`, which makes no event
+        self.missed: set[str] = set()  # Python has looked for them in vain
+        self.listed: set[str] = set()  # the folders that any process has opened
+        self.usual: set[str] = set()  # see `ledger.USUAL`
         self.imported: set[str] = set()  # the modules whose text came from the snapshot
         self.held: set[str] = set()  # open for reading, or mapped, in the worker or in one of its programs
 
@@ -58,11 +67,14 @@ class Call:
         return Use.LIST in self.uses.get(os.path.dirname(name), ())
 
     def may_have_used(self, name: str) -> bool:
-        """An editor and a program of the problem's make the same events, so only a file's kind can rule it out."""
-        if self.has_used(name) or not (is_text(name) or self.is_a_log(name) or name.endswith(_FOR_PROGRAMS)):
+        """An editor makes the same events as a program of the problem's. Notes, code and logs are put down to it."""
+        if self.has_used(name) or name in self.usual or self.own.has_read(name):
             return True
-        if _NOTES.search(name) or not self.runs_programs or (self.is_a_log(name) and is_text(name)):
+        if is_a_note(name) or (self.is_a_log(name) and (name in self.logs or is_text(name))):
             return False
-        if name.endswith(".py"):  # other Pythons report what they read
-            return self.reads_code == "yes" or not (self.reads_code or self.is_slow)
-        return True
+        if name.endswith(".py"):  # Pythons report what they read
+            return self.runs_programs and (self.reads_code == "yes" or not (self.reads_code or self.is_slow))
+        return self.acts_unseen_on(name)
+
+    def acts_unseen_on(self, name: str) -> bool:
+        return self.runs_programs or self.has_helpers or self.own.may_have_missed(name)

@@ -5,7 +5,6 @@ They keep the paths of the real files, so that whatever they find by `__file__` 
 
 import os
 import sys
-import tokenize
 from importlib.machinery import PathFinder
 
 from evoring.evaluate.plan import Plan
@@ -19,8 +18,7 @@ def redirect_imports(plan: Plan) -> None:
     os.environ.update(zip(sitecustomize.PLACES, places, strict=True))
     # numba stamps its cache with the real file's time, and would give the snapshot's code to the edited module.
     os.environ["NUMBA_CACHE_DIR"] = os.path.join(places[2], "numba")
-    source_of, open_source = sitecustomize.import_from_snapshot(*places), tokenize.open
-    tokenize.open = lambda filename: open_source(source_of(filename))  # type: ignore[arg-type]  # as `inspect` reads it
+    sitecustomize.import_from_snapshot(*places)
     _forget_namesakes(places[1])
 
 

@@ -1,6 +1,7 @@
 """What a machine's evaluators have learnt of one snapshot's files in one folder. It lies in the user's cache.
 
     files/NAME   a `Note` on that file of the project
+    grown/NAME   how that file was last left, if it begins as the snapshot's does
     MARK         one of the marks below, with some words
 
 Losing it can cost a repeat, or hold the run until a file that the problem writes is declared. So a peer keeps `WHOLE`
@@ -21,7 +22,10 @@ WHOLE = "whole"  # the folder has once held the whole snapshot, and so is the pr
 TURNS, LOADS_IN_TURN = "turns", "loads-in-turn"  # evaluations, or loads, write these files in the project
 SCRATCH = "scratch"  # the names of files through which evaluation after evaluation passes its data
 PRODUCTS = "products"  # the names of undeclared files that the problem was seen to write
-CLASHED = "clashed"  # the names of files that native code of two evaluators may have used at once
+LOGS = "logs"  # the names of files to which an evaluation has appended through Python, while nothing read them
+USUAL = "usual"  # a slash, and the names of the snapshot's files that have been read during every evaluation so far
+CLEARED = "cleared"  # the names of leftovers in the snapshot that the first calls have removed unread
+SOUGHT = "sought"  # the names of files that a call has looked for, and done without
 UNTRIED = "untried"  # no evaluation has shown yet whether they write, so the first runs alone if it can
 WARNED = "warned"  # a slow evaluation has met a change, and is made again beside the others: the time of that
 READS_CODE = "reads-code"  # whether the last evaluation read Python files unseen, as `python -I` does

@@ -16,12 +16,13 @@ import msgspec
 
 from evoring.evaluate.activity import Traffic
 from evoring.evaluate.audit import Unwatched, Use
-from evoring.evaluate.calls import Call
-from evoring.evaluate.contents import State, file_digest, prefix_digest, state_of
-from evoring.evaluate.ledger import Ledger, Note, Role
+from evoring.evaluate.calls import Call, is_a_note
+from evoring.evaluate.contents import FOLDER, State, file_digest, prefix_digest, state_of
+from evoring.evaluate.ledger import CLEARED, MOST_NAMES, SOUGHT, USUAL, Ledger, Note, Role
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.snapshot import EXECUTABLE
 from evoring.evaluate.tree import Tree, parents
+from evoring.evaluate.turns import is_on_a_network
 
 STRIKES = 3  # calls during which a file is read unseen, before that is put down to the problem
 MANY_READS = 20  # by programs, make a file an input even if most calls do not read it
@@ -47,12 +48,19 @@ class Pins:
         pairs = ((name, state_of(tree.path_of(name)), state_of(f"{store}/{name}")) for name in tree.entries)
         self._touched = {name for name, real, copy in pairs if real and copy and real[:2] != copy[:2]}
         self._modules: set[str] = set()
-        self._missing = {name for name in tree.entries if not os.path.exists(tree.path_of(name))}
+        self._missing = {name for name in tree.entries if not self._exists(name)}
         self._kinds = {(folder, _kind_of(name)) for name in tree.entries for folder in ("", *parents(name))}
+        self.usual, self._sought = ledger.names(USUAL), ledger.names(SOUGHT)
+        self._is_remote = is_on_a_network(tree.root)
+        self._folders: dict[str, State | None] = {}
 
     def note_write(self, name: str) -> None:
         """Just before Python makes it, so that an import which follows gets the new text."""
-        if name in self._tree.entries and (note := self._ledger.note_on(name)).role != Role.OWN:
+        if name in self._tree.entries or name in self._sought:
+            self._take_for_own(name)
+
+    def _take_for_own(self, name: str) -> None:
+        if (note := self._ledger.note_on(name)).role != Role.OWN:
             self._ledger.keep(name, Note(Role.OWN, note.state, note.is_sound))
 
     def judge(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> Findings:
@@ -68,6 +76,8 @@ class Pins:
                 self._touched.add(name)
             if (name in entries or name in self._tree.folders) and os.path.islink(self._tree.path_of(name)):
                 self._tree.links.setdefault(name, self._tree.path_of(name))
+        if self._is_remote:
+            self._find_remote_changes()
         for name in self._touched if call.runs_programs else ():
             if self._was_linked_in(name, call, traffic.get(name, _UNTOUCHED)):
                 traffic[name] = Traffic(True, False, True, True, True)
@@ -82,17 +92,36 @@ class Pins:
         for name, target in self._tree.links.items() if self._links_may_differ(call, traffic) else ():
             if os.path.realpath(self._tree.path_of(name)) != target:
                 self._strike(name, call, found, is_sure=False)  # a new process follows it
+        for name, target in self._tree.switched.items():
+            inside = (each for each in {*traffic, *call.uses, *call.held} if f"{each}/".startswith(f"{target}/"))
+            if any(map(call.may_have_used, inside)) or (call.runs_programs and target in call.listed):
+                self._strike(name, call, found, is_sure=False)
         for name in tuple(self._touched) if call.runs_programs else ():
             if name in self._sound and self._sound[name] == state_of(self._tree.path_of(name)):
                 self._touched.remove(name)
             elif call.may_have_used(name) and self._was_linked(name, call, traffic.get(name, _UNTOUCHED)):
                 self._strike(name, call, found, is_sure=False)
         if self._missing:
-            self._missing = {name for name in self._missing if not os.path.exists(self._tree.path_of(name))}
-            found.edited.update(name for name in self._missing if self._is_missed(name, call))
+            self._judge_missing(call, traffic, found)
+        self._judge_sought(call, traffic, found)
         for folder in (name for name, uses in call.uses.items() if Use.LIST in uses and name in self._tree.folders):
             found.edited.update(self._listed_additions(folder, traffic))
         return found
+
+    def learn_from(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> None:
+        """One that counts, and has not failed."""
+        new = call.missed - traffic.keys() - self._sought if len(self._sought) < MOST_NAMES else ()
+        if sought := {name for name in filter(self._tree.is_watched, new) if not self._exists(name)}:
+            self._ledger.add_names(SOUGHT, sought)
+            self._sought = self._ledger.names(SOUGHT)
+        if is_an_evaluation and not (self.usual and self.usual <= traffic.keys() | {"/"}):
+            read = {name for name, file in traffic.items() if file.is_read and not (file.is_changed or file.is_guessed)}
+            if usual := self._ledger.names(USUAL):
+                read &= usual
+            elif self._is_swept:
+                return
+            self.usual = {"/", *(name for name in read & self._tree.entries.keys() if not name.endswith(".py"))}
+            self._ledger.write(USUAL, "\0".join(self.usual))
 
     def has_read_code_unseen(self, call: Call, traffic: dict[str, Traffic]) -> bool:
         """Edited files say nothing, since editors read those."""
@@ -112,7 +141,16 @@ class Pins:
         return False
 
     def _links_may_differ(self, call: Call, traffic: dict[str, Traffic]) -> bool:
-        return any(name in self._tree.links for name in (*traffic, *call.changed_before))
+        return self._is_remote or any(name in self._tree.links for name in (*traffic, *call.changed_before))
+
+    def _find_remote_changes(self) -> None:
+        """What another machine removes makes no event here, but it moves its folder's times."""
+        folders = {name: state_of(self._tree.path_of(name) + FOLDER) for name in ("", *self._tree.folders)}
+        changed = {name for name, _ in folders.items() - self._folders.items()}
+        self._folders = folders
+        self._missing.update(
+            name for name in (self._tree.entries if changed else ()) if os.path.dirname(name) in changed
+        )
 
     def _is_read(self, name: str, call: Call, file: Traffic) -> bool:
         uses = call.uses.get(name, ())
@@ -247,16 +285,71 @@ class Pins:
         with suppress(OSError), open(Unwatched(os.path.join(os.fsdecode(self._plan.store), name)), "rb") as original:
             size, path = original.seek(-1, os.SEEK_END) + 1, self._tree.path_of(name)
             is_longer = original.read() == b"\n" and os.stat(path).st_size > size
-            return is_longer and prefix_digest(path, size) == self._digest_of(name)
+            return is_longer and prefix_digest(path, size) == self._digest_of(name) and self._extends_the_last(name)
         return False
+
+    def _extends_the_last(self, name: str) -> bool:
+        """A file that is written anew may begin with the same header, but it loses what the last call has put there."""
+        last, now = self._ledger.read(mark := f"grown/{name}").split(), os.stat(path := self._tree.path_of(name))
+        self._ledger.write(mark, f"{now.st_size} {now.st_mtime_ns} {prefix_digest(path, now.st_size)}")
+        if len(last) != 3:
+            return True
+        is_no_shorter = now.st_size > int(last[0]) or now.st_mtime_ns == int(last[1])
+        return is_no_shorter and prefix_digest(path, int(last[0])) == last[2]
+
+    def _exists(self, name: str) -> bool:
+        return os.path.exists(self._tree.path_of(name))
+
+    def _judge_missing(self, call: Call, traffic: dict[str, Traffic], found: Findings) -> None:
+        self._missing = {name for name in self._missing if not self._exists(name)}
+        found.edited.update(name for name in self._missing if self._is_missed(name, call))
+        if not (self.usual or self._ledger.read(USUAL)):
+            gone = (name for name in self._missing & traffic.keys() if call.acts_unseen_on(name))
+            self._ledger.add_names(CLEARED, {name for name in gone if not traffic[name].is_read_first})
+        read = (name for name, file in traffic.items() if file.is_read_first and call.may_have_used(name))
+        kinds = {(each, _kind_of(name)) for name in read for each in (os.path.dirname(name), *parents(name))}
+        if doubted := {name for name in self._missing if self._may_be_missed(name, call, traffic, kinds)}:
+            for name in doubted - self._ledger.names(CLEARED):
+                if not self._ledger.note_on(name).role:
+                    self._strike(name, call, found, is_sure=False)
 
     def _is_missed(self, name: str, call: Call) -> bool:
         """No event tells of a file that a program does not find, so a known input counts for every call."""
+        role = self._ledger.note_on(name).role
         if name.endswith(".py"):
-            is_named = not {Use.PASS, Use.MENTION}.isdisjoint(call.uses.get(name, ()))
-            return is_named and self._ledger.note_on(name).role != Role.OWN
-        is_sought = name in call.uses or ("/" in name and call.has_listed(name) and call.may_have_used(name))
-        return (role := self._ledger.note_on(name).role) == Role.INPUT or (is_sought and role == Role.UNKNOWN)
+            is_named = not {Use.PASS, Use.MENTION, Use.READ}.isdisjoint(call.uses.get(name, ()))
+            return role != Role.OWN and (is_named or (call.has_listed(name) and ("/" in name or role == Role.INPUT)))
+        is_listed = "/" in name and call.has_listed(name) and not is_a_note(name)
+        return role == Role.INPUT or ((name in call.uses or name in call.usual or is_listed) and role == Role.UNKNOWN)
+
+    def _may_be_missed(self, name: str, call: Call, traffic: dict[str, Traffic], kinds: set[tuple[str, str]]) -> bool:
+        """As by a pattern, for which its folder was listed and its kind was read. Every Python lists those of code."""
+        if name.endswith(".py") or is_a_note(name):
+            return False
+        if name in call.looked_at or (traffic.get(name, _UNTOUCHED).is_guessed and call.may_have_used(name)):
+            return True
+        home = self._nearest_folder(name)
+        is_listed = Use.LIST in call.uses.get(home, ()) or (home in call.listed and (home, ".py") not in self._kinds)
+        return is_listed and (home, _kind_of(name)) in kinds
+
+    def _nearest_folder(self, name: str) -> str:
+        return next((each for each in parents(name) if os.path.isdir(self._tree.path_of(each))), "")
+
+    def _judge_sought(self, call: Call, traffic: dict[str, Traffic], found: Findings) -> None:
+        """Earlier calls have done without these files. A cache is missed, made and then used by one and the same."""
+        if not (names := (call.looked_at | call.uses.keys()) - self._tree.entries.keys() - self._tree.folders - {""}):
+            return
+        for name in names & self._ledger.names(SOUGHT):
+            uses, file = {*call.uses.get(name, ())}, traffic.get(name, _UNTOUCHED)
+            is_written = file.is_written and call.acts_unseen_on(name)
+            is_built = is_written and name in call.missed and bool(uses if file.is_read_after else uses - {Use.READ})
+            if is_built or call.has_written(name) or uses & {Use.APPEND, Use.MAKE} or call.own.has_made(name):
+                self._take_for_own(name)
+            elif name not in call.missed and self._exists(name) and self.is_foreign(name):
+                if not is_written:
+                    (found.edited if call.is_alone else found.contested).add(name)
+                elif not self._is_confirmed(name, self._ledger.note_on(name), call):
+                    found.contested.add(name)
 
     def _is_an_addition(self, name: str, call: Call, traffic: dict[str, Traffic]) -> bool:
         """A file that was read with others of its kind from the snapshot, and that the problem has not made."""
@@ -268,8 +361,7 @@ class Pins:
             return False
         file, uses = traffic.get(name, _UNTOUCHED), call.uses.get(name, ())
         if call.has_written(name) or Use.APPEND in uses or (file.is_written and (call.is_first or call.is_a_load)):
-            if self._ledger.note_on(name).role != Role.OWN:
-                self._ledger.keep(name, Note(Role.OWN))
+            self._take_for_own(name)
             return False
         if (file.is_changed and not call.is_alone) or not (
             Use.READ in uses or (file.is_read and call.may_have_used(name))

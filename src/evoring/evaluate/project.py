@@ -22,7 +22,7 @@ from evoring.evaluate import audit, ledger
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
-from evoring.evaluate.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of
+from evoring.evaluate.contents import family, file_clock_ns, held_by_family, is_an_idle_journal, some_of
 from evoring.evaluate.frozen import Frozen
 from evoring.evaluate.pins import Pins
 from evoring.evaluate.plan import Plan
@@ -87,7 +87,8 @@ class Project:
         self._lasting = ledger.Ledger(os.fsdecode(plan.lasting_ledger or plan.ledger))
         self._held: set[str] = set()
         self._openings = Counter[str]()
-        self._logs: set[str] = set()  # Python has only appended to them
+        self._logs = self._ledger.names(ledger.LOGS)
+        self._has_helpers = False
         self._activity.follow(self.look)
         audit.listen_to_stat(self._note_look)
 
@@ -110,10 +111,11 @@ class Project:
                     self._takes_turns = True
                     self._turns.leave()
                     continue
-                self._call = Call(kind is Kind.LOAD, self._wants_a_turn and has_lock)
+                self._call = Call(self._activity.own, kind is Kind.LOAD, self._wants_a_turn and has_lock)
                 self._call.runs_programs, self._call.held = self.runs_programs, self._held
                 self._call.changed_before, self._call.reads_code = changed, self._reads_code
                 self._call.logs, self._call.is_first = self._logs, self._may_be_first and self._call.is_alone
+                self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
                 audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
                 return
 
@@ -131,12 +133,14 @@ class Project:
             return
         with self._activity.lock:
             if use is Use.RUN:
-                call.runs_programs = self.runs_programs = True
+                call.runs_programs = call.has_started_one = self.runs_programs = True
             elif path.startswith(self._store):
                 if name := self._name_of(self._tree.path_of(path.removeprefix(self._store))):
                     call.imported.update({name} & self._tree.entries.keys())
             elif (name := self._name_of(path)) is not None:
                 call.note(use, name)
+                if use is Use.READ:
+                    self._note_miss(call, name)
                 if use in (Use.WRITE, Use.REPLACE, Use.REMOVE):
                     self._pins.note_write(name)
                 elif name in self._tree.entries:
@@ -144,12 +148,17 @@ class Project:
 
     def _note_look(self, path: str) -> None:
         if (call := self._call) and path.startswith(self._tree.root) and len(call.looked_at) < MOST_LOOKS:
-            call.looked_at.add(path)
+            call.looked_at.add(name := self._tree.name_of(path))
+            self._note_miss(call, name)
+
+    def _note_miss(self, call: Call, name: str) -> None:
+        if name not in self._tree.entries and not os.access(self._tree.path_of(name), os.F_OK):
+            call.missed.add(name)
 
     def note_fork(self) -> None:
         self.runs_programs = True
         if call := self._call:
-            call.runs_programs = True
+            call.runs_programs = call.has_started_one = True
 
     def look(self) -> None:
         """During a call."""
@@ -182,6 +191,10 @@ class Project:
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
         self._find_held(call, traffic)
+        self._has_helpers |= audit.has_connected or (call.is_a_load and _ended_programs() != self._programs)
+        if not (self._has_helpers or call.runs_programs or traffic.keys() <= call.uses.keys()):
+            self._has_helpers = len(list(family(self._pid))) > 1  # native code has started one
+        call.has_helpers = self._has_helpers
         found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
             if not self._wants_a_turn:  # the reader may have been another evaluator
@@ -193,10 +206,9 @@ class Project:
             read = (name for name in call.uses if name in traffic and not traffic[name].is_changed)
             self.foreign.update(name for name in read if traffic[name].is_read and self._pins.is_foreign(name))
         written = self._written(call, traffic) - found.doubted
-        if written and not (call.runs_programs or self._claim.has_rivals()):
-            written = self._own_or_clashing(call, traffic, written, has_failed)
         if call.uses:
             self._note_products(call, written)
+            self._note_logs(call, traffic, has_failed)
         used = {name for name in written if traffic[name].is_read_after or name in call.held} | found.contested
         if self._kind is Kind.EVALUATION:
             verdict = self._judge_evaluation(call, written | used, bool(used))
@@ -211,21 +223,18 @@ class Project:
         else:
             verdict = None
         is_doubted = found.doubted or (found.contested and self._kind is not Kind.BREEDING)
+        if not (verdict or is_doubted or has_failed):
+            self._pins.learn_from(call, traffic, self._kind is Kind.EVALUATION)
         return Verdict(True) if is_doubted and not (verdict and verdict.error) else verdict
 
-    def _own_or_clashing(
-        self, call: Call, traffic: dict[str, Traffic], written: set[str], has_failed: bool
-    ) -> set[str]:
-        """Without programs, only native code uses a file unseen. So most such writes are of unrelated processes."""
-        own = {name for name in written if call.has_used(name) or self._tree.path_of(name) in call.looked_at}
-        own |= {name for name in written if call.has_listed(name) or (has_failed and traffic[name].is_read_after)}
-        if call.is_first:  # the kernel merges like events, so two writers in step would later look like one
-            self._ledger.add_names(ledger.CLASHED, {name for name in written - own if traffic[name].is_read_after})
-        if call.is_alone:  # no clash can show now, and the turns must go on
-            return own | (written & self._ledger.names(ledger.CLASHED))
-        if clashing := {name for name in written - own if traffic[name].may_be_a_clash}:
-            self._ledger.add_names(ledger.CLASHED, clashing)
-        return own | clashing
+    def _note_logs(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> None:
+        """A template to which each evaluation appends is read by its program. A log is not."""
+        self._logs -= {name for name in call.uses if not call.is_a_log(name)}
+        if self._kind is Kind.EVALUATION and not has_failed and call.has_started_one == call.runs_programs:
+            appended = filter(call.is_a_log, call.uses.keys() & traffic.keys() - self._logs)
+            if logs := {name for name in appended if not traffic[name].is_read}:
+                self._logs |= logs
+                self._ledger.add_names(ledger.LOGS, logs)
 
     def _note_products(self, call: Call, written: set[str]) -> None:
         """`evoring update` must not take them for edits."""
@@ -239,16 +248,24 @@ class Project:
 
     def _written(self, call: Call, traffic: dict[str, Traffic]) -> set[str]:
         """The files whose change may have reached the call. Nothing reaches it through a log that nobody reads."""
-        for name, uses in call.uses.items():
-            self._logs.add(name) if uses == [Use.APPEND] else self._logs.discard(name)
         return {
             name
             for name, file in traffic.items()
             if (file.is_written or (file.is_changed and call.has_used(name)))
-            and (file.is_read or not (name in self._logs or is_text(name)))
-            and call.may_have_used(name)
+            and self._may_reach(call, name, file)
             and not (name.endswith("-wal") and is_an_idle_journal(self._tree.path_of(name)))
         }
+
+    def _may_reach(self, call: Call, name: str, file: Traffic) -> bool:
+        if call.is_a_log(name):
+            return file.is_read and call.may_have_used(name)
+        if is_text(name) and not ((file.is_read or name in call.looked_at) and call.may_have_used(name)):
+            return False
+        if call.runs_programs or call.has_used(name) or name in call.looked_at or call.has_listed(name):
+            return True
+        if not file.is_opened and call.own.has_made(name):  # a folder, whose files may have come and gone unseen
+            return not os.path.isfile(self._tree.path_of(name))
+        return call.may_have_used(name) and (file.is_read_after or self._claim.has_rivals())
 
     def _judge_load(self, call: Call, shared: set[str], has_met_writes: bool) -> Verdict | None:
         if self._wants_a_turn:

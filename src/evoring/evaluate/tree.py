@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from evoring.evaluate.audit import Unwatched
-from evoring.evaluate.contents import State, own_cache, state_of, walk
+from evoring.evaluate.contents import Digests, State, own_cache, state_of, walk
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.protocol import DATA, SCRATCH, TRIALS
 from evoring.model.search import ProblemSettings
@@ -37,11 +37,15 @@ class Tree:
         folders = {name: os.path.realpath(self._prefix + name) for name in set(map(os.path.dirname, plan.files))}
         for name, entry in plan.files.items():
             path = os.path.join(folders[os.path.dirname(name)], os.path.basename(name))
-            self.entries[real := self.name_of(os.path.realpath(path) if os.path.islink(path) else path)] = entry
+            real = self.name_of(os.path.realpath(path) if os.path.islink(path) else path)
+            self.entries[real] = plan.files.get(real, entry)
             if real != name:
                 links = (each for each in (name, *parents(name)) if os.path.islink(self._prefix + each))
                 self.links |= {each: os.path.realpath(self._prefix + each) for each in links}
         self.folders = {each for name in (*self.entries, *self.links) for each in parents(name)}
+        targets = {link: self.name_of(path) for link, path in self.links.items()}
+        self.switched = {link: to for link, to in targets.items() if _differ(plan.files, link, to)}
+        self._outside = tuple(f"{to}/" for to in targets.values() if to.startswith("/") and to in self.folders)
         self._inputs = list(map(settings.path_of, settings.inputs))
         ours = *(os.environ.get(each) for each in (DATA, SCRATCH, TRIALS)), own_cache(), tempfile.gettempdir()
         paths = (*map(settings.path_of, (*settings.inputs, *settings.outputs)), *filter(None, ours))
@@ -64,7 +68,7 @@ class Tree:
         return False
 
     def is_watched(self, name: str) -> bool:
-        if name.startswith("/"):
+        if name.startswith("/") and not name.startswith(self._outside):
             return name in self.entries or name in self.folders
         return not any(map(self._skips, (name, *parents(name))))
 
@@ -96,6 +100,14 @@ class Tree:
     def _skips(self, name: str) -> bool:
         is_pinned = name in self.entries or name in self.folders
         return name in self._exempt or (not is_pinned and bool(_is_a_tools(os.path.basename(name))))
+
+
+def _differ(files: Digests, link: str, target: str) -> bool:
+    """Whether a link leads to another part of the snapshot than the one that it stood for."""
+    if link in files:
+        return files.get(target, files[link]) != files[link]
+    old, new = ({n.removeprefix(top): files[n] for n in files if n.startswith(f"{top}/")} for top in (link, target))
+    return not new.items() <= old.items()
 
 
 def parents(name: str) -> Iterator[str]:

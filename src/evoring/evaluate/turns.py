@@ -1,8 +1,9 @@
 """The lock of a project's folder, which all evaluators of a machine share, whatever their peer or run.
 
-A call of the problem holds it with the others, or alone if it takes a *turn*. Linux serves waiters in no order, so each
-also holds a *ticket*: a lock on the byte whose number is the time at which it came. Both are on the folder itself, so
-they need no file, and end with their process. They do not reach other machines, for which there is `Claim`.
+A call of the problem holds it with the others, or alone if it takes a *turn*. A folder's bytes take only shared locks,
+so a call locks the byte of its kind, and then gives way if another holds one that conflicts. A waiter also holds a
+*ticket*: the byte whose number is the time at which it came. These locks need no file, end with their process, and
+leave `flock` to the problem. They do not reach other machines, for which there is `Claim`.
 """
 
 import fcntl
@@ -15,7 +16,8 @@ from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 CLAIMS = ".evoring-machines"
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.0002, 0.05
+FIRST_PAUSE_S, NEXT_IN_LINE_PAUSE_S, LONGEST_PAUSE_S = 0.0002, 0.005, 0.05
+_TOGETHER, _ALONE = 0, 1  # the bytes before the tickets
 _RANGE = struct.Struct("hhqqi4x")  # struct flock
 _GET, _SET = 36, 37  # F_OFD_GETLK and F_OFD_SETLK, which some builds of Python lack
 _NETWORKED = tuple(b"nfs cifs smb lustre gpfs beegfs ceph fuse. 9p virtiofs panfs weka afs gfs2 ocfs2".split())
@@ -27,35 +29,38 @@ class Turns:
 
     def enter(self, is_alone: bool, waiting: Callable[[], AbstractContextManager[object]]) -> bool:
         """Gives False if the file system has no locks."""
-        kind = fcntl.LOCK_EX if is_alone else fcntl.LOCK_SH
         try:
-            with suppress(BlockingIOError):
-                if not _is_locked(self.descriptor, 0, 0):
-                    fcntl.flock(self.descriptor, kind | fcntl.LOCK_NB)
-                    return True
-            with waiting():
-                self._queue_for(kind)
+            if _is_locked(self.descriptor, _ALONE, 0) or not self._try(is_alone):
+                with waiting():
+                    self._queue(is_alone)
         except OSError:
             return False
         return True
 
     def try_alone(self) -> bool:
         with suppress(OSError):
-            fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            return True
+            return self._try(is_alone=True)
         return False
 
     def leave(self) -> None:
         with suppress(OSError):
-            fcntl.flock(self.descriptor, fcntl.LOCK_UN)
+            _lock(self.descriptor, fcntl.F_UNLCK, _TOGETHER, 2)
 
-    def _queue_for(self, kind: int) -> None:
+    def _try(self, is_alone: bool) -> bool:
+        _lock(self.descriptor, fcntl.F_RDLCK, _ALONE if is_alone else _TOGETHER)
+        if is_taken := _is_locked(self.descriptor, *((_TOGETHER, 2) if is_alone else (_ALONE, 1))):
+            self.leave()
+        return not is_taken
+
+    def _queue(self, is_alone: bool) -> None:
         _lock(self.descriptor, fcntl.F_RDLCK, ticket := time.time_ns())
         try:
             pause_s = FIRST_PAUSE_S
-            while _is_locked(self.descriptor, 0, ticket):
+            while _is_locked(self.descriptor, 2, ticket - 2):
                 time.sleep(pause_s := min(1.1 * pause_s, LONGEST_PAUSE_S))
-            fcntl.flock(self.descriptor, kind)
+            pause_s = FIRST_PAUSE_S
+            while not self._try(is_alone):
+                time.sleep(pause_s := min(1.1 * pause_s, NEXT_IN_LINE_PAUSE_S))
         finally:
             _lock(self.descriptor, fcntl.F_UNLCK, ticket)
 
@@ -90,8 +95,8 @@ def is_on_a_network(folder: str) -> bool:
     return any(line.partition(b" - ")[2].startswith(_NETWORKED) for line in mounts)
 
 
-def _lock(descriptor: int, kind: int, byte: int) -> None:
-    fcntl.fcntl(descriptor, _SET, _RANGE.pack(kind, os.SEEK_SET, byte, 1, 0))
+def _lock(descriptor: int, kind: int, byte: int, count: int = 1) -> None:
+    fcntl.fcntl(descriptor, _SET, _RANGE.pack(kind, os.SEEK_SET, byte, count, 0))
 
 
 def _is_locked(descriptor: int, start: int, count: int) -> bool:

@@ -98,8 +98,8 @@ def report_to(log: str, expected: str) -> None:
     sys.addaudithook(hook)
 
 
-def import_from_snapshot(project: str, store: str, ledger: str) -> Callable[[str], str]:
-    """Gives the function that leads from a module's file to the one that has its text.
+def import_from_snapshot(project: str, store: str, ledger: str) -> None:
+    """`inspect` and tracebacks, which read by `tokenize`, get the same text.
 
     The project's modules have no bytecode, which Python takes for current if the size and the second are the same.
     """
@@ -132,11 +132,32 @@ def import_from_snapshot(project: str, store: str, ledger: str) -> Callable[[str
             raise ImportError("the snapshot has no such folder")
         return _finder(os.path.abspath(entry), os.path.normpath(os.path.join(store, name)))
 
+    def redirect(tokenize: Any) -> None:
+        plain_open = tokenize.open
+        tokenize.open = lambda filename: plain_open(source_of(filename))
+
+    class ForTokenize(machinery.SourceFileLoader):
+        """Importing it here would slow every start, and hide the project's namesakes of what it imports."""
+
+        @classmethod
+        def find_spec(cls, name: str, path: Any = None, target: Any = None) -> Any:
+            spec = machinery.PathFinder.find_spec(name) if name == "tokenize" else None
+            if spec and spec.origin and name_of(spec.origin) is None and type(spec.loader) is cls.__base__:
+                spec.loader = cls(name, spec.origin)
+            return spec
+
+        def exec_module(self, module: Any) -> None:
+            super().exec_module(module)
+            redirect(module)
+
+    if "tokenize" in sys.modules:
+        redirect(sys.modules["tokenize"])
+    else:
+        sys.meta_path.insert(0, ForTokenize)
     plain_get_code = machinery.SourceFileLoader.get_code
     machinery.SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]
     sys.path_hooks.insert(0, finder_for)
     sys.path_importer_cache.clear()
-    return source_of
 
 
 def _finder(folder: str, copy: str) -> Any:
