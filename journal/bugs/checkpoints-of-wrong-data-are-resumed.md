@@ -30,4 +30,4 @@ At first the digest was made anew for each use of a rung, from a cache that was 
 
 ## What cannot be seen
 
-Python's audit hook does not see what native code or another program opens, and `fanotify` names a process only to root. A user may trace their own children where the cluster allows it. That would stop them at their system calls, keep debuggers out, and still not see a server that reads for them; it was not built. A file that only a script names is left out, as [its log](training-scripts-log-wipes-its-checkpoints.md) looks the same. A named file is seen when the evaluation begins or resumes, not between. A named file that has only grown, or is wrong for a second time, passes.
+Python's audit hook does not see what native code or another program opens, and `fanotify` names a process only to root. A user may trace their own children where the cluster allows it. That would stop them at their system calls, keep debuggers out, and still not see a server that reads for them; it was not built. A file that only a script names is left out, as [its log](training-scripts-log-wipes-its-checkpoints.md) looks the same. A named file is seen when the evaluation begins or resumes, not between. A named file that has only grown, or is wrong for a second time, passes [if it changed while the evaluation ran](grown-data-passes-for-a-log.md).

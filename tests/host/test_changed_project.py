@@ -1,13 +1,20 @@
 """Links, removals, additions and native code reach no score unnoticed, and what is harmless holds nothing."""
 
+import contextlib
+import shutil
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
+from evoring.evaluate import snapshot
 from evoring.evaluate.openings import Openings
-from tests.host.support import on_uvloop
+from evoring.evaluate.workspace import Workspace
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
+from tests.host.support import a_run, on_uvloop
 from tests.host.test_evaluator import evaluate as evaluate_all
-from tests.host.test_fork_server import scores
+from tests.host.test_fork_server import FAIL, scores
 from tests.host.test_other_data import a_machine, put
 from tests.host.test_snapshot import a_noisy_run
 from tests.host.test_who_used_a_file import WAIT, during
@@ -201,3 +208,41 @@ async def test_a_program_may_rewrite_a_table_of_which_the_snapshot_has_the_heade
 async def test_the_problem_may_lock_its_own_folder(home):
     with a_pool(home, slots=2) as pool:
         assert await scores(pool, *["shell('flock -w 5 . cat a') or 0"] * 2) == [1] * 2
+
+
+@on_uvloop
+async def test_the_peers_own_event_log_costs_no_evaluation(home, monkeypatch):
+    monkeypatch.setenv("EVORING_PEER_EVENTS", str(home / "events.jsonl"))
+    rotation = "echo >> events.jsonl; mv events.jsonl events.jsonl.1; echo > events.jsonl; cat events.jsonl"
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, "shell('cat a')") == await during(pool, home, f"{WAIT}, 1", rotation) == 1
+    assert (home / "out/calls").read_text() == "x"
+
+
+def test_a_live_run_keeps_its_files_in_a_copy_that_another_run_would_use(home):
+    runs = []
+    for text in "12":
+        put(home / "made.py", text)
+        run = snapshot.with_snapshot(a_run(problem=ProblemSettings("made:Made", directory=str(home), outputs=("o",))))
+        snapshot.store(run, home.parent)
+        runs.append(replace(run, run_id=text * len(run.run_id), folder=str(home.parent)))
+    shutil.rmtree(home)
+    with contextlib.closing(Workspace(runs[0])), pytest.raises(InvalidInput, match="another run is at work"):
+        Workspace(runs[1]).close()
+    assert (home / "made.py").read_text() == "1"
+    Workspace(runs[1]).close()
+    assert (home / "made.py").read_text() == "2"
+
+
+@on_uvloop
+async def test_a_link_is_not_switched_by_what_is_ignored_under_its_name(home):
+    put(home / "v1/k", "1"), put(home / "v1/plots/p", "2"), put(home / "v1/big", "3"), user(home, "ln -s v1 data")
+    with a_pool(home, ignore=("data/plots",), inputs=("data/big",)) as pool:
+        assert await outcome(pool, "open('data/k').read()") == 1
+
+
+@pytest.mark.parametrize("write", ["c.close(c.creat(b'store', 0o600))", "shell('echo > st$(echo ore)')"])
+@on_uvloop
+async def test_what_a_load_looks_for_and_evaluations_write_unseen_is_no_addition(home, write):
+    with a_pool(home, f"{LIBC}; os.path.exists('store')") as pool:
+        assert await scores(pool, *[code := f"{write}, 1"] * 3, FAIL, code) == [1] * 4

@@ -136,3 +136,47 @@ async def test_a_worker_that_has_listed_a_folder_before_holds_checkpoints_to_its
         pool.submit([job(waits=True)])
         (output,) = await collect(pool, 1)
     assert output.record.fitness == 6
+
+
+UNWATCHED_SCRIPT = """
+import os, signal, sys
+os.kill(os.getppid(), signal.SIGSTOP)  # the worker does not look again before it is killed
+with open(sys.argv[1], "w") as saved:
+    saved.write("1 " + open("da" + "ta/val" + "ue").read())
+os.mkdir(sys.argv[2])
+"""
+
+
+@on_uvloop
+async def test_a_checkpoint_is_held_to_a_file_that_a_script_read_just_before_the_kill(home):
+    command = f'[sys.executable, "first.py", str(saved), "{home}/at-1"]'
+    run = f'import subprocess, sys; os.path.exists("{home}/hold-1") and subprocess.run({command})'
+    (home / "first.py").write_text(UNWATCHED_SCRIPT)
+    (home / "sum.py").write_text(PROBLEM.replace("done, total =", run + "; done, total ="))
+    await cut_short(home)
+    put(home, 2)
+    assert await resumed(home) == (6, 0)
+
+
+@on_uvloop
+@pytest.mark.parametrize(("command", "steps_kept"), [("wc rows", 0), ("echo >> rows; sleep 2", 1)])
+async def test_a_named_file_that_grows_long_after_the_kill_is_a_log_only_if_it_grew_before(home, command, steps_kept):
+    (rows := home / "rows").write_text("1\n")
+    (home / "sum.py").write_text(PROBLEM.replace("done, total =", f"os.system({command!r}); done, total ="))
+    await cut_short(home)
+    with rows.open("a") as file:
+        file.write("2\n")
+    os.utime(rows, (later := rows.stat().st_mtime + 60, later))
+    assert await resumed(home) == (3, steps_kept)
+
+
+@on_uvloop
+async def test_a_report_that_is_made_on_an_edited_file_of_the_snapshot_is_no_rival(home):
+    (home / "sum.py").write_text(REPORTING)
+    run = with_snapshot(a_run(problem=ProblemSettings("sum:Steps", directory=str(home), prune=True, prune_after=1)))
+    with a_pool(home, pinned=run) as pool:
+        for value in (100, 1):
+            put(home, value)
+            pool.submit([job(skill=value)])
+            (output,) = await collect(pool, 1)
+            assert isinstance(output, Evaluated) == (value == 1)

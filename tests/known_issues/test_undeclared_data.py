@@ -27,3 +27,15 @@ async def test_a_named_file_that_another_program_rewrites_costs_no_checkpoints(h
     (home / "last.txt").write_text("none")
     await cut_short(home)
     demand((outcome := await resumed(home)) == (3, 1), outcome)
+
+
+@known("a named file that grows while the evaluation runs, or just after its kill, looks like its log")
+@on_uvloop
+async def test_rows_that_are_added_to_a_named_file_at_the_kill_cost_the_checkpoints(home):  # noqa: F811
+    (home / "rows").write_text("1\n")
+    (home / "sum.py").write_text(PROBLEM.replace("done, total =", "os.system('wc rows'); done, total ="))
+    await cut_short(home)
+    (home / "rows").write_text("1\n2\n")
+    for each in home.glob("trials/*/alive"):
+        each.touch()  # however long this test has taken since the kill
+    demand((outcome := await resumed(home)) == (3, 0), outcome)

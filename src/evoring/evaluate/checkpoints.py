@@ -2,6 +2,8 @@
 
     ID/lock      locked by the evaluation that uses the folder; holds its highest step, and whether it has ended
     ID/inputs    the code and data that its files were made with; see `provenance`
+    ID/reads     what its scripts have read, until that is in `inputs`; see `scripts`
+    ID/alive     the unsure files that have changed while it ran. Its time is the last sign of life
     ID/files/    the evaluation's own
     removed-*    a folder that is being deleted
 
@@ -43,6 +45,7 @@ class Checkpoints:
         assert lock is not None
         self.number = number
         self._lock, self.files = lock, self._folder / "files"
+        self.reads, self.alive = self._folder / "reads", self._folder / "alive"
         self.step, _ = _state(lock)
         self.is_open, self._is_durable, self._is_recorded = True, False, True
         if number > first and own is None and not os.listdir(self.files):
@@ -55,6 +58,9 @@ class Checkpoints:
         with suppress(OSError):
             before = _record_in(folder)
             shutil.copytree(folder / "files", self.files, dirs_exist_ok=True)
+            for own in (self.reads, self.alive):
+                with suppress(FileNotFoundError):
+                    shutil.copy2(folder / own.name, own)
             if before and (after := _record_in(folder)):
                 (self._folder / "draft").write_bytes(before + after)
                 (self._folder / "draft").replace(self._folder / "inputs")

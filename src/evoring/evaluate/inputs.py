@@ -25,7 +25,7 @@ from evoring.evaluate.names import HIDDEN, Names, above
 from evoring.evaluate.plan import given_plan
 from evoring.evaluate.project import Kind, Project, Verdict
 from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, UNSURE, Hash, Hashed
-from evoring.evaluate.scripts import Scripts
+from evoring.evaluate.scripts import Scripts, changed_since_read
 from evoring.evaluate.unread import UnreadFiles
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
@@ -97,6 +97,7 @@ class Inputs:
             redirect_imports(plan)
         self._loader = os.getpid()
         self._scripts = Scripts(self._note_reported)
+        self.keep_reads_in = self._scripts.keep_reads_in
         audit.listen(self._note)
         if self.project:
             os.register_at_fork(before=self.project.note_fork, after_in_child=self._scripts.report_to_the_parent)
@@ -165,6 +166,7 @@ class Inputs:
     def fingerprints(self) -> Fingerprints:
         """Ends an evaluation."""
         self._read_scripts()
+        self._scripts.keep_reads_in("")
         if self.project and len(self.project.foreign) != len(self._foreign):
             self._foreign, self._has_news = sorted(self.project.foreign), True
         self.look()
@@ -232,6 +234,15 @@ class Inputs:
             found = self._digest(name, state)
             return None if found in ("", UNSURE) else state[0], found
         return None, self.digest_of(name)
+
+    def changed_reads(self, file: str) -> set[str]:
+        """Gives the files that a killed evaluation's scripts had just read, and that have changed since."""
+        paths = [path for path in changed_since_read(file) if not self._files.is_machines(path)]
+        names = (self._files.name_of(path) or (self.project and self.project.pinned_name(path)) for path in paths)
+        return {name for name in names if name}
+
+    def state_now(self, name: str) -> State | None:
+        return state_of(self._files.path_of(name))
 
     def is_outdated(self, name: str) -> bool:
         """Whether a listing has changed since an earlier evaluation made it."""

@@ -337,18 +337,19 @@ class Pins:
 
     def _judge_sought(self, call: Call, traffic: dict[str, Traffic], found: Findings) -> None:
         """Earlier calls have done without these files. A cache is missed, made and then used by one and the same."""
-        if not (names := (call.looked_at | call.uses.keys()) - self._tree.entries.keys() - self._tree.folders - {""}):
-            return
-        for name in names & self._ledger.names(SOUGHT):
+        used = call.looked_at | call.uses.keys()
+        names = (name for name in used.union(each for each in traffic if traffic[each].is_written) if name)
+        others = {name for name in names if name not in self._tree.entries and name not in self._tree.folders}
+        for name in others and others & self._ledger.names(SOUGHT):
             uses, file = {*call.uses.get(name, ())}, traffic.get(name, _UNTOUCHED)
             is_written = file.is_written and call.acts_unseen_on(name)
             is_built = is_written and name in call.missed and bool(uses if file.is_read_after else uses - {Use.READ})
             if is_built or call.has_written(name) or uses & {Use.APPEND, Use.MAKE} or call.own.has_made(name):
                 self._take_for_own(name)
             elif name not in call.missed and self._exists(name) and self.is_foreign(name):
-                if not is_written:
+                if not is_written and name in used:
                     (found.edited if call.is_alone else found.contested).add(name)
-                elif not self._is_confirmed(name, self._ledger.note_on(name), call):
+                elif is_written and not self._is_confirmed(name, self._ledger.note_on(name), call) and name in used:
                     found.contested.add(name)
 
     def _is_an_addition(self, name: str, call: Call, traffic: dict[str, Traffic]) -> bool:

@@ -70,7 +70,7 @@ class Project:
         self.foreign: set[str] = set()  # files that the problem has read, and that the user may have added
         self._store = os.path.join(os.fsdecode(plan.store), "")
         self._tree, self._ledger = Tree(settings, plan), ledger.Ledger(os.fsdecode(plan.ledger))
-        self._turns, self._claim = Turns(self._tree.root), Claim(self._tree.root)
+        self._turns, self._claim = Turns(self._tree.root), Claim.of_this_machine(self._tree.root)
         self._frozen = Frozen(os.fsdecode(plan.ledger), self._turns.descriptor)
         self._activity = Activity(self._tree)
         self._pins = Pins(plan, self._tree, self._ledger)
@@ -182,6 +182,11 @@ class Project:
                 return self._judge(call, self._activity.so_far(), has_failed)
             finally:
                 self._turns.leave()
+
+    def pinned_name(self, path: str) -> str | None:
+        """If it is a file of the snapshot that the problem does not write."""
+        name = self._name_of(path) or ""
+        return name if name in self._tree.entries and self._ledger.note_on(name).role != ledger.Role.OWN else None
 
     def _name_of(self, path: str) -> str | None:
         tree = self._tree

@@ -35,6 +35,7 @@ NO_JOB = -1
 CHECK_JOB = -2
 CHECKING = "EVORING_CHECK"  # in the environment while an evaluation only repeats an earlier one
 TRIALS = "EVORING_TRIALS"  # in the environment of a peer's workers: the folder of checkpoints and rungs
+EVENTS = "EVORING_PEER_EVENTS"  # likewise: the peer's event log, if that lies elsewhere
 DATA = "EVORING_PEER_FOLDER"  # likewise: the peer's own folder, which has the bundles
 OUTPUT = ""  # in place of the digest of a file that the problem writes
 UNSURE = "00"  # likewise, for one that it may write unseen, or that may differ between right machines

@@ -3,16 +3,20 @@
 The snapshot's name, and each file that lies outside it, are entered in the checkpoints' folder. Each state of a file is
 entered before the evaluation reads it, as a kill may come at any time after that.
 
-A file is *unsure* if the problem may write it unseen: it is open for update, or only named. One that has merely grown
-is a log. Any other change costs the checkpoints, but only once, or an evaluation that rewrites it might never end.
+A file is *unsure* if the problem may write it unseen: it is open for update, or only named. It is taken for data,
+unless it has changed while the evaluation ran. Then one that has merely grown is a log. Any other change costs the
+checkpoints, but only once, or an evaluation that rewrites it might never end.
 """
 
+import os
 import threading
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 import msgspec
 
+from evoring.evaluate.audit import Unwatched
 from evoring.evaluate.checkpoints import Checkpoints
 from evoring.evaluate.contents import digest
 from evoring.evaluate.inputs import Inputs
@@ -20,6 +24,7 @@ from evoring.evaluate.protocol import UNSURE
 from evoring.evaluate.rungs import Stamp
 
 ALIVE_EVERY_S = 0.1
+WATCH_EVERY_S, LAST_MOMENTS_NS = 0.5, 5 * 10**9
 _CODE = ""  # in place of a file's name
 _SNAPSHOT = "\0"  # likewise
 _EDITED = "edited"  # in place of its name, once the evaluation has read a file that differs from it
@@ -36,6 +41,7 @@ class Provenance:
     def __init__(self, inputs: Inputs, is_alive: Callable[[], None]) -> None:
         """`is_alive` is called while a file is read, which is no part of the timeout."""
         self._inputs, self._is_alive = inputs, is_alive
+        self.has_read_an_edit = False  # this evaluation, of a file of the snapshot
         self._read: dict[str, tuple[object, Entry]] = {}  # the latest state of each input, and its entry
 
     def look(self) -> None:
@@ -50,12 +56,17 @@ class Provenance:
         marks = {each for each in entries if each.digest in ("", UNSURE)}
         outputs = inputs.outputs | {each.name for each in marks if not each.is_unsure}
         suspects = {each for each in marks if each.is_unsure}
-        changed = {each for each in entries - marks if each.name not in outputs and not self._holds(each)}
+        busy = self._busy(checkpoints, {each.name for each in entries if each.is_unsure})
+        changed = {each for each in entries - marks if each.name not in outputs and not self._holds(each, busy)}
+        unentered = inputs.changed_reads(str(checkpoints.reads)) - outputs - {each.name for each in entries}
         is_recorded = any(each.name == (_SNAPSHOT if inputs.snapshot else _CODE) for each in entries)
         is_unknown = not is_recorded and any(checkpoints.files.iterdir())
-        if is_unknown or any(not each.is_unsure or _mark(each) not in suspects for each in changed):
+        excused = {each for each in changed if each.is_unsure and each.name in busy and _mark(each) in suspects}
+        if is_unknown or unentered or changed - excused:
             checkpoints.clear()
             entries.clear()
+
+        watched: dict[str, object] = {}  # the unsure files, as this evaluation first met them
 
         def enter(entry: Entry) -> None:
             if entry not in entries:
@@ -64,15 +75,25 @@ class Provenance:
 
         def note(name: str) -> None:
             if checkpoints.is_open:
-                enter(self._as_read(name))
+                enter(entry := self._as_read(name))
+                if entry.is_unsure and name not in watched:
+                    watched[name] = inputs.states.get(name)
+                    if len(watched) == 1:
+                        _show_life(checkpoints, [])
+                        threading.Thread(target=self._watch, args=(checkpoints, watched), daemon=True).start()
 
+        def note_edit() -> None:
+            self.has_read_an_edit = True
+            enter(Entry(_SNAPSHOT, None, _EDITED))
+
+        inputs.keep_reads_in(str(checkpoints.reads))
         inputs.on_read, inputs.has_checkpoints = note, lambda: checkpoints.is_open
         for entry in (*suspects, *(_mark(each) for each in changed if each.is_unsure)):
             enter(entry)
         for name in (_CODE, _SNAPSHOT, *inputs.states):
             note(name)
         if inputs.project:
-            inputs.project.on_edit = lambda: enter(Entry(_SNAPSHOT, None, _EDITED))
+            inputs.project.on_edit = note_edit
             inputs.project.look()
 
     def stamp(self) -> Stamp:
@@ -80,13 +101,29 @@ class Provenance:
         names = sorted(self._inputs.states)
         return digest(names).hex(), digest([self._as_read(name).digest for name in (_CODE, *names)]).hex()
 
-    def _holds(self, entry: Entry) -> bool:
+    def _watch(self, checkpoints: Checkpoints, watched: dict[str, object]) -> None:
+        told: set[str] = set()
+        while checkpoints.is_open:
+            changed = {name for name, first in watched.copy().items() if self._inputs.state_now(name) != first}
+            _show_life(checkpoints, changed - told)
+            told |= changed
+            time.sleep(WATCH_EVERY_S)
+
+    def _busy(self, checkpoints: Checkpoints, unsure: set[str]) -> set[str]:
+        """Those that have changed while an earlier run of the evaluation lasted. All, if it has left no record."""
+        with suppress(FileNotFoundError), open(Unwatched(checkpoints.alive), "rb") as alive:
+            ended_ns = os.fstat(alive.fileno()).st_mtime_ns + LAST_MOMENTS_NS
+            later = {name for name in unsure if (now := self._inputs.state_now(name)) and max(now[1:]) > ended_ns}
+            return unsure - later.difference(os.fsdecode(alive.read()).split("\0"))
+        return unsure
+
+    def _holds(self, entry: Entry, busy: set[str]) -> bool:
         if self._inputs.is_outdated(entry.name):
             return False
         if self._entry(entry.name).digest in (entry.digest, "", UNSURE):
             return True
         with repeating(self._is_alive):
-            size = entry.state[0] if entry.is_unsure and entry.state else None
+            size = entry.state[0] if entry.is_unsure and entry.name in busy and entry.state else None
             return self._inputs.has_only_grown(entry.name, size, entry.digest)
 
     def _as_read(self, name: str) -> Entry:
@@ -104,6 +141,12 @@ class Provenance:
         with repeating(self._is_alive):
             size, found = self._inputs.sized_digest(name)
         return Entry(name, None, found[:16]) if size is None else Entry(name, (size,), found[:16], is_unsure=True)
+
+
+def _show_life(checkpoints: Checkpoints, changed: Iterable[str]) -> None:
+    with suppress(OSError), open(Unwatched(checkpoints.alive), "ab", buffering=0) as alive:
+        alive.write(b"".join(os.fsencode(f"{name}\0") for name in changed))
+        os.utime(alive.fileno())
 
 
 def _mark(entry: Entry) -> Entry:

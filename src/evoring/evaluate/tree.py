@@ -9,9 +9,9 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from evoring.evaluate.audit import Unwatched
-from evoring.evaluate.contents import Digests, State, own_cache, state_of, walk
+from evoring.evaluate.contents import State, own_cache, state_of, walk
 from evoring.evaluate.plan import Plan
-from evoring.evaluate.protocol import DATA, SCRATCH, TRIALS
+from evoring.evaluate.protocol import DATA, EVENTS, SCRATCH, TRIALS
 from evoring.model.search import ProblemSettings
 
 MOST_FOLDERS = 10_000  # nearest first. A snapshot has at most half as many
@@ -44,10 +44,11 @@ class Tree:
                 self.links |= {each: os.path.realpath(self._prefix + each) for each in links}
         self.folders = {each for name in (*self.entries, *self.links) for each in parents(name)}
         targets = {link: self.name_of(path) for link, path in self.links.items()}
-        self.switched = {link: to for link, to in targets.items() if _differ(plan.files, link, to)}
+        self.switched = {link: to for link, to in targets.items() if _differ(plan, link, to)}
         self._outside = tuple(f"{to}/" for to in targets.values() if to.startswith("/") and to in self.folders)
+        self._older_events = re.compile(re.escape(self.name_of(os.environ.get(EVENTS) or "/")) + r"\.\d+")
         self._inputs = list(map(settings.path_of, settings.inputs))
-        ours = *(os.environ.get(each) for each in (DATA, SCRATCH, TRIALS)), own_cache(), tempfile.gettempdir()
+        ours = *(os.environ.get(each) for each in (DATA, EVENTS, SCRATCH, TRIALS)), own_cache(), tempfile.gettempdir()
         paths = (*map(settings.path_of, (*settings.inputs, *settings.outputs)), *filter(None, ours))
         self._exempt = {self.name_of(each) for path in paths for each in (path, os.path.realpath(path))}
         self._exempt -= {self.name_of(os.path.realpath(path)) for path in filter(None, ours)} & self.folders
@@ -98,16 +99,17 @@ class Tree:
         return {name: state_of(self.path_of(name)) for name in (*self.files("", before_listing), *self.entries)}
 
     def _skips(self, name: str) -> bool:
+        is_a_tools = _is_a_tools(os.path.basename(name)) or self._older_events.fullmatch(name)
         is_pinned = name in self.entries or name in self.folders
-        return name in self._exempt or (not is_pinned and bool(_is_a_tools(os.path.basename(name))))
+        return name in self._exempt or (not is_pinned and bool(is_a_tools))
 
 
-def _differ(files: Digests, link: str, target: str) -> bool:
+def _differ(plan: Plan, link: str, target: str) -> bool:
     """Whether a link leads to another part of the snapshot than the one that it stood for."""
-    if link in files:
+    if link in (files := plan.files):
         return files.get(target, files[link]) != files[link]
     old, new = ({n.removeprefix(top): files[n] for n in files if n.startswith(f"{top}/")} for top in (link, target))
-    return not new.items() <= old.items()
+    return not all(plan.leaves_out(link + name) for name, _ in new.items() - old.items())
 
 
 def parents(name: str) -> Iterator[str]:

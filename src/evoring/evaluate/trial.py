@@ -146,6 +146,8 @@ class Trial:
         if self._root:
             with suppress(OSError):
                 self._open(self._root)
+        if _worker and _worker.provenance.has_read_an_edit:
+            self._rungs = None  # its result will not count, so it is nobody's rival
         rungs, (id, structure, _), folds = self._rungs, self._subject, self._folds
         score = value * self._settings.sign
         begins_a_fold = folds.note(step, score)
@@ -225,6 +227,7 @@ class Trials:
 
     def begin(self, id: bytes, structure: bytes | None, suffix: str = "") -> None:
         self.subject, self.has_resumed = (id, structure, suffix), False
+        self.provenance.has_read_an_edit = False
         self.kin.begin()
 
     def vet(self, checkpoints: Checkpoints) -> None:

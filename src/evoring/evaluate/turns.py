@@ -66,15 +66,23 @@ class Turns:
 
 
 class Claim:
-    """Tells the machines that evaluate in one folder on a network of each other. Each locks a byte of its own."""
+    """Tells the machines or runs that work in one folder of each other. Each locks a byte of its own in a file."""
 
-    def __init__(self, folder: str) -> None:
+    def __init__(self, file: Path | None, owner: bytes) -> None:
         self._file: int | None = None
-        self._byte = 1 + zlib.crc32(machine())
-        if is_on_a_network(folder):
+        self._byte = 1 + zlib.crc32(owner)
+        if file:
             with suppress(OSError):  # nothing can be written there, or it has no locks
-                self._file = os.open(os.path.join(folder, CLAIMS), os.O_RDONLY | os.O_CREAT, 0o666)
+                self._file = os.open(file, os.O_RDONLY | os.O_CREAT, 0o666)
                 _lock(self._file, fcntl.F_RDLCK, self._byte)
+
+    @classmethod
+    def of_this_machine(cls, folder: str) -> "Claim":
+        return cls(Path(folder, CLAIMS) if is_on_a_network(folder) else None, machine())
+
+    def close(self) -> None:
+        if self._file is not None:
+            os.close(self._file)
 
     def has_rivals(self) -> bool:
         """Also if that cannot be told."""

@@ -7,7 +7,7 @@ there, and only such a file, if it is still as it was put there, is ever replace
 import fcntl
 import os
 import shutil
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -15,6 +15,7 @@ import msgspec
 from evoring.evaluate.contents import Digests, some_of
 from evoring.evaluate.plan import ADDED
 from evoring.evaluate.snapshot import EXECUTABLE, holds
+from evoring.evaluate.turns import Claim
 from evoring.model.errors import InvalidInput
 from evoring.model.search import stays_inside
 from evoring.model.syncing import sync
@@ -33,8 +34,11 @@ class _Placed(msgspec.Struct, array_like=True, frozen=True, order=True):
         return bool(self.entry) and holds(path, self.entry) and path.lstat().st_ctime_ns == self.changed_ns
 
 
-def fill(folder: Path, store: Path, entries: Digests, run_id: str) -> None:
-    """Adds the snapshot's files that the folder lacks, and takes away the copies of an earlier one."""
+def fill(folder: Path, store: Path, entries: Digests, run_id: str, held: ExitStack) -> None:
+    """Adds the snapshot's files that the folder lacks, and takes away the copies of an earlier one.
+
+    Until `held` closes, no other run replaces a file there.
+    """
     folder.mkdir(parents=True, exist_ok=True)
     present = (name for name, entry in entries.items() if entry and os.path.lexists(folder / name))
     strangers = (name for name in present if (folder / name).lstat().st_uid not in (os.getuid(), folder.stat().st_uid))
@@ -47,9 +51,15 @@ def fill(folder: Path, store: Path, entries: Digests, run_id: str) -> None:
         return
     with (folder / RECORD).open("ab") as record:
         fcntl.flock(record, fcntl.LOCK_EX)  # the peers of one launcher start together
+        held.callback((claim := Claim(folder / RECORD, run_id.encode())).close)
         for old in _placed(folder):
             is_outdated = entries[old.name] != old.entry if old.name in entries else old.run_id == run_id
             if is_outdated and old.is_still_in(folder):
+                if old.run_id != run_id and claim.has_rivals():
+                    raise InvalidInput(
+                        f"another run is at work in {folder}, with another {old.name}. Stop its peers here, or move "
+                        "this run's file or invitation, with the declared inputs, to a folder of its own"
+                    )
                 (folder / old.name).unlink()
         for name, entry in entries.items():
             if os.path.lexists(path := folder / name):

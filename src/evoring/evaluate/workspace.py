@@ -74,7 +74,7 @@ class Workspace:
             lasting = os.fsencode(remember_the_project(run, store))
         if not is_the_project:
             folder = self._place_for_a_copy(folder, data)
-            working_copy.fill(Path(folder), store, entries, run.run_id)
+            working_copy.fill(Path(folder), store, entries, run.run_id, self._held)
         for name in run.problem.outputs:
             os.makedirs(run.problem.path_of(os.path.dirname(name)), exist_ok=True)
         place, mark = _ledger_of(run, folder), WHOLE if is_the_project else COPIES

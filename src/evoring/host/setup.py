@@ -78,6 +78,7 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
         "EVORING_PEER_PID": str(os.getpid()),
         protocol.DATA: str(folder.path),
         protocol.TRIALS: str(trials),
+        protocol.EVENTS: os.path.realpath(options.events) if options.events else "",
     }
     relay = Relay()
     held.callback(relay.close)

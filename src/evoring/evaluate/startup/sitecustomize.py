@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
-VARIABLE = "EVORING_USES"  # the path of the log, and its identity
+VARIABLE = "EVORING_USES"  # the path of the log, its identity, and the path of the checkpoints' own log
 PLACES = "EVORING_PROJECT", "EVORING_SNAPSHOT", "EVORING_LEDGER"  # the arguments of `import_from_snapshot`
 IMPORT = "evoring.import"  # an audit event, with a module's real file and the time of its last change
 STAMPER = "numba.core.caching"  # it reads a module only to stamp a cache, of which each snapshot has its own
@@ -52,27 +52,32 @@ def identity(path: str) -> str:
     return f"{status.st_dev}:{status.st_ino}:{status.st_nlink}"
 
 
-def report_to(log: str, expected: str) -> None:
+def report_to(log: str, expected: str, lasting_log: str = "") -> None:
     libraries = os.path.dirname(os.__file__), os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + "/"
     reported: set[tuple[str, int, str]] = set()
 
     def is_installed(path: str) -> bool:
         return f"{path}/".startswith(libraries) or "-packages/" in f"{path}/"
 
+    def append(file: str, entry: str) -> None:
+        descriptor = os.open(file, os.O_WRONLY | os.O_APPEND)
+        try:
+            os.write(descriptor, os.fsencode(f"{entry}\0"))
+        finally:
+            os.close(descriptor)
+
     def report(event: str, name: Any, flags: int, frame: FrameType) -> None:
         path = os.path.abspath(os.fsdecode(name))
         if (
-            path != log
+            path not in (log, lasting_log)
             and not is_installed(path)
             and (event, flags, path) not in reported
             and identity(log) == expected
         ):
             is_own = ("/." in path or path.endswith(".py")) and is_chosen(path, frame, is_installed)
-            descriptor = os.open(log, os.O_WRONLY | os.O_APPEND)
-            try:
-                os.write(descriptor, os.fsencode(f"{event} {flags} {is_own:d} {path}\0"))
-            finally:
-                os.close(descriptor)
+            append(log, f"{event} {flags} {is_own:d} {path}")
+            if event in ("open", "run") and not flags & os.O_ACCMODE and lasting_log and os.access(path, os.F_OK):
+                append(lasting_log, f"{os.stat(path).st_ctime_ns} {path}")
             reported.add((event, flags, path))
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
@@ -207,7 +212,7 @@ if __name__ == "sitecustomize":
     if all(each in os.environ for each in PLACES):
         import_from_snapshot(*(os.environ[each] for each in PLACES))
     if VARIABLE in os.environ:
-        report_to(*os.environ[VARIABLE].partition(" ")[::2])
+        report_to(*os.environ[VARIABLE].split(" "))
     sys.path[:] = [each for each in sys.path if each != os.path.dirname(__file__)]
     _this = sys.modules.pop(__name__)
     try:
