@@ -30,3 +30,13 @@ fanotify cannot replace inotify, since it merges a file's events, which loses th
 
 With programs, a read of a README passes for the user's unless every evaluation has read it, and so does a read of a module if the last evaluation read none. A name that only a program looks for makes no event.
 `tests/known_issues/test_project_folder.py` shows the last two. Counting every read of a module would hold a run whose user is editing its code. Counting every read of a new file would hold one whose user is watching a plot.
+
+## What it costs
+
+The worker's own time for each evaluation, from `tests/host/bench_evaluator.py`. One run of each, on a busy machine.
+
+| Case | Before | After |
+|---|---|---|
+| Quick, in batches | 90 µs | 122 µs |
+| Quick, singly | 123 µs | 152 µs |
+| After 50 ms, with cold caches | 671 µs | 790 µs |

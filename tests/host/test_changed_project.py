@@ -241,8 +241,8 @@ async def test_a_link_is_not_switched_by_what_is_ignored_under_its_name(home):
         assert await outcome(pool, "open('data/k').read()") == 1
 
 
-@pytest.mark.parametrize("write", ["c.close(c.creat(b'store', 0o600))", "shell('echo > st$(echo ore)')"])
+@pytest.mark.parametrize("write", ["c.close(c.creat(b'store.h5', 0o600))", "shell('echo > st$(echo ore).h5')"])
 @on_uvloop
 async def test_what_a_load_looks_for_and_evaluations_write_unseen_is_no_addition(home, write):
-    with a_pool(home, f"{LIBC}; os.path.exists('store')") as pool:
+    with a_pool(home, f"{LIBC}; os.path.exists('store.h5')") as pool:
         assert await scores(pool, *[code := f"{write}, 1"] * 3, FAIL, code) == [1] * 4
