@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from types import FrameType
     from typing import Any
 
-VARIABLE = "EVORING_USES"  # the path of the log, and its identity
+VARIABLE = "EVORING_USES"  # the path of the log, its identity, and the path of the checkpoints' own log
 PLACES = "EVORING_PROJECT", "EVORING_SNAPSHOT", "EVORING_LEDGER"  # the arguments of `import_from_snapshot`
 IMPORT = "evoring.import"  # an audit event, with a module's real file and the time of its last change
 STAMPER = "numba.core.caching"  # it reads a module only to stamp a cache, of which each snapshot has its own
@@ -56,27 +56,32 @@ def identity(path: str) -> str:
     return f"{status.st_dev}:{status.st_ino}:{status.st_nlink}"
 
 
-def report_to(log: str, expected: str) -> None:
+def report_to(log: str, expected: str, lasting_log: str = "") -> None:
     libraries = os.path.dirname(os.__file__), os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + "/"
     reported: set[tuple[str, int, str]] = set()
 
     def is_installed(path: str) -> bool:
         return f"{path}/".startswith(libraries) or is_among_packages(path)
 
+    def append(file: str, entry: str) -> None:
+        descriptor = os.open(file, os.O_WRONLY | os.O_APPEND)
+        try:
+            os.write(descriptor, os.fsencode(f"{entry}\0"))
+        finally:
+            os.close(descriptor)
+
     def report(event: str, name: Any, flags: int, frame: FrameType) -> None:
         path = os.path.abspath(os.fsdecode(name))
         if (
-            path != log
+            path not in (log, lasting_log)
             and not is_installed(path)
             and (event, flags, path) not in reported
             and identity(log) == expected
         ):
             is_own = is_chosen(path, frame, is_installed)
-            descriptor = os.open(log, os.O_WRONLY | os.O_APPEND)
-            try:
-                os.write(descriptor, os.fsencode(f"{event} {flags} {is_own:d} {path}\0"))
-            finally:
-                os.close(descriptor)
+            append(log, f"{event} {flags} {is_own:d} {path}")
+            if event in ("open", "run") and not flags & os.O_ACCMODE and lasting_log and os.access(path, os.F_OK):
+                append(lasting_log, f"{os.stat(path).st_ctime_ns} {path}")
             reported.add((event, flags, path))
 
     def hook(event: str, arguments: tuple[Any, ...]) -> None:
@@ -102,8 +107,8 @@ def report_to(log: str, expected: str) -> None:
     sys.addaudithook(hook)
 
 
-def import_from_snapshot(project: str, store: str, ledger: str) -> Callable[[str], str]:
-    """Gives the function that leads from a module's file to the one that has its text.
+def import_from_snapshot(project: str, store: str, ledger: str) -> None:
+    """`inspect` and tracebacks, which read by `tokenize`, get the same text.
 
     The project's modules have no bytecode, which Python takes for current if the size and the second are the same.
     """
@@ -136,11 +141,32 @@ def import_from_snapshot(project: str, store: str, ledger: str) -> Callable[[str
             raise ImportError("the snapshot has no such folder")
         return _finder(os.path.abspath(entry), os.path.normpath(os.path.join(store, name)))
 
+    def redirect(tokenize: Any) -> None:
+        plain_open = tokenize.open
+        tokenize.open = lambda filename: plain_open(source_of(filename))
+
+    class ForTokenize(machinery.SourceFileLoader):
+        """Importing it here would slow every start, and hide the project's namesakes of what it imports."""
+
+        @classmethod
+        def find_spec(cls, name: str, path: Any = None, target: Any = None) -> Any:
+            spec = machinery.PathFinder.find_spec(name) if name == "tokenize" else None
+            if spec and spec.origin and name_of(spec.origin) is None and type(spec.loader) is cls.__base__:
+                spec.loader = cls(name, spec.origin)
+            return spec
+
+        def exec_module(self, module: Any) -> None:
+            super().exec_module(module)
+            redirect(module)
+
+    if "tokenize" in sys.modules:
+        redirect(sys.modules["tokenize"])
+    else:
+        sys.meta_path.insert(0, ForTokenize)
     plain_get_code = machinery.SourceFileLoader.get_code
     machinery.SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]
     sys.path_hooks.insert(0, finder_for)
     sys.path_importer_cache.clear()
-    return source_of
 
 
 def _finder(folder: str, copy: str) -> Any:
@@ -192,7 +218,7 @@ if __name__ == "sitecustomize":
     if all(each in os.environ for each in PLACES):
         import_from_snapshot(*(os.environ[each] for each in PLACES))
     if VARIABLE in os.environ:
-        report_to(*os.environ[VARIABLE].partition(" ")[::2])
+        report_to(*os.environ[VARIABLE].split(" "))
     sys.path[:] = [each for each in sys.path if each != os.path.dirname(__file__)]
     _this = sys.modules.pop(__name__)
     try:
