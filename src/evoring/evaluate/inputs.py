@@ -237,7 +237,7 @@ class Inputs:
 
     def changed_reads(self, file: str) -> set[str]:
         """Gives the files that a killed evaluation's scripts had just read, and that have changed since."""
-        paths = [path for path in changed_since_read(file) if not self._files.is_machines(path)]
+        paths = [path for path in changed_since_read(file) if not self._files.is_machines(path, lambda _: True)]
         names = (self._files.name_of(path) or (self.project and self.project.pinned_name(path)) for path in paths)
         return {name for name in names if name}
 
