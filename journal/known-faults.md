@@ -42,9 +42,9 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A program that skips links misses data | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
 | `find` sees the sizes and times of links | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
 | An edit of a file that a program has mapped goes unseen | [Fixed](bugs/mapping-of-a-lasting-program-is-unwatched.md) |
-| A kill just after a script's first read keeps a stale checkpoint | Open ([test](../tests/known_issues/test_last_moments.py)) |
-| An entry that is lost within 3 s is not counted | [Fixed](bugs/witnesses-were-told-once.md) for lost messages. The rest is open ([test](../tests/known_issues/test_last_moments.py)) |
-| A result has no row after a kill | Open ([test](../tests/known_issues/test_last_moments.py)) |
+| A kill just after a script's first read keeps a stale checkpoint | Fixed |
+| An entry that is lost within 3 s is not counted | Fixed |
+| A result has no row after a kill | Fixed |
 | The exported average is worse than the best network | [Fixed](bugs/average-is-worse-than-the-best.md) |
 | Founders on disk snapshots show an older best | No fix possible: nothing in reach shows a later time |
 | Four disk snapshots during one recovery lower the best | Open, not tried. The guarantees state it |

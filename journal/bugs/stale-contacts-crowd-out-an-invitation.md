@@ -6,7 +6,7 @@
 
 **Cause.** Only 16 contacts are kept, and the folder's stale ones came first.
 
-**Fix.** Lists of contacts take turns wherever they are merged.
+**Fix.** Lists of contacts take turns wherever they are merged. The first version missed one caller, whose addresses were then split into letters; the finder's script showed that.
 
 **Test.** `tests/ring/test_stale_contacts.py`.
 

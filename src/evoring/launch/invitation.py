@@ -36,7 +36,7 @@ def contacts_of(members: Iterable[Member]) -> Contacts:
     """Those that are up come first."""
     ranked = sorted(members, key=lambda each: not each.up)
     peers, http = (each.address for each in ranked), (each.http for each in ranked)
-    return Contacts(_spread(filter(None, peers)), _spread(filter(None, http)))
+    return merged(Contacts(tuple(filter(None, peers)), tuple(filter(None, http))))
 
 
 def note_members(folder: RingFolder, members: Sequence[Member]) -> Contacts:
@@ -59,7 +59,7 @@ def merged(*lists: Contacts) -> Contacts:
     return Contacts(_spread(each.peers for each in lists), _spread(each.http for each in lists))
 
 
-def _spread(lists: Iterable[Iterable[str]]) -> tuple[str, ...]:
+def _spread(lists: Iterable[tuple[str, ...]]) -> tuple[str, ...]:
     """The lists take turns, as any may be out of date. Every host gets a place before any gets a second."""
     listed, first = [each for turn in itertools.zip_longest(*lists) for each in turn if each], dict[str, str]()
     for address in listed:
