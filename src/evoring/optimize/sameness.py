@@ -94,7 +94,7 @@ def _difference_in_any(
     if is_a_share or (results and not can_repeat(run, request, len(results) * sum(costs) / len(costs))):
         may_sample = run.problem.noisy and not outcome.saved_function(folder).listings  # or its outputs raise doubts
         if may_sample and (found := _difference_in_some(folder, run, request, note)):
-            return f"{found}, and {doubt}"
+            return f"{doubt}, and {found}"
         raise Undecided(doubt)
     if not results:
         return _mended(run, rows[:1], 1) if rows and _has_ended(folder, request) else None
@@ -105,7 +105,7 @@ def _difference_in_any(
     found = other_scores(run, request, samples, traits)
     if not found and infeasible and can_repeat(run, request, sum(row.cost_s for row in infeasible)):
         found = _mended(run, infeasible, request.workers)
-    return found and f"{found}, and {doubt}"
+    return found and f"{doubt}, and {found}"
 
 
 def can_repeat(run: Run, request: Request, cost_s: float) -> bool:
