@@ -11,7 +11,7 @@ from evoring.peer.membership.config import Phase
 from evoring.peer.membership.failure_detector import FOUND_WITHIN_S
 from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.placement import ring_order
-from evoring.proving.faults import Kill, Leave, Partition
+from evoring.proving.faults import FullDisk, Kill, Leave, Partition
 from evoring.proving.history import Evaluation
 from tests.peer.test_configure import follow
 from tests.peer.test_founding import play
@@ -181,3 +181,26 @@ def test_a_finish_that_was_under_way_when_the_majority_went_is_completed():
 
     _, (before, config) = follow(ring(), script)
     assert before != "finished" and (config.phase, len(config.members)) == (Phase.FINISHED, 1)
+
+
+def recovered_with_full_disks(*full):
+    async def script(stage, machines):
+        await asyncio.sleep(14)
+        best = await insist(machines[0], "best")
+        await asyncio.sleep(20)
+        try:
+            await machines[0].request("recover", True)
+        except EvoringError as error:
+            return str(error)
+        return (await insist(machines[0], "best")).fitness >= best.fitness
+
+    return follow(ring(FullDisk(at_s=15, for_s=54, victims=full), Leave(at_s=20, victims=(3, 4, 5, 6, 7))), script)[1]
+
+
+@pytest.mark.parametrize("full", [0, 1])
+def test_one_full_disk_among_the_survivors_does_not_hold_it_up(full):
+    assert recovered_with_full_disks(full) is True
+
+
+def test_it_names_the_full_disks_if_they_are_too_many():
+    assert "disks of peers 1,2 are full" in recovered_with_full_disks(1, 2)

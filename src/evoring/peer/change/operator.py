@@ -200,6 +200,9 @@ class Operator:
         lost_disks = list(register.lost_disks & present) if register.has_lost_a_majority else []
         lost = await self._losses.without(present, config)
         if confirmed:
+            if not peerset.is_majority(present - register.failing_disks, (present,)):
+                ids = ",".join(map(str, present & register.failing_disks))
+                raise Unsure(f"the disks of peers {ids} are full or failing; free some space there, or mend them")
             await self._coordinator.fetch_totals(peerset.of(absent))
             command.check(ctx.config)
             generation = ctx.rng.randrange(1, 1 << 32) if absent or lost_disks else config.generation

@@ -163,6 +163,10 @@ class Register:
         return (self._said_lost | me if self.disk_is_lost else self._said_lost - me) & self._ctx.members.counted
 
     @property
+    def failing_disks(self) -> PeerSet:
+        return self._ctx.members.failing_disks | peerset.unpack(self._only_me if self._ctx.store.trouble else b"")
+
+    @property
     def has_lost_a_majority(self) -> bool:
         """Then a value that was read, or a later config, may be on none of the disks that are here.
 
@@ -349,7 +353,7 @@ class Register:
             )
             if present:
                 counted = self._ctx.members.counted
-                votes = b"" if counted & present - replies.answer.voters(caught_up=False) else peerset.pack(counted)
+                votes = peerset.pack(counted) if self._all_agree(counted & present, replies) else b""
                 replies = Replies(counted, replace(replies.answer, agreed=votes, caught_up=votes))
             busy = peerset.union((busy, replies.answer.busy))
             if electorates is not self._ctx.members.electorates:
@@ -365,6 +369,11 @@ class Register:
             elif now() > deadline or self._lacks_voters(replies, caught_up):
                 break
         return None
+
+    def _all_agree(self, peers: PeerSet, replies: Replies[Votes]) -> bool:
+        """A minority whose disks take no writes need only have said what it knows."""
+        agreed, failing = replies.answer.voters(caught_up=False), self.failing_disks & replies.answered
+        return not peers - agreed or (not peers - agreed - failing and peerset.is_majority(agreed, (peers,)))
 
     async def confirm(self) -> RunState | None:
         """The last committed run state, if a read quorum has it and nothing newer. It asks only the committee."""
