@@ -1,10 +1,13 @@
 """Work that is lost is said to be, once, and a best that can still be found does not fall."""
 
+import bisect
+
 import pytest
 from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.search import IslandSettings
+from evoring.peer.membership.placement import ring_order
 from evoring.peer.storage.store import Unreadable
 from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, Pause, PowerLoss, StalledDisk, Stop, Twin
 from evoring.proving.history import OK, Call, Evaluation, Exit
@@ -160,3 +163,19 @@ def test_the_spool_goes_on_from_a_copy_that_is_ahead_of_the_peers_own_disk():
     report = events(run, "restart", 1)[-1].fields
     assert report["source"] == "copy"
     assert report["evaluations"] == sum(each.pid == killed.pid for each in run.history.all(Evaluation))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_lost_state_that_turns_up_is_never_counted_twice(seed):
+    counts = []
+
+    def look(stage, machines):
+        if node := evolving(machines).get(0):
+            counts.append((stage.loop.time(), node.state.forgotten, node.progress_reporter.evaluations))
+
+    last = ring_order(6)[-1]  # which has heard of the state, and holds no copy
+    faults = Kill(at_s=10, for_s=3, victims=(0,), disk="empty"), Partition(at_s=12, for_s=18, victims=(0, last))
+    run = watch(calm(6, SMALL, duration_s=36, faults=faults, seed=seed), look, every_s=0.02)
+    ends = sorted(each.end for each in run.history.all(Evaluation))
+    assert any(forgotten for _, forgotten, _ in counts) and not counts[-1][1]
+    assert [time for time, _, count in counts if count > bisect.bisect(ends, time)] == []

@@ -120,6 +120,7 @@ class Reporter:
         known = self._newest.stamp if self._newest else None
         if known is None or stamp.is_ahead_of(known) or (stamp.time > known.time and not known.is_ahead_of(stamp)):
             self._newest = Merged(stamp, source, holder)
+        self._count_the_forgotten()
 
     def report_first_start(self, disk_was_damaged: bool) -> None:
         """A damaged disk may have been the last to know that the run had begun."""
@@ -166,7 +167,10 @@ class Reporter:
         if lost and lost != self.lost_evaluations:
             state.record_descent(undone=missing)
         self.lost_evaluations = lost
-        state.forgotten = max([0, *map(self._forgotten_of, self._evidence.heard)])
+        self._count_the_forgotten()
+
+    def _count_the_forgotten(self) -> None:
+        self._state.forgotten = max([0, *map(self._forgotten_of, self._evidence.heard)])
 
     def _forgotten_of(self, heard: Heard) -> int:
         """A state that is lost or long outdated must not give its part of the budget back."""

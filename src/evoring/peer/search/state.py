@@ -159,6 +159,11 @@ class State:
         if for_good and self.outbox.delivered.get(record.id) == record:
             del self.outbox.delivered[record.id]
 
+    @property
+    def counted(self) -> int:
+        """This peer's part of the ring's count."""
+        return self.evaluations + self.forgotten
+
     def take_back(self) -> None:
         """The candidates that were set aside, and whose bundles are now here."""
         for ref, (_, record) in list(self.set_aside.items()):

@@ -259,7 +259,7 @@ class Termination:
         best = self._register.run_state.best
         if rules.target_fitness is not None and best and best.score >= rules.target_fitness * self._ctx.sign:
             return f"the target fitness of {rules.target_fitness:g} was reached"
-        made = max(self._progress.others_evaluations + self._state.evaluations, self._shares.spent)
+        made = max(self._progress.others_evaluations + self._state.counted, self._shares.spent)
         if rules.evaluations and made >= rules.evaluations:
             return f"the ring has made its {rules.evaluations:,} evaluations"
         if rules.duration_s and self._progress.elapsed_s >= rules.duration_s:

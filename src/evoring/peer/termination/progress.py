@@ -273,7 +273,7 @@ class ProgressTable:
             if table.sums and table.sums.groups:
                 self._merge_sums(table.sums, summary)
         self._displaced = {peer: sessions for peer, sessions in self._displaced.items() if peer in self.rows}
-        own = self.rows.get(self._ctx.me) or self._former.get(self._ctx.me, Account()).totals
+        own = (self.rows.get(self._ctx.me) or self._former.get(self._ctx.me, Account())).totals
         self.others_evaluations = max(0, self.total.evaluations - own.evaluations)
         self._on_merged()
 

@@ -75,7 +75,7 @@ class ProgressReporter:
         if self._ctx.me not in self._ctx.config.by_id:  # the config has credited it
             return self._progress.total.evaluations
         own = self._progress.rows.get(self._ctx.me)
-        mine = own.evaluations if own and not self._is_restored else self._state.evaluations
+        mine = own.totals.evaluations if own and not self._is_restored else self._state.counted
         return self._progress.others_evaluations + mine
 
     def note_results(self) -> None:

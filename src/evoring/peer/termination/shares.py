@@ -162,7 +162,7 @@ class Shares:
     def _even_share(self) -> Share:
         """For a peer that no hub answers in time. What cannot be divided goes to the first of those that are up."""
         budget, made = self._ctx.run.stop.evaluations or 0, self._state.evaluations
-        left = budget - made - self._progress.others_evaluations
+        left = budget - self._state.counted - self._progress.others_evaluations
         members = self._ctx.members
         each, rest = divmod(left, members.size)
         before = sum(peer < self._ctx.me and members.stays(peer) for peer in members.alive())
