@@ -101,7 +101,7 @@ def test_a_change_that_no_hash_sees_is_refused_and_nothing_is_mixed(noise):
     query("update t set v = 5")
     for options in [{"noisy": bool(noise)}, {"evaluations": 40, "noisy": True}]:
         reason = r"another function: the file data\.db is not as it was, and it now gives (4\.9|[56]\.)"
-    with pytest.raises(evoring.EvoringError, match=reason) as refusal:
+        with pytest.raises(evoring.EvoringError, match=reason) as refusal:
             search(loss, dir="run", **options)
         assert "noisy" not in str(refusal.value)
     query("drop table t")
