@@ -5,6 +5,12 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Lost data and leaked secrets
 
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
+- [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
+- [A candidate that waited for its weights was lost by a restart](set-aside-candidate-is-not-saved.md)
+- [Weights were taken for lost if their folder was away at the start](bundles-are-away-at-the-start.md)
+- [A kill cost the last rows of the history](kill-costs-rows-of-the-history.md)
+- [A damaged block in one copy of the history stayed damaged](damaged-block-is-never-mended.md)
+- [A late duplicate of a refused claim was granted](late-duplicate-of-a-refused-claim.md)
 - [A spare copy was dropped although a holder lacked it](spare-leader-dropped-unconfirmed.md)
 - [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md)
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
@@ -437,6 +443,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
+- [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md)
+- [A smaller side held back work until it knew that it was one](smaller-side-waits-for-its-copies.md)
 - [A peer with empty islands and no new structure bred and claimed without a rest](a-stuck-peer-breeds-flat-out.md)
 - [The config and every status named each peer that was ever retired](config-names-every-peer-that-was-ever-retired.md)
 - [Each `continue` grew the archive by a whole leaderboard](each-continue-grows-the-archive.md)

@@ -61,10 +61,9 @@ On real peers with results of 12 MiB and links of 1 Gbit/s, the reproduction pas
 **Tried and failed.** With the first copy always above entries, 14 entries missed their 30 s at 40% packet loss. With a whole slot beside the last copies of entries, those took over 44 s in place of 30.
 At first a holder without any copy did not count, so a peer ran flat out for 20 s after a cut. Beginning only one evaluation for each evaluator until the first result gained 2 s at 0.4 MB/s, and would slow every start.
 
-### What is left
+### The first results
 
-The greatest ages are those of the start, when six or seven results are made before their size is known, and nothing has measured the link. `tests/known_issues/test_narrow_links.py` has that at 0.2 MB/s. Replies to draws of migrants still go without credit.
-That is an open breach of P2, and no exception to it. Only the first result of each evaluator must be made blind, unless evaluators are to idle at every start. In that test those three need 6 s, so the link would allow the 15 s.
+The greatest ages were those of the start, when six or seven results were made before their size was known, and nothing had measured the link. `tests/peer/test_narrow_links.py` has that at 0.2 MB/s. Replies to draws of migrants still go without credit.
 Nothing slows the migrants that a peer takes in, or clients' submits. On a full link the *oldest* of the three copies was 15 to 30 s behind, and up to 95 s at 0.2 MB/s. The peer begins nothing meanwhile.
 
 In a trace of that test, five results were made blind, and need 10 s. Leaders had the link for 4 s before the first copy's first batch. Two small changes were tried on 12 seeds, and neither was kept:
@@ -74,3 +73,14 @@ In a trace of that test, five results were made blind, and need 10 s. Leaders ha
 | As it is | 19.8 s | 12 |
 | Leaders begin with 32 KB on a path that is not measured, and that batch sizes the slot | 18.9 s | 10 or 11; the ages were rounded |
 | Leaders yield from a result on, and not from its offer | 20.0 s | 12 |
+
+It took all of the following together. A session has one evaluation under way for each evaluator, or three if that is more, until its first result, whose size then counts at once. Until some results have had a copy, the backlog may be only 1 MB.
+Beside a late first copy, leaders and further copies get 2 KB at a time. These are means of the greatest ages on eight seeds, simulated:
+
+| Design | Weights in records | In bundles |
+|---|---|---|
+| Before | 19.8 s | 19.8 s |
+| One round at first, and both changes above | 19.7 s | 16.9 s |
+| **Also the small backlog, and 2 KB beside a late copy** | 11.6 s, at most 13 | 10.2 s, at most 11 |
+
+The cost is that fewer children are bred ahead during a session's first evaluation, and that large results come more slowly until the first have a copy.

@@ -107,3 +107,18 @@ These ran on the known issue's link of 0.35 MB/s, with seeds 0 to 11. Neither ch
 | As it is | 18.7 s | 11 | 64 |
 | The first copies have the link for 20 s, not 12 s, and leaders begin with 32 KB | 16.7 s | 9 | 59 |
 | Entries with two copies also wait in those 12 s, and leaders yield from a result on | 18.5 s | 11 | 65 |
+
+### Sending less
+
+A trace showed that a first copy carried about twice the peer's own new results. Remote holders took turns, so the one whose turn it was lacked 3 s of changes, and many of those were migrants. These ran at 0.35 MB/s, simulated. Each row includes the kept ones above it.
+
+| Design | Mean on seeds 0 to 7 | Seeds with 15 s or more |
+|---|---|---|
+| Before | 20.5 s | 7 |
+| A peer drops the latest migrants that the other zone lacks | 19.8 s | 8 |
+| One remote holder is sent every round, and first copies have the link for 15 s | 17.1 s | 7 |
+| **A further copy waits up to 1 s for a first copy's batch, and draws from other zones get nothing** | 13.4 s | 1 |
+| Entries with two copies wait too. Not kept, since that spends half of P1's 30 s | 12.8 s | 0 |
+
+On seeds 8 to 19, which had no part in the choice, the mean was 13.1 s, and 4 of 12 reached 15 to 18 s. Without the dropping of migrants it was 14.4 s, with 6 of 12.
+So the breach is smaller, but open. The earlier test passes, and is in `tests/peer/test_narrow_links.py`. The known issue's test now has 0.2 MB/s, a fifth of the new results.

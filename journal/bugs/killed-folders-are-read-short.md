@@ -10,6 +10,6 @@
 
 **Test.** `tests/results/test_killed_folders.py`.
 
-**Limits.** A resume trusts the spool of a machine whose check was cut short only once it passes. A reader cannot run that check, so it takes only the records in doubt from such a spool. An evaluation that is only in a spool has no row in the history, which says so (`tests/known_issues/test_last_moments.py`).
+**Limits.** A resume trusts the spool of a machine whose check was cut short only once it passes. A reader cannot run that check, so it takes only the records in doubt from such a spool.
 
 The run's elapsed time came from the tables too, and so was up to 20 s old. Each saved version now has it, in whole seconds.

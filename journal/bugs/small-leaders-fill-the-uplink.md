@@ -1,6 +1,6 @@
 # Small leaders fill the uplink, and the copies of the islands fall behind
 
-**Found by** a model that had not written the code, on real peers. It is mostly fixed.
+**Found by** a model that had not written the code, on real peers.
 
 **How it showed.** Five peers made about 600 results of 100 bytes a second (slept), in a search that kept improving. After 15 s one peer's uplink was narrowed to 0.8 Mbit/s, and 38 s or more later it lost its disk.
 
@@ -44,7 +44,17 @@ On five real peers of about 20 results a second (slept, at a load of 3 to 7 a co
 
 **Cost.** Such a peer idles. In the real runs it evaluated next to nothing for the last 20 to 40 s of the 50, even where its copies had caught up. That was not traced.
 
-## What is left
+## Lists of leaders give way
 
-At 0.4 Mbit/s P2 is still missed. A full link shows only when a late answer arrives, and the children that were bred ahead are still evaluated.
-Replies, such as the lists of leaders, need no credit either. At 20 KB/s they keep the link full, so the copy grows old while the peer idles. `tests/known_issues/test_narrow_links.py` has that. With or without the fix, `top` calls few ranks exact meanwhile.
+At 0.4 Mbit/s P2 was still missed. A full link showed only once an answer was 3 s late, and replies with lists of leaders, which need no credit, kept it full after the peer had paused.
+
+The link is now *reserved* once large requests take 0.5 s longer than a prompt answer, an offer has been under way for a second, and no copy is current. The peer then withdraws what has not begun, and refuses large replies to polls and pulls of leaders.
+These are the newest copy's greatest ages in 60 s at 20 KB/s, simulated on eight seeds. It was not run on real peers.
+
+| Design | Greatest ages | Seconds with an evaluation |
+|---|---|---|
+| Before | 40 to 47 s | 9 to 11 |
+| Reserved after a queue of 1 s, once results have waited for 3.5 s | 12 to 21 s | 6 to 20 |
+| **As above** | 7 to 9 s | 15 to 23 |
+
+The test is in `tests/peer/test_narrow_links.py`. While a link is reserved, `top` may call fewer ranks exact.

@@ -1,28 +1,9 @@
-"""See journal/open-failures.md#the-outside-check-after-orders."""
+"""See journal/bugs/restart-waits-for-the-other-side.md."""
 
-import msgspec
-from msgspec.structs import replace
-
-from evoring.model.search import IslandSettings
-from evoring.proving.faults import Fault
-from evoring.proving.history import Evaluation
-from evoring.proving.workload import Shape
 from tests.known_issues.verdict import demand, known
-from tests.peer.watched import calm, events, watch
-
-LAUNCH_S = 5.5
+from tests.peer.test_slow_launch import idle_s
 
 
-@known("a slow launch and the wait for holders that are cut off add up")
-def test_a_peer_that_launches_slowly_on_a_smaller_side_evaluates_within_10_s():
-    faults = [
-        {"kind": "partition", "at_s": 1, "for_s": 25, "victims": [0, 1]},
-        {"kind": "kill", "at_s": 8, "for_s": 1, "victims": [0]},
-    ]
-    scenario = calm(5, IslandSettings(count=1, population=2), workload=Shape(cost_s=0.1, weights_bytes=100))
-    machines = replace(scenario.machines, launch_s=LAUNCH_S)
-    scenario = replace(scenario, duration_s=28, machines=machines, faults=msgspec.convert(faults, tuple[Fault, ...]))
-    run = watch(scenario, must_pass=False)
-    _, boot = events(run, "boot", 0)
-    first = min(each.end for each in run.history.all(Evaluation) if each.peer == 0 and each.end > boot.time)
-    demand(LAUNCH_S + first - boot.time <= 10, first - boot.time)
+@known("a peer that hears nobody cannot tell a cut from holders that launch slowly too")
+def test_a_peer_that_launches_slowly_while_it_is_cut_off_alone_evaluates_within_10_s():
+    demand((idled_s := idle_s([0])) <= 10, idled_s)

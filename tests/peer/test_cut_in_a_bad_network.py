@@ -4,9 +4,12 @@ import itertools
 
 import pytest
 
+from evoring.peer.rpc.health import Health
+from evoring.peer.saved.admission import Admission
 from evoring.proving.faults import BadNetwork, Partition
 from evoring.proving.generate import generate
 from evoring.proving.history import Evaluation
+from evoring.proving.zoned import with_zones
 from tests.peer.watched import calm, watch
 
 
@@ -23,3 +26,17 @@ def test_a_smaller_side_waits_for_neither_holders_nor_owners_that_are_cut_off(se
 
 def test_a_smaller_side_goes_on_soon_after_a_bad_network():
     assert watch(generate(8830074)).passed
+
+
+def test_a_smaller_side_with_large_weights_never_idles_for_ten_seconds():
+    assert watch(with_zones(generate(440200624))).passed
+
+
+def test_a_peer_that_waits_for_its_link_goes_on_when_a_holder_falls_mute_though_it_still_counts_a_majority(monkeypatch):
+    def look(stage, machines):
+        if stage.now() > 10:
+            monkeypatch.setattr(Admission, "room", lambda *_: 0)
+            monkeypatch.setattr(Health, "is_mute", lambda _, peer: peer == 1)
+
+    run = watch(calm(4, warm_up=0, duration_s=35, settle_s=1), look, must_pass=False)
+    assert {each.peer for each in run.history.all(Evaluation) if 25 < each.end < 35} == {0, 2, 3}

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from evoring.peer.ports import History
 from evoring.proving.faults import Kill, Leave, Retire
 from evoring.proving.workload import Shape
 from tests.peer.test_history_copies import SMALL, disks  # noqa: F401
@@ -50,3 +51,26 @@ def test_the_files_of_a_machine_that_stays_down_get_another_copy(disks):  # noqa
         assert len(old) > 20 and copies(disks, machines, old) == {2}
 
     run_with(script, 5, (Leave(at_s=40, victims=(1,)), Retire(at_s=85, victims=(1,))), 90)
+
+
+def test_damage_within_one_copy_is_mended_though_nothing_moves(disks, monkeypatch):  # noqa: F811
+    name, keep, damaged = "0-0.rows", History.keep, []
+
+    async def read_back(history, name):
+        return len(disks[history][name].partition(b"?")[0])
+
+    async def mending(history, name, offset, content):
+        if content and b"?" in (held := disks.get(history, {}).get(name, b"")):
+            disks[history][name] = held[:offset]
+        return await keep(history, name, offset, content)
+
+    async def script(machines):
+        await asyncio.sleep(30)
+        damaged.append(next(files for files in disks.values() if name in files))
+        damaged[0][name] = b"xxxx?xxxxx"
+        await asyncio.sleep(50)
+        assert damaged[0][name] == 10 * b"x"
+
+    monkeypatch.setattr(History, "read_back", read_back)
+    monkeypatch.setattr(History, "keep", mending)
+    run_with(script, 3, (), 85)

@@ -64,3 +64,19 @@ def test_grants_beyond_the_limit_are_forgotten_and_not_taken_for_results(monkeyp
 
     watch(calm(peers=3, duration_s=8), look)
     assert verdicts and not any(verdicts)
+
+
+def test_a_late_duplicate_of_a_refused_claim_is_not_granted():
+    verdicts = []
+
+    def look(stage, machines):
+        if stage.now() > 5 and not verdicts:
+            nodes, id = evolving(machines), bytes(16)
+            first, second = ((peer, nodes[peer].ctx.members.mine.incarnation, 2**60) for peer in (1, 2))
+            table = nodes[0].claims
+            verdicts.extend(table._decide(grant, [id], set()) for grant in (first, second))
+            table._grants.pop(first)  # as when its breeder restarts
+            verdicts.extend(table._decide(grant, [id], set()) for grant in (second, (*second[:2], 2**61)))
+
+    watch(calm(peers=3, duration_s=8), look)
+    assert list(map(bool, verdicts)) == [False, True, True, False]

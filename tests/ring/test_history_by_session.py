@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from evoring.host.history.folder import HISTORY
 from tests.ring.harness import ask, until, write_search
-from tests.ring.test_history import rows_of
+from tests.ring.test_history import gathered, rows_of, without_checks
 
 
 def test_rows_that_a_restore_took_back_stand_in_for_none_that_are_lost(tmp_path, new_ring):
@@ -47,3 +47,17 @@ def test_rows_that_a_restore_took_back_stand_in_for_none_that_are_lost(tmp_path,
     ring.boot(0)
     until(lambda: client.this_peer().restart and client.ring().members[0].evaluations, "its count")
     assert ask("history", *ring.at, "--out", tmp_path / "ring.csv")["missing"] == lost
+
+
+def test_kills_cost_no_row_and_double_none(tmp_path, new_ring):
+    ring = new_ring(write_search(tmp_path), 1)
+    ring.start()
+    for _ in range(3):
+        ring.await_evaluations(0, 60)
+        ring.kill(0)
+        ring.boot(0)
+        until(lambda: ring.clients[0].this_peer().restart, "its report")
+    ring.clients[0].stop()
+    ring.await_finish()
+    rows, told = gathered(tmp_path / "rows.csv", *ring.at)
+    assert sorted(int(row["number"]) for row in without_checks(rows)) == list(range(1, ring.evaluations(0) + 1)), told

@@ -51,6 +51,7 @@ class Delivered(Request[None], frozen=True):
 class PullLeaders(Request[tuple[Leaders, float]], frozen=True):
     """Answered with the buckets that differ, and for how long that peer has been running."""
 
+    gives_way = True
     digests: list[int]
 
 

@@ -73,6 +73,7 @@ class Findings(Message, frozen=True):
 
 
 class PollLeaders(Query[Findings], frozen=True):
+    gives_way = True
     news: Leaders
     digest: int  # of the poller's index, which has the news
     best: Rank

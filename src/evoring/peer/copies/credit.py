@@ -2,8 +2,8 @@
 
 Each batch takes one of a few slots, in the order of asking, so every transfer gets its turn and none starves. Priority
 decides how large that turn is, as in deficit round robin: while the link is full, a transfer that is less urgent than
-another gets a sixteenth of a slot, or half if it is the first copy of an island's change. On a link with room to spare,
-all get whole slots.
+another gets a sixteenth of a slot, or half if it is the first copy of an island's change. Beside a late first copy,
+whatever has no deadline gets only a token. On a link with room to spare, all get whole slots.
 
 A slot shrinks when batches take long, so that the queue on a narrow link stays at about a second. The sender measures
 each receiver apart, since the narrow link may be that receiver's own.
@@ -83,6 +83,7 @@ class Uplink:
         self, paths: dict[int, Path], crossing: Crossing, lent_bytes_per_s: Callable[[], float] = float
     ) -> None:
         self.crossing = crossing
+        self.awaits_a_first_copy: Callable[[], bool] = bool  # of this peer's results, though it may not have begun
         self._lent_bytes_per_s = lent_bytes_per_s
         self._paths = paths  # by receiver
         self._active: Counter[Priority] = Counter()
@@ -104,7 +105,7 @@ class Uplink:
     def room_bytes(self, priority: Priority, receiver: int) -> int:
         room_bytes = self._room_bytes(priority, path := self._path_to(receiver))
         is_a_guess = path.measured_at == -math.inf and priority >= Priority.LEADERS  # which must not block the link
-        return min(room_bytes, int(self.unasked_bytes(receiver))) if is_a_guess else room_bytes
+        return min(room_bytes, LEAST_BATCH_BYTES) if is_a_guess else room_bytes
 
     def _path_to(self, receiver: int) -> Path:
         if (path := self._paths.get(receiver)) and now() - path.measured_at < MEASURED_FOR_S:
@@ -118,7 +119,10 @@ class Uplink:
         return QUEUE_S * size_bytes / self._room_bytes(priority, path) if now() < path.full_until else 0.0
 
     def _room_bytes(self, priority: Priority, path: Path) -> int:
-        yields = now() < path.full_until and self._is_outranked(priority, Priority)
+        is_full, is_after = now() < path.full_until, priority > Priority.LATE_COPIES
+        yields = is_full and (self._is_outranked(priority, Priority) or (is_after and self.awaits_a_first_copy()))
+        if yields and priority >= Priority.LATE_COPIES and self._is_outranked(priority, [Priority.LATE_FIRST_COPY]):
+            return TOKEN_BYTES
         share = FIRST_COPY_SHARE if priority in FIRST_COPIES else YIELDING_SHARE
         return path.slot_bytes // (share if yields else 1)
 
@@ -135,7 +139,11 @@ class Uplink:
             is_early = priority == Priority.LATE_COPIES and self.crossing.is_catching_up
             return is_early or self._is_outranked(priority, [Priority.LATE_FIRST_COPY])
 
-        return self.crossing.turn(receiver, one_at_a_time, must_yield)
+        def is_second() -> bool:
+            """The link may have narrowed just now, which the first copy is about to show."""
+            return priority == Priority.FURTHER_COPIES and self._active[Priority.FIRST_COPY] > 0
+
+        return self.crossing.turn(receiver, one_at_a_time, must_yield, is_second)
 
     @contextlib.contextmanager
     def used_by(self, priority: Priority) -> Iterator[None]:

@@ -19,7 +19,7 @@ from evoring.peer.waiting import now
 OVERDUE_S = 0.5
 STILL_FULL_S = 0.3  # a payload that takes longer shows that the congestion is not over
 CONGESTED_FOR_S = 10.0
-CATCH_UP_S = 12.0  # from its start, the link is left to the first copies of the whole zone
+CATCH_UP_S = 15.0  # from its start, the link is left to the first copies of the whole zone
 LONGEST_WAIT_S = 2.0  # of one batch, so that nothing starves or times out
 LOOK_S = 0.1
 
@@ -56,11 +56,15 @@ class Crossing:
         self._sent_at.remove(sent_at)
 
     @contextlib.asynccontextmanager
-    async def turn(self, receiver: int, one_at_a_time: bool, must_yield: Callable[[], bool]) -> AsyncIterator[bool]:
+    async def turn(
+        self, receiver: int, one_at_a_time: bool, must_yield: Callable[[], bool], is_second: Callable[[], bool]
+    ) -> AsyncIterator[bool]:
         """For a batch that is not urgent. Gives False if its turn did not come, and it may only be a token."""
         ends = now() + LONGEST_WAIT_S
 
         def may_go() -> bool:
+            if self.is_remote(receiver) and is_second() and now() < ends - LONGEST_WAIT_S / 2:
+                return False
             is_contested = self.is_congested and self.is_remote(receiver)
             return not is_contested or not (must_yield() or (one_at_a_time and (self._turns or self.is_catching_up)))
 

@@ -4,6 +4,7 @@ A file is a set whose version is its size. Files only grow, so of two copies the
 that a holder lacks is the end of the file. A peer that is no holder drops its copy once both holders have confirmed
 theirs. It confirms nothing meanwhile, so two peers never drop a file on each other's word. A size shows no
 damage, so before a copy is dropped or leaves, the holders read theirs back, and fill their gaps from it.
+They do so for every file in turn, too, so that damage is mended while another copy is intact.
 
 A holder that is down or fails keeps its place for a while, since it usually returns with its disk: the longer, the more
 there is to copy. New rows do not wait for it.
@@ -41,6 +42,7 @@ EVERY_S = 8.0
 LATE_S = 5.0  # rows that wait this long beyond EVERY_S are about to be 15 s old
 PILE = 4, 1.0  # so many segments that wait for one holder, for so long, would be too late as well
 AUDIT_S = 30.0  # after a change of members, since a holder that lost its place has dropped its copy
+SCRUB_S = 60.0  # for each file
 AWAITED_S = (15.0, 90.0)  # at least, and at most
 AWAITED_ROWS_PER_S = 1500  # of all the files here
 FAILING_FOR_S = 3 * EVERY_S
@@ -64,7 +66,7 @@ class KeepHistory(Request[Answer], frozen=True):
     traffic = "repair"
     name: str
     size: int
-    read_back: bool = False  # the sender is about to give up its copy
+    read_back: bool = False  # the receiver looks for damage in its copy
 
 
 class _Placed(NamedTuple):
@@ -95,6 +97,7 @@ class HistoryCopies(Keeper[str, int]):
         self._has_told_of_rotation = False
         self._began = self._audited_at = -math.inf
         self._audited = ctx.config
+        self._scrubbed, self._scrubbed_at = "", now()
         self._awaited_s = AWAITED_S[0]
         ctx.history.watch_segments(self.hurry.set)
         transfer.serve(HISTORY, self._read, lambda _: Priority.HISTORY)
@@ -157,7 +160,8 @@ class HistoryCopies(Keeper[str, int]):
         return self._sizes[key]
 
     def _offer(self, key: str, version: int, peer: int) -> KeepHistory:
-        return KeepHistory(key, version, key in self._dropping or not self._ctx.members.stays(self._ctx.me))
+        is_given_up = key in self._dropping or not self._ctx.members.stays(self._ctx.me)
+        return KeepHistory(key, version, is_given_up or key == self._scrubbed)
 
     def _others(self, key: str) -> list[int]:
         return self._holders.get(key, [])
@@ -176,7 +180,9 @@ class HistoryCopies(Keeper[str, int]):
 
     def _is_due(self, key: str, peer: int) -> bool:
         if self._is_current(key, peer):
-            return self._confirmed[key, peer].time < self._audited_at
+            return self._confirmed[key, peer].time < max(
+                self._audited_at, self._scrubbed_at if key == self._scrubbed else -math.inf
+            )
         rest_s = EVERY_S / 2 if self._ctx.members.stays(self._ctx.me) else RETRY_S
         return now() - self._failed_at.get(peer, -math.inf) >= rest_s and not self._can_wait(key, peer)
 
@@ -215,6 +221,9 @@ class HistoryCopies(Keeper[str, int]):
             self._began, self._placed = now(), {name: _Placed(size, []) for name, size in sizes.items()}
         if self._audited is not ctx.config and now() - self._audited_at > AUDIT_S:
             self._audited, self._audited_at = ctx.config, now()
+        if now() - self._scrubbed_at > SCRUB_S:
+            later = min((name for name in sizes if name > self._scrubbed), default="")
+            self._scrubbed, self._scrubbed_at = later or min(sizes, default=""), now()
         for peer in [peer for peer, time in self._failed_at.items() if now() - time > FAILING_FOR_S]:
             del self._failed_at[peer]
         self._awaited_s = min(max(AWAITED_S[0], sum(sizes.values()) / AWAITED_ROWS_PER_S), AWAITED_S[1])

@@ -40,6 +40,7 @@ class Evidence:
         self.copies: list[Copy] = []  # of earlier sessions
         self.heard: list[Heard] = []
         self._ctx = ctx
+        self._is_cut_off = False
         self._answered = peerset.of([ctx.me] if ctx.me != ANYONE else [])
         self._answered_at: dict[int, float] = {}
         self._holders = NOBODY  # who has shown a copy, of whatever session
@@ -48,6 +49,7 @@ class Evidence:
         session = self._ctx.session
         answered = peerset.unpack(surveyed.answered)
         self._answered |= answered
+        self._is_cut_off |= surveyed.is_cut_off
         self._answered_at.update(dict.fromkeys((copy.holder for copy in surveyed.copies), now()))
         self._holders |= peerset.of({copy.holder for copy in surveyed.copies})
         self.copies = [copy for copy in self.copies if copy.holder not in answered]
@@ -73,6 +75,11 @@ class Evidence:
         """A disk that cannot be written may have missed a whole session, which then only one absent holder has."""
         is_complete = not self._ctx.members.config.everyone - self._answered
         return self.vouches_for(stamp) and (is_complete or not self._ctx.store.trouble)
+
+    def is_all_to_be_had(self) -> bool:
+        """Whether this is known to be a smaller side, whose news of this peer shows nothing newer than was found."""
+        heads, is_cut_off = self.heads(), self._is_cut_off and self._ctx.members.margin < 0
+        return is_cut_off and all(any(_is_close_to(heard, stamp) for stamp in heads) for heard in self.heard)
 
     def is_conclusive(self) -> bool:
         """Whether waiting longer is unlikely to turn up anything newer."""

@@ -34,6 +34,7 @@ from evoring.peer.storage.store import Unreadable, until_readable
 from evoring.peer.waiting import now
 
 WAIT_S = 5.0
+WAIT_CUT_OFF_S = 2.0
 WAIT_WITH_NOTHING_S = 8.0
 FETCH_WAIT_S = 8.0
 WAIT_PER_SLACK = 10
@@ -132,7 +133,7 @@ class Restart:
 
     def _waits_for_holders(self, waited_s: float) -> bool:
         if self.evidence.on_disk or self.evidence.copies:
-            return waited_s < self._wait_s(WAIT_S)
+            return waited_s < self._wait_s(WAIT_CUT_OFF_S if self.evidence.is_all_to_be_had() else WAIT_S)
         may_answer = any(map(self._ctx.members.is_alive, self._unheard_holders()))
         return waited_s < self._wait_s(WAIT_WITH_LIVE_HOLDERS_S if may_answer else WAIT_WITH_NOTHING_S)
 

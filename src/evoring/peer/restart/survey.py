@@ -9,7 +9,9 @@ from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
 from evoring.peer.saved.manifest import Losses, Session, Stamp
 from evoring.peer.saved.store import SavedStateStore
-from evoring.peer.waiting import Batcher
+from evoring.peer.waiting import Batcher, now
+
+SETTLED_S = 10.0  # until then, the others may only be starting too
 
 
 class Copy(Message, frozen=True):
@@ -31,6 +33,7 @@ class Heard(Message, frozen=True):
 class CopiesFound(Message, frozen=True):
     copies: list[Copy]
     heard: dict[int, list[Heard]]
+    is_cut_off: bool = False  # the one peer that answers has run for a while, and reaches no majority
 
 
 class FindCopies(Query[CopiesFound], frozen=True):
@@ -48,6 +51,7 @@ class Surveyed(Message, frozen=True):
     answered: bytes
     copies: list[Copy]
     heard: list[Heard]
+    is_cut_off: bool = False
 
 
 class SurveyForMe(Request[Surveyed], frozen=True):
@@ -69,6 +73,7 @@ class Surveyor:
         self._snapshots = snapshots
         self._scatter = scatter
         self._heard_of = heard_of
+        self._began = now()
         self._batcher = Batcher(ctx.spawn, self._poll, lambda: 0.05 + ctx.members.size / 3000 + ctx.health.slack_s)
         ctx.rpc.serve(FindCopies, self._on_find)
         ctx.rpc.serve(SurveyForMe, self._on_survey)
@@ -84,7 +89,9 @@ class Surveyor:
         findings = await self._ctx.rpc.call(peer, FindCopies(peerset.pack(peerset.of([me]))), 0.3, tries=4)
         if findings is None:
             return None
-        return Surveyed(peerset.pack(peerset.of([peer])), findings.copies, findings.heard.get(me, []))
+        return Surveyed(
+            peerset.pack(peerset.of([peer])), findings.copies, findings.heard.get(me, []), findings.is_cut_off
+        )
 
     async def _on_survey(self, request: SurveyForMe, sender: int) -> Surveyed:
         replies = await self._batcher.join(sender)
@@ -98,4 +105,5 @@ class Surveyor:
         me, owners = self._ctx.me, peerset.unpack(query.owners)
         held = [owner for owner in self._snapshots.manifests if owner in owners and owner != me]
         copies = [Copy(owner, me, manifest.head.stamp) for owner in held for manifest in self._snapshots.of(owner)]
-        return CopiesFound(copies, {owner: heard for owner in owners if (heard := self._heard_of(owner))})
+        is_cut_off = self._ctx.members.margin < 0 and now() - self._began > SETTLED_S
+        return CopiesFound(copies, {owner: heard for owner in owners if (heard := self._heard_of(owner))}, is_cut_off)

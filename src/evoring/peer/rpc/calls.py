@@ -57,6 +57,7 @@ class Message(msgspec.Struct, array_like=True, frozen=True):
 class Request(Message, Generic[Reply], frozen=True):
     traffic: ClassVar[Traffic] = "control"
     spans_generations: ClassVar[bool] = False
+    gives_way: ClassVar[bool] = False  # it comes again and again, so a reserved link refuses its large replies
 
 
 class Bare(Request[None], frozen=True):
@@ -157,6 +158,7 @@ class Rpc:
         self.given_up: set[Version] = set()  # configs that must become another generation; see `quorum.generations`
         self.without_majority: set[int] = set()  # generations that had none when they were last met
         self.last_caller: str | None = None  # a member of a started ring
+        self.is_reserved: Callable[[], bool] = bool  # whether the link is full, and this peer's results need it
         self._watcher: Watcher | None = None
         self._answered = self.kinds
         self._network = network
@@ -347,7 +349,7 @@ class Rpc:
             elif call is not None:
                 self._end(envelope.call, reply_decoder(call.kind)(envelope.body))
         elif (kind := self._answered.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
-            reply = functools.partial(self._reply, envelope, now(), kind.traffic)
+            reply = functools.partial(self._reply, envelope, now(), kind)
             places = 1 + len(payload) // HANDLER_BYTES
             sender = Stranger(envelope.reply_to) if envelope.sender == ANYONE else envelope.sender
             self._handle(request_decoder(kind)(envelope.body), sender, envelope.call, places, reply)
@@ -389,11 +391,13 @@ class Rpc:
             self._send(envelope.reply_to, self._wrap(Bare.__name__, 0, envelope.sender, 0, Bare()), Bare.traffic)
         return False
 
-    def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
+    def _reply(self, to: Envelope, received: float, kind: type[Request[Any]], reply: object) -> None:
         if to.call and reply is not None and self._open:
             sent_ms = to.sent_ms + int((now() - received) * 1000)
-            if not self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, reply), traffic):
-                self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, _REFUSAL), traffic)
+            payload = self._wrap("", to.call, to.sender, sent_ms, reply)
+            gives_way = kind.gives_way and len(payload) > DATAGRAM_PAYLOAD_BYTES and self.is_reserved()
+            if gives_way or not self._send(to.reply_to, payload, kind.traffic):
+                self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, _REFUSAL), kind.traffic)
 
     def _handle(self, request: Request[Any], sender: int, call: int, places: int, reply: Callable[[Any], None]) -> None:
         kind = type(request)

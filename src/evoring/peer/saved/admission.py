@@ -5,6 +5,8 @@ evaluations under way will add to that, must cross the link in well under half o
 
 Evaluations that begin at the link's pace also end at about that pace. Each therefore counts only until the link could
 have carried its result, as in a leaky bucket, and long evaluations keep any number of evaluators busy.
+
+Until some results have had a copy, the link's speed is a guess, and only the least backlog is allowed.
 """
 
 import itertools
@@ -20,6 +22,8 @@ KEPT_SHARE = 0.7  # of the earlier results' weight in the estimate, at each vers
 
 
 class Admission:
+    is_proven = False  # the link's speed, by a copy of some results
+
     def __init__(self, uplink: Uplink) -> None:
         self._uplink = uplink
         self._latest: SavedState | None = None
@@ -46,6 +50,9 @@ class Admission:
             self._results = KEPT_SHARE * self._results + results
             self._result_bytes = KEPT_SHARE * self._result_bytes + sum(sorted(sizes.values())[-results:])
 
+    def expect(self, result_bytes: float) -> None:
+        self._results, self._result_bytes = 1.0, result_bytes
+
     def room(self, admitted: int, copies: dict[int, Manifest]) -> float:
         """`copies` has the version of each holder that must keep up."""
         bytes_per_s, each_bytes = self._uplink.bytes_per_s, len(copies) * self._result_bytes / max(self._results, 1)
@@ -56,7 +63,7 @@ class Admission:
         if not each_bytes:
             return math.inf
         backlog_bytes = sum(map(self._lacking_bytes, copies.values())) + self._in_the_bucket * each_bytes
-        return (max(BACKLOG_S * bytes_per_s, LEAST_BACKLOG_BYTES) - backlog_bytes) // each_bytes + 1
+        return (max(BACKLOG_S * bytes_per_s * self.is_proven, LEAST_BACKLOG_BYTES) - backlog_bytes) // each_bytes + 1
 
     def coming(self, admitted: int) -> int:
         return admitted - (self._latest.manifest.version.evaluations if self._latest else 0)

@@ -23,7 +23,9 @@ is neither failing nor very slow. A side without a majority waits only for the f
 for none (P7). Work that earlier sessions left uncopied counts too, or each restart would allow another 15 s.
 Holders whose offers time out on a full link are waited for once none of their copies is current.
 
-While the link to the other zones is congested, it begins none if those lack results that are 1 s old (P9).
+While the link to the other zones is congested, it begins none if those lack results that are 1 s old, and
+drops the migrants that they lack (P9). While its own link has a queue and no copy is current, it begins none either,
+and keeps the lists of leaders off that link.
 """
 
 import asyncio
@@ -73,7 +75,9 @@ FALLING_BEHIND_S = 10.0
 OUTDATED_S = 5.0
 FIRST_COPY_S = 3.5
 CROSSING_S = 1.0
+QUEUED_S = 0.5
 LOSSY_IDLE_S = 2.0
+MUTE_IDLE_S = 5.0
 CACHED_INCARNATIONS = SESSIONS_KEPT // 2 << TIE_BREAK_BITS  # a holder drops an older version once its owner allows it
 
 
@@ -106,6 +110,8 @@ class Replicator:
         self.is_running = False
         self.hurry = AutoResetEvent()
         self.on_room: Callable[[], None] = lambda: None  # it has run out, or has changed since it did
+        self.shed_migrants: Callable[[set[bytes]], bool] = lambda copied: False
+        self._shed_at = -math.inf
         self.settled_claims = 0  # as in the newest version that is safe on another peer
         self._ctx = ctx
         self._snapshots = snapshots
@@ -142,6 +148,8 @@ class Replicator:
         self._keeps_holders_until = float("-inf")
         ctx.members.listeners.append(self._on_change)
         ctx.bundles.lender.priority_of_copy = self.priority_of
+        ctx.rpc.is_reserved = self._waits_behind_a_queue
+        uplink.awaits_a_first_copy = lambda: self._uncopied_since < math.inf and self._has_a_sound_holder()
         ctx.rpc.serve(Holding, self._on_holding)
 
     @property
@@ -180,16 +188,23 @@ class Replicator:
         room = self._admission.room(admitted, {peer: copies[peer] for peer in awaited})
         is_behind = any(map(self._is_falling_behind, self._sending)) or self._is_history_behind()
         is_behind = is_behind or self._has_long_had_no_copy()
-        if self._ctx.members.margin >= 0 and self._is_outrunning_the_other_zones():
+        if self._ctx.members.margin >= 0 and (self._is_outrunning_the_other_zones() or self._waits_behind_a_queue()):
             room = min(room, -self._admission.coming(admitted))  # so what has not begun is withdrawn
         if (is_behind or self._is_outrunning_every_copy()) and self._ctx.members.margin >= 0:
             room = min(room, int(self._must_not_idle() and self._admission.coming(admitted) <= 0))
+        if self._may_be_cut_off() and self._admission.coming(admitted) <= 0:
+            room = max(room, 1)
         self._last_room = admitted, room
         return room
 
     def _must_not_idle(self) -> bool:
         """A bad network delays copies however little is made, and hides for long that this is a smaller side (P7)."""
         return self._ctx.health.has_a_bad_network and now() - self._changed_at > LOSSY_IDLE_S
+
+    def _may_be_cut_off(self) -> bool:
+        """It has idled for a while, and a holder has fallen mute. The loss of the majority shows only later (P7)."""
+        is_idle = now() - self._changed_at > MUTE_IDLE_S
+        return is_idle and any(map(self._ctx.health.is_mute, self._confirmed)) and not self._has_long_had_no_copy()
 
     def _review_the_room(self) -> None:
         admitted, before = self._last_room
@@ -211,7 +226,19 @@ class Replicator:
 
     def _has_long_had_no_copy(self) -> bool:
         """Whatever keeps the results from a holder that answers and has a sound disk."""
-        if now() - self._uncopied_since < FALLING_BEHIND_S or self._tried is None:
+        return now() - self._uncopied_since >= FALLING_BEHIND_S and self._has_a_sound_holder()
+
+    def _waits_behind_a_queue(self) -> bool:
+        """Whether results lack their first copy because this peer sends more than its link carries."""
+        health = self._ctx.health
+        if health.queue_s < health.prompt_s + QUEUED_S or health.has_a_bad_network:
+            return False
+        if any(now() - each.taken_at < CURRENT_S for each in self._confirmed.values()):
+            return False
+        return any(now() - taken.time > DELTA_S for taken, _ in self._sending.values()) and self._has_a_sound_holder()
+
+    def _has_a_sound_holder(self) -> bool:
+        if self._tried is None:
             return False
         members, holders = self._ctx.members, self._tried.snapshot.manifest.head.stamp.holders
         sound = (p for p in holders if p not in members.failing_disks and self._ailing.get(p) != Stored.SLOW)
@@ -240,6 +267,10 @@ class Replicator:
         while not condition():
             self._saved.clear()
             await self._saved.wait()
+
+    def expect(self, result_bytes: float) -> None:
+        """Call with the size of the first results, which no version has yet."""
+        self._admission.expect(result_bytes)
 
     def changed(self) -> None:
         """Call when there are new results."""
@@ -287,7 +318,8 @@ class Replicator:
         if holder not in self._sending:
             return self.committed
         offered = self._sending[holder][0]
-        is_outdated = self._committed is not None and self._committed.time - offered.time > OUTDATED_S
+        latest = self._committed.time if self._committed else -math.inf
+        is_outdated = latest - offered.time > OUTDATED_S or offered.time < self._shed_at <= latest
         return self.committed if is_outdated and holder not in self._redirected else offered.snapshot
 
     def priority_of(self, holder: int) -> Priority:
@@ -474,7 +506,7 @@ class Replicator:
     async def _send_round(self, every_s: float | None = None) -> None:
         """Without a period, to every holder. Even an unchanged state is committed, to show that it is current."""
         last = self._committed
-        if every_s == BEAT_S:
+        if self._sheds_migrants() or every_s == BEAT_S:
             await asyncio.wait([self.commit()], timeout=2 * COMMIT_WAIT_S)
         elif self._committing is not None:
             await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
@@ -487,14 +519,24 @@ class Replicator:
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
         turn, turns = round(self._ctx.wall_clock() / (every_s or 1)), min(max(len(holders), LEAST_COPIES), COPIES)
         due = [peer for place, peer in enumerate(holders) if not every_s or (turn - place) % turns == 0]
-        if not any(map(self._ctx.is_remote, due)):  # no change is first copied within this zone alone
-            due += itertools.islice(filter(self._ctx.is_remote, holders), 1)
+        due += itertools.islice(filter(self._ctx.is_remote, holders), 1)  # always the same, which so lacks the least
         for peer in itertools.filterfalse(self._sending.__contains__, holders):
             age_s = now() - self._confirmed[peer].sent_at if peer in self._confirmed else math.inf
             is_late = age_s > (turns - 1) * (every_s or 0) + 1.5 * DELTA_S
             is_due = is_late or peer in due or peer == self._kept_first()
             if is_due or (every_s == BEAT_S and not self._push(peer, taken.snapshot)):
                 self._sending[peer] = (taken, self._ctx.spawn(self._send(peer, taken)))
+
+    def _sheds_migrants(self) -> bool:
+        """Other peers keep those, and on a congested link they would hold up the first copy of this one's results."""
+        if not self._uplink.crossing.is_congested or not self._awaits_another_zone():
+            return False
+        remote = [each for peer, each in self._confirmed.items() if self._ctx.is_remote(peer)]
+        first = self._kept_first()
+        copy = max(remote, key=lambda each: each.taken_at, default=None) if first is None else self._confirmed[first]
+        if has_shed := copy is not None and self.shed_migrants(copy.manifest.refs()):
+            self._shed_at = now()
+        return has_shed
 
     def _push(self, holder: int, snapshot: SavedState) -> bool:
         """Unless the delta is too large to go without credit."""
@@ -530,6 +572,7 @@ class Replicator:
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
+            self._admission.is_proven |= taken.batches > 0
             self._uncopied_since = max(self._uncopied_since, math.inf if taken.batches == self._batches else taken.time)
             if self._last_room[1] <= 0 and now() - began > DELTA_S:
                 self.hurry.set()  # it has missed its turn

@@ -25,7 +25,7 @@ from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.outcomes import Outcomes
-from evoring.peer.search.pace import Pace
+from evoring.peer.search.pace import AHEAD_JOBS, Pace
 from evoring.peer.search.passing_on import PassingOn
 from evoring.peer.search.repeats import Repeats
 from evoring.peer.search.state import State
@@ -173,6 +173,9 @@ class Breeder:
             self._take(self.weights.synced(await self._evaluator.outputs()))
 
     def _take(self, outputs: list[Output]) -> None:
+        if not self._state.made:
+            kept = (record for each in outputs if isinstance(each, Evaluated) for record in each.kept.values())
+            self._replicator.expect(max((record.size for record in kept), default=0))
         if self.takes_results:
             self._on_outputs(outputs)
         if self._state.evaluations != self._counted:
@@ -252,6 +255,8 @@ class Breeder:
         held += min(len(self.weights.waiting), self.slots)
         under_way = breeding + self._claimed
         copyable = under_way + self._replicator.room(state.made + under_way)
+        if not state.made:  # nothing shows yet how large the results are
+            copyable = min(copyable, max(self.slots, 1 + AHEAD_JOBS) + held)
         if under_way > copyable + self.slots and len(self._evaluating) > self.slots:
             self._withdraw_children(at_once=False)
         room = min(pace.ahead() + held, allowance, failures.room, copyable)

@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import enum
 import itertools
+from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 
 from evoring.model.candidate import ID_BYTES
@@ -34,6 +35,7 @@ SYNC_S = 3.0
 PAGE_BUCKETS = 4096
 PAGE_BYTES = 250_000
 SAVE_EVERY_S = 30.0
+REFUSALS_KEPT = 20_000
 
 
 class Verdict(enum.IntEnum):
@@ -97,6 +99,7 @@ class Claims:
         self._grants = Grants()
         self._unsent: dict[Span, list[Batch]] = {}
         self._unsent_ids = 0
+        self._refusals: OrderedDict[tuple[Grant, bytes], None] = OrderedDict()  # the latest, of ids in progress
         self._is_settling = False
         self._synced: set[tuple[Span, int]] = set()  # with peers that have been in touch since
         self._answers_from = float("inf")
@@ -198,15 +201,24 @@ class Claims:
         return dict.fromkeys(ids, Verdict.ASK_ANOTHER)
 
     def _decide(self, grant: Grant, ids: Sequence[bytes], known: set[bytes]) -> Refused:
-        """An id that this grant already has is granted again whoever else holds it, since it will settle as known."""
+        """An id that this grant already has is granted again whoever else holds it, since it will settle as known.
+
+        One that it was refused is refused again: the breeder has dropped that child, and would not hear of a grant.
+        """
         config, grants = self._ctx.config, self._grants
         grants.index(span := config.span_of(ids[0]), config.spans)
         is_owner, holders = self._ctx.members.owner_of(ids[0]) == self._ctx.me, grants.holders
         refused = dict.fromkeys(filter(known.__contains__, ids) if known else (), Verdict.KNOWN)
         new = _without(ids, known.union(grants.ids_of(grant)))
+        if self._refusals:
+            refused |= {id: Verdict.IN_PROGRESS for id in new if (grant, id) in self._refusals}
+            new = _without(new, refused)
         if contested := list(filter(holders.__contains__, new)):
             standing = {rival for rival in set(map(holders.__getitem__, contested)) if self._stands(rival, grant)}
-            refused |= {id: Verdict.IN_PROGRESS for id in contested if holders[id] in standing}
+            for id in (id for id in contested if holders[id] in standing):
+                refused[id], self._refusals[grant, id] = Verdict.IN_PROGRESS, None
+                if len(self._refusals) > REFUSALS_KEPT:
+                    self._refusals.popitem(last=False)
             new = _without(new, refused)
         if new:
             grants.add(grant, new)
@@ -229,8 +241,9 @@ class Claims:
     async def _keep_saved(self) -> None:
         while True:
             await self._save_soon.wait(self._ctx.tick_in(SAVE_EVERY_S))
+            commit_delay_s = 0.0 if self.known.is_flooded else 2.0  # nothing is moved meanwhile
             await self.known.move_to_disk(SAVE_EVERY_S)
-            await self.known.save(2.0, is_last=False)
+            await self.known.save(commit_delay_s, is_last=False)
 
     def _on_change(self, peer: int) -> None:
         if peer == self._ctx.me:  # it was taken for dead, so others have answered in its place

@@ -254,6 +254,8 @@ class Migration:
 
     async def _on_draw(self, request: Draw, sender: int) -> list[Record]:
         islands = self._state.islands
+        if self._writer.crossing.is_congested and self._ctx.is_remote(sender):
+            return []  # a reply needs no credit, and would hold up the copies (P9)
         if isinstance(islands, PooledIslands) and (elites := islands.elites()):
             return _that_fit(self._ctx.rng.sample(elites, min(request.count, len(elites))))
         if request.is_sheltered or (-math.inf < islands.best_score < INFEASIBLE and not self._archive.top(1)):
