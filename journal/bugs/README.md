@@ -4,6 +4,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
+- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
 - [A candidate that waited for its weights was lost by a restart](set-aside-candidate-is-not-saved.md)
@@ -117,6 +119,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
+- [Damage to the very end of the write-ahead log went unseen](damaged-end-of-the-log-goes-unseen.md)
+- [An exact list lacked the results of a peer that was restoring its state](exact-list-lacks-a-restoring-peers-results.md)
 - [An update changed the fitness of structures that were no leaders](update-mixes-two-functions.md)
 - [A fork kept scores of an undeclared file that only the old peers had seen](fork-ignores-what-the-old-peers-read.md)
 - [A variable whose name began like a volatile one was not compared](variable-ignored-by-prefix.md)
@@ -332,6 +337,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
+- [No rank was exact just after a new best](new-best-voids-a-list.md)
 - [A fork that scored large weights again never ended](fork-of-large-weights-never-ends.md)
 - [A limit on a measured time passed for a changed function](measured-violation-passes-for-a-change.md)
 - [Two launchers held the same port](two-launchers-hold-one-port.md)
