@@ -77,7 +77,7 @@ def test_a_damaged_disk_is_mended_from_a_copy_and_the_peer_says_so(damage, monke
 def test_looser_stop_rules_reach_every_peer_and_wake_none_that_is_done():
     looser = ChangeRules(at_s=20, to={"evaluations_per_peer": 60})
     faults = (Kill(at_s=0, for_s=25, victims=(0,)), looser, Kill(at_s=28, for_s=1, victims=(2,), disk="empty"))
-    slow = Shape(cost_s=0.8, weights_bytes=2000)  # or peer 0 would be done before it is killed
+    slow = Shape(cost_s=0.8, fill_cost_s=0.2, weights_bytes=2000)  # or peer 0 would be done before it is killed
     run = watch(calm(stop=StopRules(evaluations_per_peer=30), workload=slow, duration_s=70, faults=faults))
     made = [sum(each.peer == peer for each in run.history.all(Evaluation)) for peer in range(6)]
     assert made == [60, 30, 30, 30, 30, 30]
