@@ -332,6 +332,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Hangs, crashes and needless refusals
 
 - [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
+- [Thirteen full neighbours blocked submits and the finish](full-neighbours-block-writes.md)
 - [No rank was exact just after a new best](new-best-voids-a-list.md)
 - [A fork that scored large weights again never ended](fork-of-large-weights-never-ends.md)
 - [A limit on a measured time passed for a changed function](measured-violation-passes-for-a-change.md)

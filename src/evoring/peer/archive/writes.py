@@ -130,6 +130,15 @@ class Writer:
         holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         yield from itertools.islice(holders, self._register.copies + spare)
 
+    def _candidates(self, id: bytes) -> Iterator[int]:
+        """Beyond the nearest, only peers that may have room: the next ones, and then others for each try."""
+        nearest, members = list(self.nearest(id, SPARE_HOLDERS)), self._ctx.members
+        yield from nearest
+        further = [peer for peer in self.nearest(id, members.size) if peer not in members.failing_disks]
+        further, copies = [peer for peer in further if peer not in nearest], self._register.copies
+        yield from further[:copies]
+        yield from self._ctx.rng.sample(further[copies:], min(SPARE_HOLDERS, len(further[copies:])))
+
     async def write(
         self, record: Record, submitted: bool, others_wait: bool, others: Sequence[Record] = ()
     ) -> Kept | None:
@@ -261,9 +270,9 @@ class Writer:
             return attempts[peer]
 
         copies = self._register.copies
-        nearest = list(self.nearest(record.id, SPARE_HOLDERS))
+        candidates = self._candidates(record.id)
         holders = await first_successes(
-            map(attempt, nearest), copies, _hedge_s(request), lambda: coming_s + self._slack_s(request)
+            map(attempt, candidates), copies, _hedge_s(request), lambda: coming_s + self._slack_s(request)
         )
         disk_s = max((answer.disk_s for peer in holders if (answer := answers[peer])), default=0.0)
         self._note_disks(disk_s)
