@@ -308,4 +308,4 @@ Of 240 scenarios from seed 710900000 with `--peers 3-14`, 60 of each kind, one f
 and the checker says that a survivor must have had a fresh copy (P2). That seed also fails on `f3fa059c`.
 The survivor never had a copy. Two holders had gone, and the peer had replaced one and was still waiting for the other, which P2 allows for 150 s. Why the checker expects that survivor is not traced.
 
-Seed 1000000000365 with `--peers 3-8` fails too: `niches` is incomplete in a calm ring. That is not traced.
+Seed 1000000000365 with `--peers 3-8` fails too: `niches` is incomplete in a calm ring. The list is rightly called so, since elites with bundles come faster than they get their copies. In seed 1000000000429, a complete list lacks a result that had no copy, and that its finder gave up after a start on a damaged disk.

@@ -9,6 +9,7 @@ import sys
 import pytest
 
 from evoring.client import Client
+from evoring.host.witness import Witness
 from evoring.launch.folder import RingFolder
 from tests.ring.harness import PATIENCE_S, events, evoring, until, write_search
 
@@ -90,7 +91,7 @@ def test_a_database_that_silently_lacks_work_does_not_pass_for_resumed(new_ring,
     assert restart() == "resumed"
     ring.await_evaluations(0, 5)
     notes = set()
-    until(lambda: notes.add((ring.data(0) / "witness").read_bytes()) or len(notes) > 2, "commits of that work")
+    until(lambda: notes.add(Witness(ring.data(0)).read()) or len(notes) > 2, "commits of that work")
     log = ring.data(0) / "peer.db-wal"
     if (room_bytes := {"a full disk": 20_000, "no room for the note": 0}.get(fault)) is not None:
         fill_and_await_unsaved_results(ring.processes[0].pid, ring.run_file, ring.http[0], room_bytes)
