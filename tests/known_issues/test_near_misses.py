@@ -2,17 +2,10 @@
 
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_narrow_uplinks import BUSY, with_a_second_for_each_result
-from tests.peer.test_slow_drain import drain_on_slow_disks_s
 from tests.peer.test_zone_placement import holders_changed_by_a_join
 from tests.proving.check.test_outage import missed_targets
 
 SEEDS = range(24)
-
-
-@known("it takes as long as 10 to 16 syncs")
-def test_a_drain_takes_under_30_s_with_syncs_of_two_and_a_half_seconds():
-    for seed in SEEDS:
-        demand((took_s := drain_on_slow_disks_s(seed)) < 30, (seed, took_s))
 
 
 @known("a quarter of the seeds make only six or seven")

@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 
+import pytest
 from msgspec.structs import replace
 
 from evoring.peer.change.command import Command
@@ -30,10 +31,17 @@ def drain_on_slow_disks_s(seed=0):
     return events(run, "left")[0].time - began
 
 
-def test_a_best_that_keeps_moving_does_not_double_the_rounds_of_a_drain():
-    """That some seeds take longer is a known issue. The next test counts the rounds exactly."""
-    took_s = [drain_on_slow_disks_s(seed) for seed in range(6)]
-    assert min(took_s) < 30 and sum(took_s) / len(took_s) < 30 + 2.5, took_s  # at most one sync late
+@pytest.mark.parametrize("seed", range(24))
+def test_a_drain_takes_under_30_s_with_syncs_of_two_and_a_half_seconds(seed):
+    assert drain_on_slow_disks_s(seed) < 30
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_peer_leaves_within_its_notice_while_a_ring_on_slow_disks_grows(seed):
+    slow, join = SlowDisk(at_s=0, victims="everyone", sync_s=2.0), Join(at_s=5, victims=(8, 9, 10))
+    notice = Terminate(at_s=13, victims=(1, 2), leave_within_s=30)
+    run = watch(calm(8, spare=3, duration_s=55, settle_s=10, faults=(slow, join, notice), seed=seed))
+    assert len(events(run, "left")) == 2, [event.fields["message"] for event in events(run, "not_left")]
 
 
 def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back(monkeypatch):
@@ -65,7 +73,7 @@ def test_votes_wait_while_peers_with_notice_hand_over_on_slow_disks(monkeypatch)
         members, wishes = coordinator._ctx.members, wishes_of(coordinator)
         wished = {row.peer: row.wish for row in members.table()}
         is_handing_over = any(wished.get(peer) == Wish.LEAVE and not members.stays(peer) for peer in (1, 2))
-        if is_handing_over and coordinator._has_slow_disks and 8 in wished:  # as if a newcomer had just caught up
+        if is_handing_over and coordinator._reconfigurer.has_slow_disks and 8 in wished:  # as if 8 had just caught up
             rows = [replace(row, wish=Wish.VOTE) if row.peer == 8 else row for row in members.table()]
             with monkeypatch.context() as patch:
                 patch.setattr(type(members), "table", lambda _: rows)

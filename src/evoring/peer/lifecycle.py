@@ -10,8 +10,7 @@ from evoring.peer.archive.best_copy import keep_the_best
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
 from evoring.peer.healing import note_healing
-from evoring.peer.membership import peerset
-from evoring.peer.membership.members import MemberState, Wish
+from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
 from evoring.peer.quorum.generations import Offer
 from evoring.peer.quorum.run_state import Floor, RunState
@@ -87,6 +86,7 @@ class Lifecycle:
         node.register.exiting = True
         node.evaluates_until = now() + (ends - now()) * EVALUATING_SHARE
         node.wishes.take_notice(ends - now())
+        node.breeder.pause()
         began = now()
 
         def may_be_a_member() -> bool:
@@ -106,12 +106,8 @@ class Lifecycle:
 
     def _ends_with_the_ring(self) -> bool:
         """The run has finished, and every other member has said that it has notice too. A silent one may be staying."""
-        return self._node.register.finished and self._ctx.members.stays(self._ctx.me) and not self._without_notice()
-
-    def _without_notice(self) -> peerset.PeerSet:
-        members = self._ctx.members
-        noticed = peerset.of(row.peer for row in members.table() if row.wish >= Wish.LEAVE or row.peer == members.me)
-        return self._ctx.config.staying - noticed
+        node = self._node
+        return node.register.finished and self._ctx.members.stays(self._ctx.me) and not node.last_votes.without_notice()
 
     def note_not_left(self, why: str) -> None:
         self._ctx.log("not_left", message=f"this peer could not leave the ring, since {why}")
@@ -130,7 +126,8 @@ class Lifecycle:
         if not members.is_majority(able) or not (able & self._ctx.config.staying or members.stays(members.me)):
             return "too many disks are full or fail; what it holds may be only in its folder"
         if members.stays(members.me):
-            return "the ring did not agree on it in time" if self._without_notice() & able else "no other member stays"
+            heirs = self._node.last_votes.without_notice() & able
+            return "the ring did not agree on it in time" if heirs else "no other member stays"
         work = " or ".join(self._node.not_handed_over) or "its work"
         return f"it had too little time to hand over {work}; the rest is in its folder"
 

@@ -27,6 +27,7 @@ from evoring.peer.archive.store import ArchiveStore
 from evoring.peer.archive.writes import Writer
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.joining import Joining
+from evoring.peer.change.last_votes import LastVotes
 from evoring.peer.change.operator import Operator
 from evoring.peer.change.standing_order import StandingOrder
 from evoring.peer.change.wishes import Wishes
@@ -260,6 +261,7 @@ class Node:
         self.claim_heirs = ClaimHeirs(ctx, self.offers, self.claims)
         self.generations = Generations(ctx, register, reconfigurer)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
+        self.last_votes = LastVotes(ctx, register, reconfigurer)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         parts = self.detector, self.losses, self.room, self.termination.rule_met, self.census.require_fresh_counts
         self.operator = Operator(ctx, register, reconfigurer, coordinator, *parts)
@@ -345,8 +347,6 @@ class Node:
         if not self.evolving or (self.state.is_importing and not self.register.puts_imports_off):
             return False
         self.breeder.pause()
-        if self.ctx.health.is_crowded and not self.register.run_state.agreement.transferred:
-            return False  # the ring still needs its vote, and the core goes to the round that ends that
         heirs = self._heirs()
         is_delivering = bool(self.outbox) and len(heirs) >= self.register.copies  # or else it goes with the islands
         is_working = is_delivering or (self.breeder.is_evaluating and now() < self.evaluates_until)

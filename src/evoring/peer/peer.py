@@ -161,6 +161,8 @@ class Peer:
         elif duplicate is not None:
             message = f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits"
             raise Replaced(message, duplicate.address)
+        elif lifecycle.stays_a_member and not ctx.is_applicant:
+            await node.last_votes.see_through(self._leave_until)
 
     async def _rebuild(self) -> None:
         store = self.node.ctx.store

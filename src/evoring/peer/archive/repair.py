@@ -20,7 +20,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from evoring.peer.archive.intake import ENTRIES, SMALL_BUNDLES, Intake, Offer
-from evoring.peer.archive.store import ArchiveStore, Rank
+from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import SMALL_BYTES
@@ -55,6 +55,7 @@ class Version(NamedTuple):
     best: Rank
     is_read_back: bool
     only_in: ConfigVersion | None = None  # the config in which this peer's copy is spare
+    labels: dict[bytes, Label] | None = None  # a leaver's, which need not offer again what has only shrunk
 
 
 class Repair(Keeper[Span, Version]):
@@ -139,7 +140,8 @@ class Repair(Keeper[Span, Version]):
     def _version(self, key: Span, to_drop: bool = False) -> Version:
         segment = self._archive.segments[key]
         only_in = self._ctx.config.version if to_drop else None
-        return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop), only_in)
+        labels = None if self._ctx.members.stays(self._ctx.me) else dict(segment.entries)
+        return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop), only_in, labels)
 
     def _offer(self, key: Span, version: Version, peer: int) -> Offer:
         from_the_end = self._choose_an_end(key, peer)
@@ -209,8 +211,11 @@ class Repair(Keeper[Span, Version]):
         )
 
     def _is_current(self, key: Span, peer: int) -> bool:
-        confirmed = self._confirmation(key, peer)
-        return confirmed is not None and confirmed.version.digests == self._archive.segments[key].digests
+        if (confirmed := self._confirmation(key, peer)) is None:
+            return False
+        segment, labels = self._archive.segments[key], confirmed.version.labels
+        is_same = confirmed.version.digests == segment.digests
+        return is_same or (labels is not None and segment.entries.items() <= labels.items())
 
     def _is_optional(self, span: Span, peer: int) -> bool:
         """It stands in for a holder that may only be slow, and a third peer has confirmed the segment."""

@@ -12,6 +12,7 @@ takes longer than any asker waits, so a hub says in time that it is still at wor
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Mapping
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -31,7 +32,7 @@ from evoring.peer.quorum.register import Committed, Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub, usual_hub
-from evoring.peer.waiting import Batcher, now
+from evoring.peer.waiting import Batcher, now, until
 
 SPACING_S = 0.05
 SPACING_PER_PEER_S = 0.001
@@ -40,7 +41,6 @@ LONGEST_WAIT_SPACINGS = 3
 ANSWER_S = 1.5
 ASKERS_AT_ONCE = 100  # a whole wave learns of an epoch together, and its requests would overflow the hub's socket
 STAGGER_S = 0.04
-SLOW_DISK_S = 1.0
 CROWDED_WAIT_S = 2.0
 LONG_DOWN_S = 2.0  # a peer that was wrongly declared down has refuted that by then
 
@@ -87,16 +87,13 @@ class Coordinator:
         ctx.rpc.serve(Settle, self._on_request)
         register.listeners.append(self._look_ahead)
 
-    @property
-    def _has_slow_disks(self) -> bool:
-        return self._ctx.store.patience_s > SLOW_DISK_S
-
     def _look_ahead(self) -> None:
         """A leaver's or a newcomer's next epoch is bound to come. On slow disks its hub prepares for that meanwhile."""
         ctx, config = self._ctx, self._ctx.config
         if self._looked_ahead_in != config.version and self._register.run_state.agreement.accepted is None:
             self._looked_ahead_in = config.version
-            is_bound_to_change = self._has_slow_disks and config.everyone - (config.staying & config.voters)
+            in_between = config.everyone - (config.staying & config.voters)
+            is_bound_to_change = self._reconfigurer.has_slow_disks and in_between
             if is_bound_to_change and self._register.caught_up and usual_hub(ctx, Hub.MEMBERS) == ctx.me:
                 self._reconfigurer.promise_ahead()
 
@@ -166,10 +163,24 @@ class Coordinator:
         is_complete = not request.application and self._is_settled and self._ctx.config.is_former(request.mine.peer)
         if not is_complete:
             outcome = self._join(request)
-            await asyncio.wait([outcome], timeout=None if self._has_failed else ANSWER_S)
+            await self._await_news(outcome, request)
             if (is_complete := outcome.done()) and not outcome.result():
                 return None
         return Settled(is_complete, register.run_state, register.update_for(request.version))
+
+    async def _await_news(self, outcome: asyncio.Future[bool], request: Settle) -> None:
+        """No later round goes to a peer that has been removed, so it is told at once."""
+        ctx = self._ctx
+
+        def is_removed() -> bool:
+            is_news = request.mine.wish == Wish.GO and request.version < ctx.config.version
+            return is_news and not request.application and ctx.config.is_former(request.mine.peer)
+
+        removal = ctx.spawn(until(self._register.listeners, is_removed))
+        timeout_s = None if self._has_failed else ANSWER_S
+        either: list[asyncio.Future[Any]] = [outcome, removal]
+        await asyncio.wait(either, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        removal.cancel()
 
     def _join(self, request: Settle) -> asyncio.Future[bool]:
         asker = request.mine.peer, request.application.nonce if request.application else request.mine.wish
@@ -212,7 +223,8 @@ class Coordinator:
 
     @property
     def _wait_for_leavers_s(self) -> float:
-        return self._ctx.store.patience_s if self._has_slow_disks else CROWDED_WAIT_S * self._ctx.health.is_crowded
+        ctx = self._ctx
+        return ctx.store.patience_s if self._reconfigurer.has_slow_disks else CROWDED_WAIT_S * ctx.health.is_crowded
 
     def _are_others_leaving(self) -> bool:
         config, wishes = self._ctx.config, self._wishes()
@@ -278,6 +290,6 @@ class Coordinator:
         members = self._ctx.members
         wishes = {row.peer: row.wish for row in members.table() if row.wish}
         handing_over = (peer for peer in members.config.everyone - members.config.staying if members.is_alive(peer))
-        if self._has_slow_disks and any(wishes.get(peer) == Wish.LEAVE for peer in handing_over):
+        if self._reconfigurer.has_slow_disks and any(wishes.get(peer) == Wish.LEAVE for peer in handing_over):
             return {peer: wish for peer, wish in wishes.items() if wish != Wish.VOTE}
         return wishes

@@ -58,7 +58,8 @@ def next_config(config: Config, run_state: RunState, seen: Seen) -> Config:
     # A member leaves for as long as its process has notice and somebody is there to take over.
     restarted = seen.agreed - seen.exiting
     leaving = config.everyone - config.staying - restarted if heirs & seen.up else NOBODY
-    leaving |= noticed & seen.exiting & config.everyone if heirs & seen.agreed else NOBODY
+    exiting = noticed & seen.exiting | seen.wishing(Wish.LEAVE, Wish.RESIGN) & seen.up  # its vote may be early or late
+    leaving |= exiting & config.everyone if heirs & seen.agreed else NOBODY
     leaving |= drained
     if not config.everyone - leaving - retired:
         leaving = NOBODY

@@ -21,7 +21,7 @@ from typing import Any
 
 from evoring.model.record import Bundle
 from evoring.peer.copies.deadlines import SYNC_BYTES_PER_S, Deadlines, DiskHangs
-from evoring.peer.copies.lending import ANSWER_S, Borrow, Lender, Return, Turn, share_of_a_turn
+from evoring.peer.copies.lending import ANSWER_S, TURNS_BYTES, Borrow, Lender, Return, Turn, share_of_a_turn
 from evoring.peer.copies.priority import Priority
 from evoring.peer.membership.members import Members
 from evoring.peer.ports import Bundles, DiskError
@@ -185,8 +185,17 @@ class Fetcher:
         want = self._wants.get(bundle.name)
         await asyncio.wait([obtaining, want.arrived if want else obtaining], return_when=asyncio.FIRST_COMPLETED)
 
-    async def obtain_all(self, bundles: Collection[Bundle], source: int, priority: Priority) -> Got:
-        """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring."""
+    async def obtain_all(
+        self,
+        bundles: Collection[Bundle],
+        source: int,
+        priority: Priority,
+        turn: Callable[[], Awaitable[None]] | None = None,
+    ) -> Got:
+        """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring.
+
+        Each first waits for `turn`. Small ones wait mostly for round trips, so more of them go at once.
+        """
         lacking, worst = iter([each for each in bundles if not self.has(each.name)]), Got.HERE
 
         def note_the_source() -> bool:
@@ -202,6 +211,8 @@ class Fetcher:
         async def work() -> None:
             begun = []
             while worst < Got.UNREACHED and (bundle := next(lacking, None)):
+                if turn:
+                    await turn()
                 begun.append(task := self._spawn(obtain(bundle)))
                 await self.arrival(bundle, task)
             for task in begun:
@@ -209,7 +220,8 @@ class Fetcher:
 
         if not self.has_all(bundles):
             note_the_source()
-            await asyncio.wait([self._spawn(work()) for _ in range(FETCHES // 3)])
+            fitting = TURNS_BYTES // max(each.size + 1 for each in bundles)
+            await asyncio.wait([self._spawn(work()) for _ in range(min(max(FETCHES // 3, fitting), FETCHES))])
         return worst
 
     def may_have(self, name: bytes) -> bool:

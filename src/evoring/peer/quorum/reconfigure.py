@@ -19,6 +19,7 @@ CHANGE_S = 12.0
 CHANGE_WRITES = 4  # one after another
 BACK_OFF_S = 0.1
 ABANDONED_S = 2.0
+SLOW_DISK_S = 1.0
 
 Propose = Callable[[Committed], Config]
 
@@ -62,9 +63,17 @@ class Reconfigurer:
         return 2 * self._delay_s if self._has_begun else 0.0
 
     @property
+    def has_slow_disks(self) -> bool:
+        return self._ctx.store.patience_s > SLOW_DISK_S
+
+    @property
+    def holds_a_promise(self) -> bool:
+        return self._ahead is not None and self._ahead.agreement == self._register.run_state.agreement
+
+    @property
     def _has_begun(self) -> bool:
         agreement = self._register.run_state.agreement
-        if self._ahead and self._ahead.agreement == agreement:
+        if self.holds_a_promise:
             return False
         return not agreement.is_at_rest or (agreement.promised > (0, 0) and not self.promises_lead_nowhere)
 
@@ -106,8 +115,7 @@ class Reconfigurer:
         register, deadline = self._register, now() + CHANGE_S
         async with self._turn:
             mine: Config | None = None
-            ahead, self._ahead = self._ahead, None
-            ahead = ahead if ahead and ahead.agreement == register.run_state.agreement else None
+            ahead, self._ahead = self._ahead if self.holds_a_promise else None, None
             number = ahead.agreement.promised if ahead else self._promise()
             back_off_s = BACK_OFF_S * (1 + self._ctx.members.size / 100)
             while now() < deadline + CHANGE_WRITES * (self._ctx.store.patience_s + 2 * self._ctx.health.slack_s):
@@ -120,7 +128,7 @@ class Reconfigurer:
                 if committed is None:
                     raise register.no_majority()
                 state, config = committed.run_state.agreement, committed.config
-                if state.is_at_rest and mine is not None and config.descends_from(mine):
+                if state.transferred and mine is not None and config.descends_from(mine):
                     return config
                 if state.is_at_rest and state.promised == number:
                     if (wanted := propose(committed)) == config:

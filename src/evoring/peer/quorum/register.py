@@ -260,6 +260,11 @@ class Register:
         """Whether the run state with this digest is saved, and no later one is known."""
         return digest == self._saved_digest and self.run_state == self._saved
 
+    @property
+    def has_saved_the_stop(self) -> bool:
+        saved, known = ((it.rules_version, it.continuation, it.stop_reason) for it in (self._saved, self.run_state))
+        return bool(self._saved.stop_reason) and saved == known
+
     async def sync(self) -> bool:
         """Whether all that was known at the call is now on this disk.
 

@@ -168,11 +168,14 @@ class RunState(Message, frozen=True):
     def due_without_scores(self, read: "RunState", config: Config) -> "RunState":
         """What an asker that has no use for the best or the floor must write back, after a round that wrote this.
 
-        New voters get them together with *transferred*. A sole voter's are due all the same, as its disk may be lost
-        from then on.
+        New voters get them together with *transferred*, as they do an early promise. A sole voter's are due all the
+        same, as its disk may be lost from then on.
         """
         if not self.agreement.transferred and len(peerset.unpack(config.previous_voters)) == 1:
             return read
+        if not self.agreement.transferred and read.agreement.version == self.agreement.version:
+            agreement = msgspec.structs.replace(read.agreement, promised=self.agreement.promised)
+            read = msgspec.structs.replace(read, agreement=agreement)
         return msgspec.structs.replace(read, best=self.best, floor=self.floor)
 
     def dominates(self, other: "RunState") -> bool:

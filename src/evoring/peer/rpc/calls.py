@@ -34,6 +34,7 @@ Traffic = Literal["deltas", "repair", "archive", "control"]
 
 MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
 HANDLER_BYTES = 8192  # a larger request counts as several, which bounds their memory whatever the number of senders
+HELD_BACK_S = 0.5
 REFUSED_S = 0.05  # a refused call fails after this pause, so that a caller which tries again cannot spin
 SLACK_PER_QUEUE = 2
 ANYONE = -1
@@ -156,6 +157,7 @@ class Rpc:
         self.heard_another_generation = AutoResetEvent()
         self.without_majority: set[int] = set()  # generations that had none when they were last met
         self.last_caller: str | None = None  # a member of a started ring
+        self.holds_back_copies: Callable[[], bool] = lambda: False  # other than the changes of islands
         self._watcher: Watcher | None = None
         self._answered = self.kinds
         self._network = network
@@ -263,6 +265,9 @@ class Rpc:
 
     def _try(self, number: int) -> None:
         call = self._calls[number]
+        if call.kind.traffic in ("repair", "archive") and self.holds_back_copies() and not call.future.done():
+            call.timer = call.future.get_loop().call_later(HELD_BACK_S, self._try, number)
+            return
         if not call.address and (row := self._members.rows.get(call.peer)):
             call.address = row.address  # a newcomer's may have come since the last try
         call.tries -= 1

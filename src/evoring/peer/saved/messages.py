@@ -24,6 +24,7 @@ class Whole(Request[Answer], frozen=True):
     traffic = "repair"
     owner: int
     manifest: Manifest
+    is_urgent: bool = False  # see `precedence`
 
 
 class GetManifest(Request[list[Manifest]], frozen=True):

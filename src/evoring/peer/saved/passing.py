@@ -9,6 +9,7 @@ from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.saved.manifest import Manifest, Session
 from evoring.peer.saved.messages import Whole
+from evoring.peer.saved.precedence import copies_to_leave, urgent_holders
 from evoring.peer.saved.replicator import COPIES
 
 Copy = tuple[int, Session]  # an owner, and a version of its state
@@ -33,7 +34,28 @@ class PassedOn(Keeper[Copy, None]):
         return None
 
     def _enough(self, key: Copy, heirs: PeerSet) -> int:
-        return max(1, min(COPIES, len(heirs) - (key[0] in heirs)))
+        members = self._ctx.members
+        keeps_its_own = members.is_alive(key[0]) and members.stays(key[0])
+        return min(copies_to_leave(members, COPIES) - keeps_its_own, len(heirs) - (key[0] in heirs))
+
+    def _is_handed_over(self, key: Copy, enough: int) -> bool:
+        members, others = self._ctx.members, self._others(key)
+        current = [peer for peer in others if self._is_current(key, peer)]
+        owner = [key[0]] * (members.is_alive(key[0]) and members.stays(key[0]))
+        willing = {*owner, *others} - self._unable(key)
+        return len(current) >= enough and members.span_two_zones([*owner, *current], willing)
+
+    def _others(self, key: Copy) -> list[int]:
+        """A leaver also counts on the earlier holders that stay, so that no change of members undoes its work."""
+        members, holders = self._ctx.members, super()._others(key)
+        if members.stays(members.me) or (manifest := self._states().get(key)) is None:
+            return holders
+        begun = sorted(peer for copy, peer in (*self._confirmed, *self._offering) if copy == key)
+        earlier = (peer for peer in (*manifest.head.stamp.holders, *begun) if members.is_alive(peer))
+        return list(dict.fromkeys([*holders, *filter(members.stays, earlier)]))
 
     def _offer(self, key: Copy, version: None, peer: int) -> Whole:
-        return Whole(key[0], self._states()[key])
+        owner, manifest, unable = key[0], self._states()[key], self._unable(key)
+        having = {owner, *manifest.head.stamp.holders} - unable
+        willing = [each for each in self.holders(key) if each not in unable]
+        return Whole(owner, manifest, peer in urgent_holders(self._ctx.members, having, willing))

@@ -25,6 +25,7 @@ from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.saved.manifest import Manifest, SavedState, Session
 from evoring.peer.saved.messages import ISLANDS, Delta, GetManifest, Holding, Whole
 from evoring.peer.saved.passing import Copy, PassedOn
+from evoring.peer.saved.precedence import Precedence
 from evoring.peer.saved.replicator import CACHED_INCARNATIONS, COPIES, Replicator
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.storage.store import Unreadable
@@ -58,20 +59,27 @@ class SavedStateReplica(PassedOn):
         self._snapshots = snapshots
         self._replicator = replicator
         self._changing: set[int] = set()  # owners
+        self._discarding: set[int] = set()  # some of those
+        self._precedence = Precedence()
         self._tending: set[int] = set()
         self._reading_since: dict[int, float] = {}  # by former member, until its state is adopted
         self._updated: dict[int, float] = ctx.members.by_peer()  # when each owner's copy last changed
         self._merged: dict[tuple[int, Session], int] = {}  # by which incarnation of the owner
         ctx.rpc.serve(Delta, self._on_delta)
-        ctx.rpc.serve(Whole, lambda request, sender: self._on_offer(request.owner, request.manifest, [], sender))
+        ctx.rpc.serve(Whole, self._on_whole)
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
         transfer.serve(ISLANDS, self._read, self._priority)
 
     @property
     def has_orphans(self) -> bool:
         """Their outboxes may hold results that belong on the leaderboard."""
-        former = set(filter(self._ctx.config.is_former, self._snapshots.manifests)).difference(self.unreadable)
+        former = set(filter(self._is_orphan, self._snapshots.manifests)).difference(self.unreadable)
         return any((owner, each.version) not in self._adopted for owner in former for each in self._snapshots.of(owner))
+
+    def _is_orphan(self, owner: int) -> bool:
+        """One that has left gave its state to peers that stay. A leaver would only have to hand it to them again."""
+        config = self._ctx.config
+        return config.is_former(owner) and (self._ctx.members.stays(self._ctx.me) or config.is_retired(owner))
 
     @property
     def unreadable(self) -> list[int]:
@@ -82,10 +90,6 @@ class SavedStateReplica(PassedOn):
     def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
         is_writing = self._changing and not self._ctx.store.has_just_failed  # a write may hang
         return not is_writing and not self.has_orphans and super().has_handed_over(heirs)
-
-    def _enough(self, key: Copy, heirs: PeerSet) -> int:
-        keeps_its_own = self._ctx.members.is_alive(key[0]) and self._ctx.members.stays(key[0])
-        return min(COPIES - keeps_its_own, len(heirs) - (key[0] in heirs))
 
     def _to_pass_on(self) -> dict[Copy, Manifest]:
         members = self._ctx.members
@@ -143,12 +147,14 @@ class SavedStateReplica(PassedOn):
     async def _discard(self, owner: int, versions: Container[Session]) -> None:
         if owner not in self._changing and self._ctx.members.stays(self._ctx.me):  # or it would hold up the hand-over
             self._changing.add(owner)
+            self._discarding.add(owner)
             await self._snapshots.discard(owner, versions)
+            self._discarding.discard(owner)
             self._changing.discard(owner)
 
     async def _tend(self, owner: int) -> None:
         members = self._ctx.members
-        if members.config.is_former(owner):
+        if self._is_orphan(owner):
             await self._take_over(owner)
         elif members.is_alive(owner) and members.stays(self._ctx.me):
             await self._show(owner)
@@ -224,13 +230,23 @@ class SavedStateReplica(PassedOn):
             return Answer(Stored.LACKS_THE_BASE)
         return self._on_offer(owner, base.changed(delta.head, delta.slots), delta.records, owner)
 
+    def _on_whole(self, whole: Whole, sender: int) -> Answer | Awaitable[Answer]:
+        answer = self._on_offer(whole.owner, whole.manifest, [], sender)
+        if whole.is_urgent and whole.owner in self._changing - self._discarding:
+            self._precedence.urgent.add(whole.owner)
+        return answer
+
+    async def _turn_of(self, owner: int) -> None:
+        if not self._snapshots.of(owner):  # a change to a copy never waits (P2)
+            await self._precedence.turn_of(owner)
+
     def _on_offer(
         self, owner: int, manifest: Manifest, records: list[Record], sender: int
     ) -> Answer | Awaitable[Answer]:
         if owner == self._ctx.me or not self._takes(owner, sender):
             return Answer(Stored.NOT_YET)
         is_changing = owner in self._changing
-        for held in () if is_changing else self._snapshots.of(owner):
+        for held in () if owner in self._discarding else self._snapshots.of(owner):
             if held.dominates(manifest.version):
                 return self._confirm(held, owner, sender)
         if self._ctx.store.has_just_failed:
@@ -248,7 +264,9 @@ class SavedStateReplica(PassedOn):
     async def _obtain_bundles(self, manifest: Manifest, owner: int, sender: int) -> Stored:
         """A sender that lacks one has moved on, unless it still holds this version. What nobody has is left out."""
         ctx, priority = self._ctx, Priority.LATE_COPIES if sender == owner else Priority.FURTHER_COPIES
-        if (got := await ctx.bundles.obtain_all(manifest.head.bundles, sender, priority)) >= Got.UNREACHED:
+        priority = Priority.FIRST_COPY if owner in self._precedence.urgent else priority
+        got = await ctx.bundles.obtain_all(manifest.head.bundles, sender, priority, lambda: self._turn_of(owner))
+        if got >= Got.UNREACHED:
             return Stored.CANNOT
         if got != Got.HERE and sender != owner:
             held = await ctx.rpc.call(sender, GetManifest(owner, manifest.version.session), 1.0, tries=2)
@@ -273,6 +291,8 @@ class SavedStateReplica(PassedOn):
             unwritten.extend(pulled := intact_records(blobs))
             lacking.difference_update(record.ref for record in pulled)
             await stage(UNSYNCED_BYTES)
+            if lacking:
+                await self._turn_of(owner)
             return not self._ctx.store.has_just_failed and not self._is_restoring()  # this peer's own state comes first
 
         is_patient = sender == owner and self._ctx.is_remote(sender)  # an owner serves from memory
@@ -289,6 +309,7 @@ class SavedStateReplica(PassedOn):
                 await stage(0)
             saved = all([await each for each in writes]) and is_complete and await self._snapshots.save(plan, unwritten)
         self._changing.discard(owner)
+        self._precedence.urgent.discard(owner)
         if saved:
             self._updated[owner] = now()
             return Stored.YES if self._takes(owner, sender) else Stored.NOT_YET
@@ -308,4 +329,5 @@ class SavedStateReplica(PassedOn):
     def _priority(self, wanted: Wanted) -> Priority:
         if wanted.key == self._ctx.me:
             return self._replicator.priority_of(wanted.receiver)
-        return Priority.FIRST_COPY if wanted.receiver == wanted.key else Priority.FURTHER_COPIES
+        is_urgent = wanted.receiver == wanted.key or not self._ctx.members.stays(self._ctx.me)
+        return Priority.FIRST_COPY if is_urgent else Priority.FURTHER_COPIES

@@ -50,6 +50,7 @@ from evoring.peer.saved import witness
 from evoring.peer.saved.admission import Admission
 from evoring.peer.saved.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
 from evoring.peer.saved.messages import Delta, Holding, Whole
+from evoring.peer.saved.precedence import copies_to_leave, urgent_holders
 from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.waiting import AutoResetEvent, now, resolve
 
@@ -266,7 +267,8 @@ class Replicator:
         ]
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
         willing = (peer for peer in self.holders() if peer not in self._refusing)
-        return len(holders) >= min(COPIES, len(heirs)) and members.span_two_zones(holders, willing)
+        enough = min(copies_to_leave(members, COPIES), len(heirs))
+        return len(holders) >= enough and members.span_two_zones(holders, willing)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         """Serves the version that this holder is being offered, but no members that have died long since.
@@ -525,7 +527,9 @@ class Replicator:
         else:
             await self._take_from(holder, None)
         if stored == Stored.LACKS_THE_BASE:
-            stored = await self._offers.make(holder, Whole(self._ctx.me, snapshot.manifest), note)
+            willing = [peer for peer in self.holders() if peer not in self._refusing]
+            whole = Whole(members.me, snapshot.manifest, holder in urgent_holders(members, self._confirmed, willing))
+            stored = await self._offers.make(holder, whole, note)
         note(stored)
         if stored == Stored.YES:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)

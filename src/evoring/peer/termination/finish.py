@@ -10,6 +10,7 @@ finished, if nobody has results left. So a join and the finish cannot both win.
 
 import asyncio
 import contextlib
+import itertools
 import math
 
 from msgspec.structs import replace
@@ -37,6 +38,7 @@ LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
 ALL_STUCK_S = 4.25
 PROMOTION_PAUSES_S = (0.03, 0.1, 0.3, 0.0)
+PROMISED_PAUSES_S = (0.5,) * 30
 FAILURES_AT_THE_END = 5
 EXHAUSTED = "the search space has run out: no new structure could be bred"
 
@@ -129,23 +131,27 @@ class Termination:
 
     async def on_heartbeat(self) -> None:
         """Once the run is ending, gathers done reports, and finishes it if it can."""
-        register = self._register
+        register, reconfigurer = self._register, self._reconfigurer
         is_ending = register.run_state.done or register.run_state.stop_reason
         if register.finished or not (is_ending or self._stall_reason(self.rules, register.awaited)):
             return
+        if not register.awaited and reconfigurer.has_slow_disks:
+            reconfigurer.promise_ahead()  # while the leaders are being archived
         # Only after a majority has answered: a side that is cut off may not know who is awaited.
         if await register.read_with_writeback(thorough=True):
             self._stop_for(self._stall_reason(self.rules, register.awaited))
-        for pause_s in PROMOTION_PAUSES_S:  # the peers have just learned that it is time to archive the leaders
+        # The peers have just learned that it is time to archive the leaders. Later holders give way to a promise.
+        longer_s = itertools.takewhile(lambda _: reconfigurer.holds_a_promise, PROMISED_PAUSES_S)
+        for pause_s in itertools.chain(PROMOTION_PAUSES_S, longer_s):
             if (
                 register.finished
                 or register.awaited
                 or not (committed := await register.read_with_writeback(thorough=True, caught_up=True))
             ):
                 return
-            if self._finishing(committed) is not committed.config and not self._reconfigurer.is_under_way:
+            if self._finishing(committed) is not committed.config and not reconfigurer.is_under_way:
                 with contextlib.suppress(Unsure):
-                    await self._reconfigurer.change(self._finishing)
+                    await reconfigurer.change(self._finishing)
             await asyncio.sleep(pause_s)
 
     async def follow_the_phase(self, finished: asyncio.Event) -> None:
@@ -197,7 +203,8 @@ class Termination:
                 return False
             version, only_me = self._register.run_state.rules_version, peerset.pack(peerset.of([self._ctx.me]))
             self._register.merge(RunState(rules_version=version, ran_out=only_me))
-        if not (await within(FLUSH_S, self._register.sync()) or await self._register.read_with_writeback()):
+        is_saved = self._register.has_saved_the_stop or await within(FLUSH_S, self._register.sync())
+        if not (is_saved or await self._register.read_with_writeback()):
             return False
         return not self._replicator.has_unsaved_results and self.reason() is not None and not self.is_busy()
 

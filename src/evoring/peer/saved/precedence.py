@@ -1,0 +1,41 @@
+"""When many peers leave, the links of those that stay are full, and a copy counts only once it is whole.
+
+So every state first gets two copies on peers that stay, in two zones if there are two. Its third copy waits for those.
+"""
+
+import asyncio
+from collections.abc import Iterable
+
+from evoring.peer.membership.members import Members, Wish
+
+SAFE_COPIES = 2
+LOOK_EVERY_S = 0.05
+
+
+def urgent_holders(members: Members, having: Iterable[int], holders: list[int]) -> list[int]:
+    """Those of a state's holders that a leaver supplies first."""
+    had = [peer for peer in having if members.is_alive(peer) and members.stays(peer)]
+    urgent: list[int] = []
+    for peer in () if members.stays(members.me) else holders:
+        safe = [*had, *urgent]
+        if len(safe) >= SAFE_COPIES and members.span_two_zones(safe, holders):
+            break
+        if peer not in safe and (not safe or members.span_two_zones([*safe, peer], holders)):
+            urgent.append(peer)
+    return urgent
+
+
+def copies_to_leave(members: Members, usual: int) -> int:
+    """A peer whose notice is nearly over makes no further copy by staying a member. Those that stay make it."""
+    return SAFE_COPIES if members.mine.wish == Wish.RESIGN else usual
+
+
+class Precedence:
+    """At the peer that takes the copies."""
+
+    def __init__(self) -> None:
+        self.urgent: set[int] = set()  # owners whose copies are under way
+
+    async def turn_of(self, owner: int) -> None:
+        while self.urgent and owner not in self.urgent:
+            await asyncio.sleep(LOOK_EVERY_S)
