@@ -364,6 +364,6 @@ class Node:
             self.replicator.commit()
         if is_complete := not is_working and not behind:
             self.census.tell_the_group()
-            if len(heirs) < self.register.copies:
+            if len(heirs) < min(self.register.copies, len(self.register.unretired & self.ctx.config.staying)):
                 self.ctx.log("few_copies", holders=len(heirs))
         return is_complete

@@ -39,10 +39,9 @@ def missed_targets(seed):
     return [name for name in names if found[name][0] != "met"]
 
 
-def test_a_small_falcon_meets_the_targets_for_faults():
-    """That a fifth of the seeds miss one for goodput or for the age of the counts is a known issue."""
-    missed = [name for seed in range(3) for name in missed_targets(seed)]
-    assert len(set(missed)) == len(missed) and all("goodput" in name or "Counts" in name for name in missed), missed
+@pytest.mark.parametrize("seed", range(3))
+def test_a_small_falcon_meets_the_targets_for_faults(seed):
+    assert not missed_targets(seed)
 
 
 def test_a_stall_of_the_others_shows_as_a_fall_in_their_goodput():

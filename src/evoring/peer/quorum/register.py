@@ -482,7 +482,7 @@ class Register:
         accepted = self.run_state.agreement.accepted
         self._ctx.rpc.proposed_generation = accepted.difference.new_value("generation") if accepted else None
         self.unretired = config.everyone - self.run_state.given_up
-        self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired & config.staying)))  # of an entry
+        self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired)))  # of an entry
 
     def _note_epoch(self, config: Config) -> None:
         ctx = self._ctx

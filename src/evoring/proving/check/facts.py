@@ -265,8 +265,9 @@ class Facts:
         return process if all(process.id in each.by_id for each in self.epochs.during(begin, end)) else None
 
     def copies_due(self, time: float, config: Config | None = None) -> int:
-        staying = (config or self.epochs.at(time)).staying
-        return min(self.setup.copies, len(self.unretired(staying, time + self.skew_s)))
+        """On the members that stay. For an acknowledgement, give its config: those that are leaving count too."""
+        members = config.everyone if config else self.epochs.at(time).staying
+        return min(self.setup.copies, len(self.unretired(members, time + self.skew_s)))
 
     def values_of(self, name: str, first: float) -> list[float]:
         """All that a setting has had."""

@@ -98,7 +98,7 @@ def can_archive(facts: Facts, call: Call) -> bool:
 
 def _has_too_few_holders(facts: Facts, time: float) -> bool:
     staying = facts.places(facts.unretired(facts.epochs.at(time).staying, time), time)
-    return len(set(facts.machines.up_at(time)).intersection(staying)) < facts.copies_due(time)
+    return len(set(facts.machines.up_at(time)).intersection(staying)) < facts.copies_due(time, facts.epochs.at(time))
 
 
 def _archived_after_the_finish(facts: Facts) -> Iterator[Breach]:
