@@ -106,7 +106,7 @@ Making hubs wait for each other by the time of a sync was tried first, and by it
 The 17 ids were not reproduced. The duel would explain them: a proposal that a few voters have accepted is completed by whoever wins at last, and its applicants may have been shut down by then. Such a member is
 simply down, and `retire` or the standing order removes it. No protocol can rule that out, since an applicant may always die just before it is granted.
 
-**What is left.** Leaving takes two epochs, of three or four synced rounds each. With syncs of 1 s, all 7 now leave in time. With syncs of 2 s an epoch takes 15 to 20 s, so 30 s of notice are still too short there. The peer then stays a member with its work saved, and says why.
+**What is left.** Leaving takes two epochs, of three or four synced rounds each. With syncs of 1 s, all 7 now leave in time. With syncs of 2 s an epoch takes 15 to 20 s, so 30 s of notice are still too short there. The peer then stays a member with its work saved, and says why. That was [fixed later](bugs/needless-syncs-of-a-leave-and-a-finish.md).
 
 ## The question for a cluster
 

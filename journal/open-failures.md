@@ -49,7 +49,7 @@ These are open:
 
 | Seed, commit | What |
 |---|---|
-| 440200583 with `--elastic --zones`, `9b110506` | Two of six peers with weights of 8 MB get 8 s of notice, and two others join a second later. The leavers' links were 75% and 85% full for their last 6 s, and the hand-over did not end. They stayed members, and said so. `tests/known_issues/test_notice_with_large_weights.py` replays it |
+| 440200583 with `--elastic --zones`, `9b110506` | Two of six peers with weights of 8 MB get 8 s of notice, and two others join a second later. The leavers' links were 75% and 85% full for their last 6 s, and the hand-over did not end. They stayed members, and said so. It is [fixed](bugs/leavers-wait-for-third-copies.md) |
 | 440200624 with `--zones`, `9b110506` | A peer on a smaller side idled for 10.5 s, where P7 allows 10. A bad network had put its copies of large weights behind, so it was holding back new work. A one-way cut began just then, and it took 10 s to find that it had no majority. It is of the kind in `tests/known_issues/test_bad_network.py` |
 | 440700209 with `--zones`, `3ede3d66` | 11 of 22 peers with weights of 1.6 MB get 10 s of notice, with round trips of 40 ms. One does not finish its hand-over, stays a member, and says so. No link was over a quarter full. The busiest heir fetched 13 bundles a second, probably because it fetches only two of a state's at a time, and each takes several round trips. It has a test beside that of 440200583 |
 | 440700698 with `--elastic`, `3ede3d66` | Probably the same: one peer missed 8 s of notice, with weights of 250 KB, round trips of 40 ms, and links under a tenth full, while eight joined |

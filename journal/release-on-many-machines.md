@@ -57,4 +57,4 @@ Two changes were tried in the simulator, on `studies/notice.toml` with 48 peers 
 | 2. After a third of its time, one such copy in another zone is enough | 9 | 15 | Not run |
 
 Neither was kept. The first leaves one owner in eight, whose three holders all go, with no copy for some seconds, and P9 would fail if its zone went then. The second keeps that promise, and gains too little to tell from one seed.
-Capping the share of islands that a wide peer holds was not tried, and is the next thing to try.
+Capping the share of islands that a wide peer holds was not tried. The wave was later [staged and traced in the simulator](bugs/leavers-wait-for-third-copies.md).

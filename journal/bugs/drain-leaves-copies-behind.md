@@ -23,3 +23,6 @@ The drain of the test ends at about the same time as before.
 
 **Test** `tests/peer/test_copies_during_a_drain.py`. The slow drain is `tests/known_issues/test_large_drain.py`.
 
+
+**A later trace of the slow drain.** Each of the three that stay must fetch every state, and the one that is wiped at 20 s begins again. It took 5.5 GB in the first minute, on a link of 100 MB/s.
+[Ordering the copies](leavers-wait-for-third-copies.md) moves no byte off that link: the last peer left after 69 s in place of 65 s. Only fewer copies would be in time, and a drain has no deadline that could justify them.

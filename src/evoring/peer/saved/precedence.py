@@ -7,9 +7,11 @@ import asyncio
 from collections.abc import Iterable
 
 from evoring.peer.membership.members import Members, Wish
+from evoring.peer.waiting import now
 
 SAFE_COPIES = 2
 LOOK_EVERY_S = 0.05
+LONGEST_WAIT_S = 30.0  # for one copy, whose sender may be what is slow
 
 
 def urgent_holders(members: Members, having: Iterable[int], holders: list[int]) -> list[int]:
@@ -34,8 +36,8 @@ class Precedence:
     """At the peer that takes the copies."""
 
     def __init__(self) -> None:
-        self.urgent: set[int] = set()  # owners whose copies are under way
+        self.urgent: dict[int, float] = {}  # owners whose copies are under way, and since when
 
     async def turn_of(self, owner: int) -> None:
-        while self.urgent and owner not in self.urgent:
+        while owner not in self.urgent and any(now() - since < LONGEST_WAIT_S for since in self.urgent.values()):
             await asyncio.sleep(LOOK_EVERY_S)

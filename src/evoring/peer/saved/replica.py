@@ -61,6 +61,7 @@ class SavedStateReplica(PassedOn):
         self._changing: set[int] = set()  # owners
         self._discarding: set[int] = set()  # some of those
         self._precedence = Precedence()
+        self._fellow_leavers: dict[int, int] = {}  # owners, each with its incarnation if it was up when last seen
         self._tending: set[int] = set()
         self._reading_since: dict[int, float] = {}  # by former member, until its state is adopted
         self._updated: dict[int, float] = ctx.members.by_peer()  # when each owner's copy last changed
@@ -77,9 +78,12 @@ class SavedStateReplica(PassedOn):
         return any((owner, each.version) not in self._adopted for owner in former for each in self._snapshots.of(owner))
 
     def _is_orphan(self, owner: int) -> bool:
-        """One that has left gave its state to peers that stay. A leaver would only have to hand it to them again."""
-        config = self._ctx.config
-        return config.is_former(owner) and (self._ctx.members.stays(self._ctx.me) or config.is_retired(owner))
+        """A process that has left gave its state to peers that stay. A leaver would only hand it to them again."""
+        config, last = self._ctx.config, self._fellow_leavers.get(owner)
+        if not config.is_former(owner):
+            return False
+        is_of_that_process = {each.version.incarnation for each in self._snapshots.of(owner)} == {last}
+        return self._ctx.members.stays(self._ctx.me) or config.is_retired(owner) or not is_of_that_process
 
     @property
     def unreadable(self) -> list[int]:
@@ -130,6 +134,9 @@ class SavedStateReplica(PassedOn):
 
     async def _look(self) -> None:
         await super()._look()
+        members = self._ctx.members
+        for owner in () if members.stays(members.me) else self._snapshots.manifests.keys() & members.config.by_id:
+            self._fellow_leavers[owner] = members.incarnation_of(owner) if members.is_alive(owner) else -1
         abandoned = filter(self._ctx.config.is_former, self._snapshots.unfinished())
         for owner in (*self._snapshots.manifests, *abandoned):
             if owner != self._ctx.me and owner not in self._tending and not self._is_live_copy(owner):
@@ -233,7 +240,7 @@ class SavedStateReplica(PassedOn):
     def _on_whole(self, whole: Whole, sender: int) -> Answer | Awaitable[Answer]:
         answer = self._on_offer(whole.owner, whole.manifest, [], sender)
         if whole.is_urgent and whole.owner in self._changing - self._discarding:
-            self._precedence.urgent.add(whole.owner)
+            self._precedence.urgent.setdefault(whole.owner, now())
         return answer
 
     async def _turn_of(self, owner: int) -> None:
@@ -309,7 +316,7 @@ class SavedStateReplica(PassedOn):
                 await stage(0)
             saved = all([await each for each in writes]) and is_complete and await self._snapshots.save(plan, unwritten)
         self._changing.discard(owner)
-        self._precedence.urgent.discard(owner)
+        self._precedence.urgent.pop(owner, None)
         if saved:
             self._updated[owner] = now()
             return Stored.YES if self._takes(owner, sender) else Stored.NOT_YET
