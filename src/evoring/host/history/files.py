@@ -3,6 +3,7 @@
 import functools
 import os
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from evoring.host.absence import exists
@@ -50,29 +51,26 @@ class Files:
         self.unread.pop(name, None)
         return size
 
-    def read_again(self) -> None:
+    def known_sizes(self) -> dict[str, int] | None:
+        """For any thread, since it asks no disk. None if the folder has yet to be listed."""
+        return None if (sizes := vars(self).get("sizes")) is None else dict(sizes)
+
+    def read_sizes(self) -> None:
+        """Those that are not known yet."""
         self.sizes.update({name: self._size(name, path) for name, path in list(self.unread.items())})
 
     def list_again(self) -> None:
         vars(self).pop("sizes", None)
 
     def new_name(self, peer: int, suffix: str) -> str:
-        """Later than any that is here, whatever the clock says, as the order of names is the order of rotation."""
-        times = [order_of(name)[0] + 1 for name in self.sizes if name.startswith(f"{peer}-")]
-        return f"{peer}-{max([int(time.time() * 1000), *times])}{suffix}"
+        return name_after(self.sizes, peer, suffix)
 
     def find(self, pattern: str, offset: int) -> dict[str, bytes]:
         found = folder.find(self.path, pattern, offset)
         for name in [name for name in found if not found[name] and name != self.being_written]:
             if offset < self.sizes.get(name, 0):  # its end is damaged, and a larger copy can now mend that
                 self.sizes[name] = folder.intact_end_of(self.path / name)
-        for name, content in self._aside.items():
-            if folder.matches(name, pattern):
-                is_cut = offset and name.endswith(SEGMENT)
-                found[name] = (
-                    segments.joined(segments.in_order(segments.frames_in(content), offset)) if is_cut else content
-                )
-        return found
+        return found | {name: content for name, content in self._aside.items() if folder.matches(name, pattern)}
 
     def latest_aside(self, peer: int, suffix: str) -> tuple[str, bytes]:
         """A file in memory that may still grow, or else a new one."""
@@ -93,12 +91,11 @@ class Files:
             self.put(name, content)
             del self._aside[name]
 
-    def add_descent(self, peer: int, content: bytes) -> None:
+    def add(self, name: str, content: bytes) -> None:
         """If the disk refuses it, its copies are made from memory."""
-        name = self.new_name(peer, DESCENT)
         try:
             self.put(name, content)
-            self.sizes[name] = 1
+            self.sizes[name] = size_of(name, content)
         except OSError:
             self.set_aside(name, content)
 
@@ -238,6 +235,12 @@ class Files:
             for name in earlier:
                 if order_of(name)[1] not in with_rows:
                     self.discard(name, 1)
+
+
+def name_after(names: Iterable[str], peer: int, suffix: str, time_ms: int = 0) -> str:
+    """Later than any of these, whatever the clock says, as the order of names is the order of rotation."""
+    times = [order_of(name)[0] + 1 for name in names if name.startswith(f"{peer}-")]
+    return f"{peer}-{max([time_ms or int(time.time() * 1000), *times])}{suffix}"
 
 
 def _write_synced(path: Path, mode: str, content: bytes) -> None:
