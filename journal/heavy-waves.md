@@ -67,7 +67,7 @@ None was kept. The best gains 0.4 points on average, and lets one holder's copy 
 - Placement is a function of the config, so it knows neither who has the bytes nor whose link is full. A leaver that could count a copy on any idle heir might come near the roofline. That is a redesign, and was not tried.
 - A retirement could keep the stand-ins that have just been filled.
 - Fewer lineages' bests with bundles would shrink every state.
-- [Making two copies of each state before any third](bugs/leavers-wait-for-third-copies.md) lets one of the test's six leavers go, in place of none. A state there has 14 to 16 bundles, and even an urgent copy took 31 to 56 s.
+- [Making two copies of each state before any third](bugs/leavers-wait-for-third-copies.md) lets two of the test's six leavers go in time, in place of none. A state there has 14 to 16 bundles, and even an urgent copy took 31 to 56 s.
   It shares its heir's link with changes to the copies that are there already, which P2 does not let wait. Its sender meanwhile takes such changes too, so the heir then lacks up to seven more bundles.
 
 `tests/known_issues/test_heavy_wave.py` has the wave alone, with 12 peers. On seeds 0 and 1, one and four leavers miss their notice, and both fail `departures`. So it takes neither churn nor a lost zone.

@@ -49,7 +49,7 @@ A trace of the 42 s of a drain showed a promise and a proposal (9 s), the hand-o
 
 ## What is left
 
-This was the state before [seven more waits were removed](bugs/needless-syncs-of-a-leave-and-a-finish.md).
+This was the state before [eight more waits were removed](bugs/needless-syncs-of-a-leave-and-a-finish.md).
 
 The aim was a drain within 30 s. It is barely met: 28.3 s in the one simulated scenario, in place of 33.1 s. The leaver now loses its vote in the first epoch, so the transfer overlaps the hand-over.
 By itself that gained nothing, since the hub's promise for the removal waited for the transfer. That promise now goes with the transfer, which ends a round later for it, and so does the `drain` request.

@@ -11,6 +11,7 @@
 | A wish to leave counted only if that peer's vote in the same round said so too. A vote that was early or late cost a whole epoch | The wish of a peer that is up is enough |
 | A holder that was storing an owner's next change did not confirm the version that it had. On a slow disk it always is | It confirms, unless it is discarding that copy |
 | A leaver offered a segment again whenever the floor dropped a leader from it | What has only shrunk stays confirmed |
+| A leaver waited for its own pin of each leader that others had archived | It waits only for new entries, and for writes that began before the hand-over |
 | No round goes to a removed peer, so it learned of that from its next request but one | The hub answers as soon as it has decided |
 | The joint round wrote the hub's early promise back, and its proposer then waited for the next change too | The promise goes with *transferred*, and a change ends with its own transfer |
 | A peer that was ready to be done synced the newest run state, for the sake of a reason that it had synced long before | It looks at what it has saved |

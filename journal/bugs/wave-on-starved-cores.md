@@ -68,6 +68,8 @@ At 20 times, a round took 5 to 7 s even before the notice, since votes queued be
 | Both of those | 3 |
 | **4 at every peer, and 5** | 0 |
 
+A shift of timing then failed one seed. Its leavers had slept through 4 s of their notice before they asked to leave, since their pause grew with the load. That first pause no longer does.
+
 At 4 times, all 36 leavers of four seeds leave, as before. At 6 times 9 of 36 do, where 10 did.
 
 ## What is left

@@ -77,6 +77,7 @@ class Repair(Keeper[Span, Version]):
         self._offers_due = now() + OFFERS_WITHIN_S
         self._config = ctx.config
         self._held: list[Span] = []
+        self._begun: set[bytes] | None = None  # writes that have been under way since the hand-over began
         self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
         self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
         self._failed: set[tuple[Span, int]] = set()  # holders whose last offer ended in a refusal or in silence
@@ -124,7 +125,11 @@ class Repair(Keeper[Span, Version]):
         return len(self._ctx.members.up & self._ctx.config.staying - refusing) >= self._register.copies
 
     def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
-        is_writing = self._archive.arriving and not self._ctx.store.has_just_failed  # a write may hang
+        """News that others have archived a leader keeps coming, so the pins that follow it are not waited for."""
+        archive = self._archive
+        self._begun = set(archive.arriving) if self._begun is None else self._begun.intersection(archive.arriving)
+        is_due = self._begun or not all(map(archive.label, archive.arriving))
+        is_writing = is_due and not self._ctx.store.has_just_failed  # a write may hang
         return not is_writing and super().has_handed_over(heirs)
 
     async def run(self) -> None:
@@ -205,6 +210,7 @@ class Repair(Keeper[Span, Version]):
     def _on_run_state(self) -> None:
         if self._config is not self._ctx.config:
             self._config = self._ctx.config
+            self._begun = None if self._ctx.members.stays(self._ctx.me) else self._begun
             if (held := self._ctx.members.spans_held(self._register.copies)) != self._held:
                 self._held, self._offers_due = held, now() + OFFERS_WITHIN_S
             self.hurry.set()

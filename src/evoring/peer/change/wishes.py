@@ -79,7 +79,8 @@ class Wishes:
                     await self._wake.wait(3600)
                     continue
             # Results may keep coming, and a hand-over is complete only between two of them.
-            await asyncio.sleep((LOOK_EVERY_S + ctx.health.slack_s) * (HURRY if member and member.leaving else 1))
+            pause_s = (LOOK_EVERY_S + ctx.health.slack_s) * (HURRY if member and member.leaving else 1)
+            await asyncio.sleep(min(pause_s, self._leaves_at - now()) if now() < self._leaves_at else pause_s)
 
     async def note_left(self) -> None:
         """The next start of this folder is meant to join again."""

@@ -191,10 +191,12 @@ class Fetcher:
         source: int,
         priority: Priority,
         turn: Callable[[], Awaitable[None]] | None = None,
+        others: Sequence[int] = (),
     ) -> Got:
         """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring.
 
         Each first waits for `turn`. Small ones wait mostly for round trips, so more of them go at once.
+        The `others` may have them too, and share the work.
         """
         lacking, worst = iter([each for each in bundles if not self.has(each.name)]), Got.HERE
 
@@ -203,17 +205,17 @@ class Fetcher:
                 self._couriers[source.address] = now()
             return True
 
-        async def obtain(bundle: Bundle) -> None:
+        async def obtain(bundle: Bundle, first: int) -> None:
             nonlocal worst
-            got = await self.obtain(bundle, [source], priority, note_the_source)
+            got = await self.obtain(bundle, [first, source], priority, note_the_source)
             worst = max(worst, got)
 
-        async def work() -> None:
+        async def work(first: int) -> None:
             begun = []
             while worst < Got.UNREACHED and (bundle := next(lacking, None)):
                 if turn:
                     await turn()
-                begun.append(task := self._spawn(obtain(bundle)))
+                begun.append(task := self._spawn(obtain(bundle, first)))
                 await self.arrival(bundle, task)
             for task in begun:
                 await task
@@ -221,7 +223,8 @@ class Fetcher:
         if not self.has_all(bundles):
             note_the_source()
             fitting = TURNS_BYTES // max(each.size + 1 for each in bundles)
-            await asyncio.wait([self._spawn(work()) for _ in range(min(max(FETCHES // 3, fitting), FETCHES))])
+            firsts = [source] * min(max(FETCHES // 3, fitting), FETCHES) + [*others]
+            await asyncio.wait([self._spawn(work(first)) for first in firsts])
         return worst
 
     def may_have(self, name: bytes) -> bool:

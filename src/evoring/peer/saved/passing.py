@@ -55,7 +55,18 @@ class PassedOn(Keeper[Copy, None]):
         return list(dict.fromkeys([*holders, *filter(members.stays, earlier)]))
 
     def _offer(self, key: Copy, version: None, peer: int) -> Whole:
-        owner, manifest, unable = key[0], self._states()[key], self._unable(key)
-        having = {owner, *manifest.head.stamp.holders} - unable
-        willing = [each for each in self.holders(key) if each not in unable]
-        return Whole(owner, manifest, peer in urgent_holders(self._ctx.members, having, willing))
+        return Whole(key[0], self._states()[key], peer in self._urgent(key))
+
+    def _urgent(self, key: Copy) -> list[int]:
+        unable = self._unable(key)
+        having = {key[0], *self._states()[key].head.stamp.holders} - unable
+        return urgent_holders(self._ctx.members, having, [each for each in self.holders(key) if each not in unable])
+
+    def _is_due(self, key: Copy, peer: int) -> bool:
+        """A leaver keeps its link for the urgent copies. The owners can make the others meanwhile."""
+        if not super()._is_due(key, peer):
+            return False
+        had_it = peer in self._states()[key].head.stamp.holders
+        if self._ctx.members.stays(self._ctx.me) or had_it or peer in self._urgent(key):
+            return True
+        return all(self._is_current(other, each) for other in self._sets() for each in self._urgent(other))

@@ -271,8 +271,11 @@ class SavedStateReplica(PassedOn):
     async def _obtain_bundles(self, manifest: Manifest, owner: int, sender: int) -> Stored:
         """A sender that lacks one has moved on, unless it still holds this version. What nobody has is left out."""
         ctx, priority = self._ctx, Priority.LATE_COPIES if sender == owner else Priority.FURTHER_COPIES
-        priority = Priority.FIRST_COPY if owner in self._precedence.urgent else priority
-        got = await ctx.bundles.obtain_all(manifest.head.bundles, sender, priority, lambda: self._turn_of(owner))
+        head, others = manifest.head, []
+        if owner in self._precedence.urgent:
+            having = owner, *itertools.filterfalse(ctx.members.stays, head.stamp.holders)
+            priority, others = Priority.FIRST_COPY, [p for p in having if p != sender and ctx.members.is_alive(p)]
+        got = await ctx.bundles.obtain_all(head.bundles, sender, priority, lambda: self._turn_of(owner), others)
         if got >= Got.UNREACHED:
             return Stored.CANNOT
         if got != Got.HERE and sender != owner:
