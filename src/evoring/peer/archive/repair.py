@@ -20,7 +20,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from evoring.peer.archive.intake import ENTRIES, SMALL_BUNDLES, Intake, Offer
-from evoring.peer.archive.store import ArchiveStore, Rank
+from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import SMALL_BYTES
@@ -55,6 +55,7 @@ class Version(NamedTuple):
     best: Rank
     is_read_back: bool
     only_in: ConfigVersion | None = None  # the config in which this peer's copy is spare
+    held: set[tuple[Label, int]] | None = None  # a leaver's, which need not offer again what has only shrunk
 
 
 class Repair(Keeper[Span, Version]):
@@ -76,6 +77,7 @@ class Repair(Keeper[Span, Version]):
         self._offers_due = now() + OFFERS_WITHIN_S
         self._config = ctx.config
         self._held: list[Span] = []
+        self._begun: set[bytes] | None = None  # writes that have been under way since the hand-over began
         self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
         self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
         self._failed: set[tuple[Span, int]] = set()  # holders whose last offer ended in a refusal or in silence
@@ -123,7 +125,11 @@ class Repair(Keeper[Span, Version]):
         return len(self._ctx.members.up & self._ctx.config.staying - refusing) >= self._register.copies
 
     def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
-        is_writing = self._archive.arriving and not self._ctx.store.has_just_failed  # a write may hang
+        """News that others have archived a leader keeps coming, so the pins that follow it are not waited for."""
+        archive = self._archive
+        self._begun = set(archive.arriving) if self._begun is None else self._begun.intersection(archive.arriving)
+        is_due = self._begun or not all(map(archive.label, archive.arriving))
+        is_writing = is_due and not self._ctx.store.has_just_failed  # a write may hang
         return not is_writing and super().has_handed_over(heirs)
 
     async def run(self) -> None:
@@ -140,7 +146,11 @@ class Repair(Keeper[Span, Version]):
     def _version(self, key: Span, to_drop: bool = False) -> Version:
         segment = self._archive.segments[key]
         only_in = self._ctx.config.version if to_drop else None
-        return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop), only_in)
+        held = None if self._ctx.members.stays(self._ctx.me) else self._contents(key)
+        return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop), only_in, held)
+
+    def _contents(self, span: Span) -> set[tuple[Label, int]]:
+        return {(label, self._archive.checksums[id]) for id, label in self._archive.segments[span].entries.items()}
 
     def _offer(self, key: Span, version: Version, peer: int) -> Offer:
         from_the_end = self._choose_an_end(key, peer)
@@ -200,6 +210,7 @@ class Repair(Keeper[Span, Version]):
     def _on_run_state(self) -> None:
         if self._config is not self._ctx.config:
             self._config = self._ctx.config
+            self._begun = None if self._ctx.members.stays(self._ctx.me) else self._begun
             if (held := self._ctx.members.spans_held(self._register.copies)) != self._held:
                 self._held, self._offers_due = held, now() + OFFERS_WITHIN_S
             self.hurry.set()
@@ -211,8 +222,10 @@ class Repair(Keeper[Span, Version]):
         )
 
     def _is_current(self, key: Span, peer: int) -> bool:
-        confirmed = self._confirmation(key, peer)
-        return confirmed is not None and confirmed.version.digests == self._archive.segments[key].digests
+        if (confirmed := self._confirmation(key, peer)) is None:
+            return False
+        is_same, held = confirmed.version.digests == self._archive.segments[key].digests, confirmed.version.held
+        return is_same or (held is not None and self._contents(key) <= held)
 
     def _is_optional(self, span: Span, peer: int) -> bool:
         """It stands in for a holder that may only be slow, and a third peer has confirmed the segment."""

@@ -120,11 +120,6 @@ class Writer:
     def has_enough_peers(self) -> bool:
         return len(self._ctx.members.up & self._ctx.config.staying) >= self._register.copies
 
-    def awaits_leavers(self) -> bool:
-        """Whether an entry would lack a copy only because members that are still up are leaving."""
-        leaving = self._ctx.members.up & self._register.unretired - self._ctx.config.staying
-        return bool(leaving) and self._register.copies < self._ctx.run.archive.copies
-
     def nearest(self, id: bytes, spare: int = 0) -> Iterator[int]:
         """The live peers that should hold an entry, and some more after them."""
         holders = self._ctx.members.holders(self._ctx.members.position_of(id))
@@ -203,7 +198,7 @@ class Writer:
         new_bytes = sum(each.size_bytes for each in held if each.retention == Retention.LEADER)
         if held and request.retention == Retention.PINNED and self._register.awaited:
             size_bytes = archive.segment_of(held[0].id).pinned_bytes + new_bytes
-            if self.awaits_leavers() or not self.link.sends_in_time(size_bytes):
+            if not self.link.sends_in_time(size_bytes):
                 return []
         return await archive.promote([each.id for each in held], request.retention)
 

@@ -268,6 +268,11 @@ class Register:
         """Whether the run state with this digest is saved, and no later one is known."""
         return digest == self._saved_digest and self.run_state == self._saved
 
+    @property
+    def has_saved_the_stop(self) -> bool:
+        saved, known = ((it.rules_version, it.continuation, it.stop_reason) for it in (self._saved, self.run_state))
+        return bool(self._saved.stop_reason) and saved == known
+
     async def sync(self) -> bool:
         """Whether all that was known at the call is now on this disk.
 
@@ -486,7 +491,7 @@ class Register:
         accepted = self.run_state.agreement.accepted
         self._ctx.rpc.proposed_generation = accepted.difference.new_value("generation") if accepted else None
         self.unretired = config.everyone - self.run_state.given_up
-        self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired & config.staying)))  # of an entry
+        self.copies = max(1, min(self._ctx.run.archive.copies, len(self.unretired)))  # of an entry
 
     def _note_epoch(self, config: Config) -> None:
         ctx = self._ctx

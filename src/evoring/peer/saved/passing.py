@@ -9,6 +9,7 @@ from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.saved.manifest import Manifest, Session
 from evoring.peer.saved.messages import Whole
+from evoring.peer.saved.precedence import copies_to_leave, urgent_holders
 from evoring.peer.saved.replicator import COPIES
 
 Copy = tuple[int, Session]  # an owner, and a version of its state
@@ -33,7 +34,39 @@ class PassedOn(Keeper[Copy, None]):
         return None
 
     def _enough(self, key: Copy, heirs: PeerSet) -> int:
-        return max(1, min(COPIES, len(heirs) - (key[0] in heirs)))
+        members = self._ctx.members
+        keeps_its_own = members.is_alive(key[0]) and members.stays(key[0])
+        return min(copies_to_leave(members, COPIES) - keeps_its_own, len(heirs) - (key[0] in heirs))
+
+    def _is_handed_over(self, key: Copy, enough: int) -> bool:
+        members, others = self._ctx.members, self._others(key)
+        current = [peer for peer in others if self._is_current(key, peer)]
+        owner = [key[0]] * (members.is_alive(key[0]) and members.stays(key[0]))
+        willing = {*owner, *others} - self._unable(key)
+        return len(current) >= enough and members.span_two_zones([*owner, *current], willing)
+
+    def _others(self, key: Copy) -> list[int]:
+        """A leaver also counts on the earlier holders that stay, so that no change of members undoes its work."""
+        members, holders = self._ctx.members, super()._others(key)
+        if members.stays(members.me) or (manifest := self._states().get(key)) is None:
+            return holders
+        begun = sorted(peer for copy, peer in (*self._confirmed, *self._offering) if copy == key)
+        earlier = (peer for peer in (*manifest.head.stamp.holders, *begun) if members.is_alive(peer))
+        return list(dict.fromkeys([*holders, *filter(members.stays, earlier)]))
 
     def _offer(self, key: Copy, version: None, peer: int) -> Whole:
-        return Whole(key[0], self._states()[key])
+        return Whole(key[0], self._states()[key], peer in self._urgent(key))
+
+    def _urgent(self, key: Copy) -> list[int]:
+        unable = self._unable(key)
+        having = {key[0], *self._states()[key].head.stamp.holders} - unable
+        return urgent_holders(self._ctx.members, having, [each for each in self.holders(key) if each not in unable])
+
+    def _is_due(self, key: Copy, peer: int) -> bool:
+        """A leaver keeps its link for the urgent copies. The owners can make the others meanwhile."""
+        if not super()._is_due(key, peer):
+            return False
+        had_it = peer in self._states()[key].head.stamp.holders
+        if self._ctx.members.stays(self._ctx.me) or had_it or peer in self._urgent(key):
+            return True
+        return all(self._is_current(other, each) for other in self._sets() for each in self._urgent(other))
