@@ -169,3 +169,11 @@ def test_it_writes_into_no_folder_that_is_in_other_use(tmp_path):
     with pytest.raises(InvalidInput, match="of another run"):
         back_up(hill_ring(tmp_path / "other", [[]]), tmp_path)
     assert before.items() <= contents(tmp_path).items()
+
+
+def test_a_restore_that_was_killed_while_it_wrote_a_file_can_be_repeated(tmp_path):
+    back_up(hill_ring(tmp_path, [ENTRIES]), tmp_path)
+    evoring("restore", "backup", "--dir", "again", cwd=tmp_path)
+    (drafts := tmp_path / "again/.evoring-abc").mkdir()
+    (tmp_path / "again/run.toml").rename(drafts / "run.toml")
+    evoring("restore", "backup", "--dir", "again", cwd=tmp_path)

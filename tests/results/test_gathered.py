@@ -1,5 +1,6 @@
 """A gathered result stands for the disks only while it is of the last finish, and adds to them after that."""
 
+import shutil
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -8,16 +9,19 @@ from msgspec.structs import replace
 
 from evoring.launch.folder import RingFolder
 from evoring.model.search import Contacts
+from evoring.model.views import Listed
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import RunState
 from evoring.results import gathered
 from evoring.results.backup import taking
+from evoring.results.backup.restoring import restore
 from evoring.results.collect import from_seal
 from evoring.results.seal.folders import Folders
+from tests.results.test_backup import back_up
 from tests.results.test_export import hill_ring, put
 from tests.results.test_incomplete import ENTRIES, disk
-from tests.ring.harness import ask
+from tests.ring.harness import ask, evoring
 
 
 def finish(tmp_path, continuation, entries):
@@ -72,3 +76,28 @@ def test_members_elsewhere_are_asked_whether_the_run_has_gone_on(gather, monkeyp
     member = SimpleNamespace(status_at_the_finish=lambda _: SimpleNamespace(state=state, epoch=3, evaluations=0))
     monkeypatch.setattr(gathered, "Client", lambda *_, **__: nullcontext(member))
     assert gathered.has_gone_on(folder) == (state == "running") != gathered.is_whole(folder)
+
+
+def test_a_result_that_came_after_it_is_read_though_no_count_has_risen(tmp_path, gather):
+    folder = gather()
+    finish(tmp_path, 0, ENTRIES[:2])
+    assert not gathered.is_whole(folder)
+    with gathered.source_of(run := folder.load_run(), folder) as source:
+        assert from_seal(run, source, 5).candidates == ENTRIES
+    leaders = SimpleNamespace(candidates=[Listed(each.id, each.fitness, True) for each in ENTRIES])
+    ring = SimpleNamespace(top=lambda _: leaders)
+    assert gathered.lacks_a_leader(folder, ring)
+    assert gathered.is_whole(gather()) and not gathered.lacks_a_leader(folder, ring)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_copy_that_the_ring_has_gone_on_from_does_not_stand_for_deleted_disks(tmp_path, gather, is_restored):
+    gathered.outdate(folder := gather())
+    if is_restored:
+        back_up(folder.load_run(), tmp_path)
+        restore(tmp_path / "backup", folder := RingFolder(tmp_path / "again"), None, False)
+    shutil.rmtree(tmp_path / "ring/peer-0")
+    folder.launched.touch()
+    assert "--at" in evoring("backup", "--dir", folder.path, "--out", tmp_path / "safe", code=1).stderr
+    said = ask("export", "--dir", folder.path, "--out", tmp_path / "out", "--partial", "--no-verify")
+    assert (said["exact_to"], said["archive_entries"]) == (0, 4) and "may have gone on" in said["notes"][0]

@@ -1,6 +1,8 @@
 """The readers of a killed peer's folder find all that a resume would."""
 
+import errno
 import os
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -16,6 +18,7 @@ from evoring.peer.membership.totals import Totals
 from evoring.peer.saved.manifest import Head, Session, Stamp, VersionVector
 from evoring.peer.storage import meta
 from evoring.results.backup.folder import Backup
+from evoring.results.fork.part import MAY_PASS
 from evoring.results.held import candidates_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.progress import progress_of
@@ -93,3 +96,22 @@ def test_the_elapsed_time_is_that_of_the_last_commit():
     began = events(watch(calm(3, warm_up=0, duration_s=15, settle_s=1), look), "started")[0].time
     lags_s = [time - began - elapsed_s for time, elapsed_s in seen if time < 15]
     assert len(lags_s) > 30 and max(map(abs, lags_s)) < 4
+
+
+@pytest.mark.parametrize(
+    ("call", "file"), [("read_bytes", "spool/*"), ("read_bytes", "check.passes"), ("exists", "former-id-*")]
+)
+def test_a_spool_that_cannot_be_read_does_not_pass_for_an_empty_one(tmp_path, monkeypatch, call, file):
+    def failing(path):
+        if path.match(file):
+            raise OSError(errno.EIO, "Input/output error")
+        return works(path)
+
+    run, folder = killed(tmp_path, Scored(LAST_JOB + 1, record(BEST), 0.0))
+    works = getattr(Path, call)
+    monkeypatch.setattr(Path, call, failing)
+    assert read(run, tmp_path).exact_to == 0
+    test_backup.back_up(run, tmp_path)
+    assert "Input/output error" in Backup.open(tmp_path / "backup").contents.lacks[-1]
+    with pytest.raises(MAY_PASS):
+        Folders(run, [folder], is_strict=True)

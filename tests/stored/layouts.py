@@ -5,12 +5,13 @@ import msgspec
 from evoring.host.owner import Owner
 from evoring.model.record import Body, Record
 from evoring.peer.archive.catalogue import Verdict
+from evoring.peer.healing import Healed
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.saved.manifest import Head
 from evoring.peer.storage.archive import Aside
-from evoring.peer.storage.leaders import Part
+from evoring.peer.storage.leaders import Part, Proof
 from evoring.peer.termination.progress import ProgressSnapshot
 
 META_TYPES = {
@@ -19,9 +20,12 @@ META_TYPES = {
     "catalogue/": list[int],
     "commits": int,
     "config": Config,
+    "edition": Proof,
     "format": int,
+    "going": int,
     "grant": int,
     "head/": Head,
+    "healed": Healed,
     "identity": int,
     "index/": Part,
     "known": tuple[dict[int, int], dict[int, bytes], bool],

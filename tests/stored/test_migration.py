@@ -20,7 +20,6 @@ from evoring.migrate.database import rescue
 from evoring.migrate.steps import STEPS
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
-from evoring.model.search import RUN_FORMAT
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.retries import Retries
@@ -44,7 +43,7 @@ with opened(pathlib.Path(sys.argv[1])) as database:
 """
 
 
-@pytest.fixture(params=[each for each in RELEASED if each < RUN_FORMAT])
+@pytest.fixture(params=[each for each in RELEASED if each < schema.READABLE_SINCE])
 def data(sample, request):
     """In formats 2 and 3 its peer was killed, so it has a log and a spool."""
     return sample(request.param) / ("data" if request.param == 1 else "peer-1")

@@ -81,3 +81,6 @@ def main() -> None:
     except BrokenPipeError:  # as in `evoring top | head`
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         sys.exit(EXIT_TRY_AGAIN)
+    except OSError as error:  # even a look at whether a file exists can fail
+        warn(f"cannot use {error.filename}: {error.strerror}" if error.filename else f"a system call failed: {error}")
+        sys.exit(EXIT_TRY_AGAIN)

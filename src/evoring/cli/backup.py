@@ -1,10 +1,12 @@
 """`evoring backup` and `evoring restore`, which save a whole run to a folder and make a new ring from it."""
 
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
+from evoring.cli.present_code import OLD_CODE, beside_disks, is_behind_its_results, is_behind_the_ring
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import some_of
@@ -30,15 +32,24 @@ def backup(
     out
         A new folder, or that of an earlier backup of this run, to which only what is new is added.
     """
-    run = updates.latest(as_written := target.load_run(run_file))
+    run = updates.latest(as_written := beside_disks(target.load_run(run_file), data))
     with stopped_source(run, target, data) as source, writing(out, run) as writer:
         for damage in writer.damaged.values():
             warn(f"{damage}, so what it held is copied again, as far as the run still has that")
         if source:
             seal, lacks = taking.from_stopped(source, writer)
+            if isinstance(source, Backup) and target.backup:
+                is_behind = OLD_CODE in source.contents.lacks
+            else:
+                is_behind = is_behind_its_results(as_written, writer.snapshots)
         else:
             with target.connect(run_file, usual_wait_s=10.0) as client:
+                is_behind = is_behind_the_ring(run, client)
                 seal, lacks = taking.from_ring(client, writer, PATIENCE_S if target.wait is None else target.wait, warn)
+                if not is_behind and writer.snapshots - {run.snapshot}:  # an update may have come meanwhile
+                    with suppress(Unsure):  # a backup outlasts the peer that it was pointed at
+                        is_behind = is_behind_the_ring(run, client)
+        lacks += [OLD_CODE] * is_behind
         if run.operator and (exposed := stored_with_keys(run)):
             lacks.append(
                 f"it has no snapshot, since the run's holds a key in {some_of(exposed)}. Move that out of the project, "
@@ -63,9 +74,6 @@ def backup(
     if lacks:
         kept = ". The last whole backup is kept beside it" * (out / WHOLE).exists()
         raise Unsure(f"the backup is incomplete: {'; '.join(lacks)}{kept}")
-    has_one_snapshot = run is as_written and not (run.fork.restores or target.backup)
-    if has_one_snapshot and any(each.snapshot != run.snapshot for each in seal.results.values()):
-        warn("the backup has the code from before an `evoring update`; copy evoring-snapshots beside this run file")
     if seal.unread:
         warn(
             f"{words.named(seal.unread)} could not be read. Every acknowledged entry is in the backup, but their "

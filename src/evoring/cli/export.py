@@ -9,6 +9,7 @@ from cyclopts import Parameter, validators
 
 from evoring.cli import words
 from evoring.cli.init import warn_of_edits
+from evoring.cli.present_code import with_present_code
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial
 from evoring.launch.folder import RingFolder
 from evoring.model import limits
@@ -71,6 +72,8 @@ def export(
     else:
         collected = collect(run_file, target, data, max(weights_needed(run, top), field_for(reevaluations)), partial)
     run, disks = configured(run, collected.settings), known_disks(target, data)
+    if reevaluations:
+        run = with_present_code(run, run_file, target, data, collected.candidates)
     ranking = reevaluate(run, collected.candidates, reevaluations, None, warn, disks) if reevaluations else []
     manifest = write_export(run, collected, top, out, ranking, verify)
     if json:
@@ -114,7 +117,9 @@ def collect(
 def _collect_one(run_file: str | None, target: Target, data: tuple[Path, ...], id: str, partial: bool) -> Collected:
     with stopped_source(target.load_run(run_file), target, data, partial) as source:
         if source:
-            return one_of_seal(source, id)
+            collected = one_of_seal(source, id)
+            refuse_if_unread(source, partial)
+            return collected
     with target.connect(run_file, usual_wait_s=10.0) as client:
         return one_of_ring(client, id)
 
@@ -135,12 +140,13 @@ def stopped_source(
     may_span_machines, disks = folder.launched.exists() or folder.contacts().peers, folder.all_data()
     if may_span_machines and gathered.has_gone_on(folder):
         return nullcontext()
-    if not partial and may_span_machines and not gathered.is_current(folder) and may_run_without(run, disks):
+    is_outdated = not partial and may_span_machines and not gathered.is_current(folder)
+    if is_outdated and (may_run_without(run, disks) or not gathered.has_disks(folder)):
         raise Unsure(
             f"no peer of {folder.path} is running, and most disks of the ring are elsewhere, so it may be running "
-            "without these. Ask one of its peers with --at HOST:PORT, or name the disks to read, as in "
-            f"--data {disks[0]}"
-            + ". `export --partial` also reads what was gathered here"
+            "without these. Ask one of its peers with --at HOST:PORT"
+            + "".join(f", or name the disks to read, as in --data {each}" for each in disks[:1])
+            + ". `export --partial` also reads what was gathered or restored here"
             * bool(gathered.backup_to_read(folder))
         )
     return gathered.source_of(run, folder)

@@ -6,6 +6,7 @@ from cyclopts import Parameter, validators
 
 from evoring.cli import words
 from evoring.cli.export import Disks, collect, known_disks
+from evoring.cli.present_code import with_present_code
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.model.search import configured
 from evoring.results import reevaluate as reevaluation
@@ -34,6 +35,7 @@ def reevaluate(
     """
     collected = collect(run_file, target, data, with_weights=1)
     run = configured(target.load_run(run_file), collected.settings)
+    run = with_present_code(run, run_file, target, data, collected.candidates)
     ranking = reevaluation.reevaluate(run, collected.candidates, evaluations, workers, warn, known_disks(target, data))
     print_json({"reevaluated": ranking}) if json else say(words.reevaluated(ranking))
     for note in collected.notes:

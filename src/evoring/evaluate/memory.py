@@ -23,7 +23,13 @@ _NAMES = {Passes: "check.passes", Samples: "check.samples", Attempts: "submits"}
 
 
 def recall(folder: Path, kind: type[T]) -> T:
-    with contextlib.suppress(OSError, msgspec.DecodeError):
+    with contextlib.suppress(OSError):
+        return recall_or_raise(folder, kind)
+    return kind()
+
+
+def recall_or_raise(folder: Path, kind: type[T]) -> T:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
         content = (folder / _NAMES[kind]).read_bytes()
         if content[:4] == zlib.crc32(content[4:]).to_bytes(4):
             return msgspec.msgpack.decode(content[4:], type=kind)

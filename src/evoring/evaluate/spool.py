@@ -45,6 +45,10 @@ observer: Callable[[], None] | None = None  # a drill sets this in a worker, to 
 Position = tuple[int, int, int]  # the lap, when it began, and the offset in its file
 
 
+class Stalled(OSError):
+    """The spool has gaps, so reading it again would not help."""
+
+
 class Spooler:
     """The worker's end. It waits for each write, unless the disk has stalled."""
 
@@ -177,7 +181,7 @@ class Spool:
                 except OSError as error:
                     self._error = error
         if self._marks:
-            raise OSError(errno.EIO, "the disk had stalled")
+            raise Stalled(errno.EIO, "the disk had stalled")
         if self._error is not None:
             raise self._error
         # A failure may be taken back after another worker has given the same job a score.

@@ -21,7 +21,7 @@ from evoring.migrate import unnamed
 from evoring.model.errors import InvalidInput
 from evoring.model.syncing import sync, sync_name
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 EVENTS = "events.jsonl"
 SPOOL = "spool"
 TRIALS = "trials"
@@ -70,11 +70,15 @@ class DataFolder:
             self.path.chmod(self.path.stat().st_mode & ~0o077)
         if missing := [label for label in map(self._label, {self.peer, *self.ids}) if not label.exists()]:
             sync_name(self.path)
-            if not _labels(self.path):
+            if not (labels := _labels(self.path)):
                 unnamed.adopt(self.path / DATABASE, missing[0])
-            for label in missing:
-                label.touch(0o600)
-            sync(self.path)
+            try:
+                for label in missing:
+                    label.touch(0o600)
+                sync(self.path)
+            except OSError as error:  # a label that would only raise the format can wait, as the database has that too
+                if not (error.errno in OUT_OF_SPACE and labels and self.ids <= set(_ids(labels))):
+                    raise
         prepare(self.path)
 
     def mark(self) -> str:
@@ -157,8 +161,15 @@ def _check_format(path: Path, label: re.Match[str]) -> None:
 
 
 def id_in(path: Path) -> int | None:
-    """The last id of the peer whose folder this is."""
+    """As `read_id`, but None if the folder cannot be read."""
     with contextlib.suppress(OSError):
+        return read_id(path)
+    return None
+
+
+def read_id(path: Path) -> int | None:
+    """The last id of the peer whose folder this is. Raises OSError."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
         return _last(path, ids) if (ids := _ids(_labels(path))) else None
     return None
 

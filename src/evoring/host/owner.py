@@ -85,8 +85,10 @@ def _sign(folder: DataFolder, connection: sqlite3.Connection) -> None:
     """At the end of every transaction, so that nothing is ever stored without it."""
     before = owner_of(connection)
     owner = Owner(folder.run_id, folder.ids | before.ids if before else folder.ids)
-    if owner != before and schema.is_current(connection):
-        meta.put(connection, KEY, owner)
+    if schema.is_current(connection):
+        schema.create(connection)  # which raises its version
+        if owner != before:
+            meta.put(connection, KEY, owner)
 
 
 def _commits(connection: sqlite3.Connection) -> int:

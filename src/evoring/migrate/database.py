@@ -5,6 +5,8 @@ a full disk leaves the old database or the new one, and the file keeps the inode
 
 A damaged one is rebuilt. Its intact rows are copied as they are into the tables of format 3, and that copy takes the
 same steps. It replaces the damaged file as any rebuilt database does.
+
+Format 4 takes no step, so it opens on a full disk too. The first transaction that writes to it sets the new format.
 """
 
 import contextlib
@@ -28,7 +30,7 @@ _LAST_WITH_THESE_TABLES = 3
 
 
 def is_old(connection: sqlite3.Connection) -> bool:
-    return 0 < schema.version_of(connection) < schema.VERSION
+    return 0 < schema.version_of(connection) < schema.READABLE_SINCE
 
 
 def upgrade(connection: sqlite3.Connection, source: Source) -> None:

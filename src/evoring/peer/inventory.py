@@ -71,6 +71,8 @@ def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     rows: list[object] = [(*row, None, traits.get(row[0], b"")) for row in saved]
     if best := meta.get(connection, best_copy.KEY, Record):
         rows.append((best.ref, best.fitness, len(best.body), Retention.LEADER, elites.pack(best.traits)))
+    for record, retention in archive.aside(connection):
+        rows.append((record.ref, record.fitness, record.size, retention, elites.pack(record.traits)))
     try:
         for id, *label, _ in archive.labels(connection):
             rows.append((entry_refs[id], *label))
@@ -94,6 +96,7 @@ def read_records(connection: sqlite3.Connection, refs: Iterable[bytes]) -> Itera
     def copies(ref: bytes) -> Iterator[Record | None]:
         yield archive.get(connection, ref[:ID_BYTES])
         yield from (blobs.get(connection, owner, ref) for owner in owners)
+        yield from archive.results_of(connection, ref[:ID_BYTES])
         best = meta.get(connection, best_copy.KEY, Record)
         yield best if best and best.ref == ref and best.is_intact() else None
 

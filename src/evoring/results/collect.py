@@ -125,8 +125,15 @@ def one_of_seal(source: Sealed, id: str) -> Collected:
     records = source.records([ref for ref in refs if ref.startswith(key)])
     if not (held := [each for each in records if not each.violation]):
         raise NotFound("; ".join([f"no peer's disk holds {id}", *source.notes]))
-    found = candidate_in(max(held, key=lambda each: order_of(each, seal.sign)), source.folders)
-    return Collected([found], list(source.notes), 0, 1, settings=seal.settings, is_chosen=True)
+    held.sort(key=lambda each: order_of(each, seal.sign), reverse=True)
+    found = next((each for each in held if has_weights(each, source.folders)), held[0])
+    lack = f"incomplete: these disks lack the weights of its result with the fitness {held[0].fitness!r}"
+    notes = source.notes + [lack] * (found is not held[0])
+    return Collected([candidate_in(found, source.folders)], notes, 0, 1, settings=seal.settings, is_chosen=True)
+
+
+def has_weights(record: Record, folders: Iterable[Path]) -> bool:
+    return not (bundle := record.bundle) or on_disks(bundle, [each / BUNDLES for each in folders]).exist()
 
 
 def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
@@ -143,7 +150,7 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     for record in source.records([ref for ref in seal.entries() if not is_repeat(seal.results[ref].traits)]):
         if record.violation:  # an island's member that has the id and the score of an entry
             continue
-        if (bundle := record.bundle) and not on_disks(bundle, [each / BUNDLES for each in source.folders]).exist():
+        if not has_weights(record, source.folders):
             continue
         order = order_of(record, sign)
         if record.id not in orders or order > orders[record.id]:

@@ -11,7 +11,7 @@ from evoring.host.stopped import agreed_on, noting_errors, untouched
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
 from evoring.model.candidate import Candidate, parse_id, require_weights
-from evoring.model.elites import order_of
+from evoring.model.elites import Order, order_of
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
@@ -20,7 +20,7 @@ from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, led_by
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
-from evoring.results.collect import lineages_of, saved_records, top_of
+from evoring.results.collect import has_weights, lineages_of, saved_records, top_of
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
@@ -119,17 +119,20 @@ class FinishedRing:
         return Folders(self._run, list(self._folders.values()))
 
     def _find(self, id: str) -> tuple[Candidate, bool, list[int]]:
+        def standing(record: Record) -> tuple[bool, Order]:
+            return has_weights(record, self._folders.values()), order_of(record, self._run.problem.sign)
+
         key = parse_id(id)
         held: dict[int, Record] = {}
         archived, errors = False, list[Unsure]()
         for peer, data in self._folders.items():
             with noting_errors(data / DATABASE, errors), untouched(data / DATABASE) as connection:
-                if record := archive.get(connection, key):
-                    held[peer] = record
+                if records := archive.results_of(connection, key):
+                    held[peer] = max(records, key=standing)
                     archived |= archive.retention_of(connection, key) == Retention.ARCHIVED
         for peer, data in () if held else self._folders.items():
             held.update((peer, each) for each in saved_records(data / DATABASE, "lineage_bests") if each.id == key)
         if not held:
             raise errors[0] if errors else NotFound(f"no peer's disk holds {key.hex()}")
-        best = max(held.values(), key=lambda each: order_of(each, self._run.problem.sign))
+        best = max(held.values(), key=standing)
         return candidate_in(best, list(self._folders.values())), archived, list(held)

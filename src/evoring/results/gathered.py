@@ -1,7 +1,8 @@
 """The whole result of a ring that other machines have joined, in the folder of `evoring run` or `minimize`.
 
 The disks there hold only their share. So at the finish the launcher takes a backup, whose seal names that finish.
-Readers use it in place of the disks for as long as those know of no later `continue`, and beside them from then on.
+Readers use it in place of the disks for as long as those know of no later `continue` or result, and beside them from
+then on.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -10,6 +11,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.evaluate import updates
@@ -17,11 +19,14 @@ from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import agreed_on
 from evoring.launch.folder import RingFolder
 from evoring.migrate.backups import is_of_the_last_finish
+from evoring.model import limits
 from evoring.model.candidate import Candidate
+from evoring.model.elites import order_of
 from evoring.model.errors import EvoringError, NotFound
 from evoring.model.history import History
 from evoring.model.search import Run
 from evoring.model.syncing import sync
+from evoring.peer.archive.keyset import key_of
 from evoring.peer.quorum.run_state import Best
 from evoring.results import held
 from evoring.results.backup.folder import SEALS, Backup
@@ -30,7 +35,7 @@ from evoring.results.collect import one_of_seal, top_of
 from evoring.results.finished import FinishedRing
 from evoring.results.history import history_of
 from evoring.results.seal.folders import Folders
-from evoring.results.seal.seal import Sealed
+from evoring.results.seal.seal import Seal, Sealed
 from evoring.results.seal.together import Together
 from evoring.system.bundles.unread import candidate_in
 
@@ -83,6 +88,15 @@ def is_whole(folder: RingFolder) -> bool:
     return backup is not None and not backup.notes and _is_current(folder, backup)
 
 
+def lacks_a_leader(folder: RingFolder, client: Client) -> bool:
+    """A result that comes after the finish may arrive later than its count."""
+    if not (backup := _gathered(folder)):
+        return False
+    known = {(each.id, each.fitness) for each in top_of(backup.seal).candidates}
+    leaders = client.top(min(backup.seal.board.size, limits.TOP_K)).candidates
+    return any((each.id, each.fitness) not in known for each in leaders)
+
+
 def has_gone_on(folder: RingFolder) -> bool:
     """Whether a member elsewhere says that the run was continued after its result was gathered."""
     if not (backup := _gathered(folder)):
@@ -92,8 +106,8 @@ def has_gone_on(folder: RingFolder) -> bool:
     def says_so(address: str) -> bool:
         with suppress(EvoringError), Client(run, address, timeout_s=ANSWER_S, patience_s=0.0) as client:
             status = client.status_at_the_finish(1)  # unlike `status`, this asks nobody else for the best
-            is_later = status.state != "finished" or status.evaluations > seal.progress.totals.evaluations
-            return status.epoch > seal.epoch and is_later
+            is_continued = status.epoch > seal.epoch and status.state != "finished"
+            return is_continued or status.evaluations > seal.progress.totals.evaluations
         return False
 
     with ThreadPoolExecutor(ASKED) as threads:
@@ -119,7 +133,11 @@ def source_of(run: Run, folder: RingFolder) -> Iterator[Sealed]:
     path, backup = backup_to_read(folder), _gathered(folder)
     is_latest = backup is not None and _is_current(folder, backup)
     if path and (not has_disks(folder) or (backup and is_latest and not backup.notes)):
-        yield backup or Backup.open(path)
+        backup = backup or Backup.open(path)
+        if not is_latest and (path.name == BACKUP or folder.launched.exists() or folder.all_whereabouts()):
+            backup.notes.append(f"incomplete: no peer's disk is here, and the ring may have gone on since {path}")
+            backup.seal = replace(backup.seal, unread=backup.seal.members, may_lack_leaders=True, may_lack_entries=True)
+        yield backup
         return
     with Folders(run, folder.all_data()) as disks:
         if backup:
@@ -142,8 +160,27 @@ def _is_current(folder: RingFolder, backup: Backup) -> bool:
         with Folders(run, folder.all_data()) as disks:
             made = disks.seal.progress.totals.evaluations - seal.progress.totals.evaluations
             return is_of_the_last_finish(made, disks.seal.epoch - seal.epoch, disks.seal.finish is not None)
-    configs = [config for data in folder.all_data() if (config := agreed_on(run, data / DATABASE)[1])]
-    return bool(configs) and all(each.continuation <= seal.finish for each in configs)
+    configs = {data: config for data in folder.all_data() if (config := agreed_on(run, data / DATABASE)[1])}
+    if not configs or any(each.continuation > seal.finish for each in configs.values()):
+        return False
+    # What only a disk from before the finish has never reached the ring, so no gathering would bring it.
+    if not (since := [data for data, each in configs.items() if each.epoch >= seal.epoch]):
+        return True
+    with Folders(run, since) as disks:
+        return not (disks.errors or _knows_more(disks.seal, seal))
+
+
+def _knows_more(disks: Seal, seal: Seal) -> bool:
+    """A machine that returns after the finish brings results, and they may come before or after their count."""
+    scores, least = {each.id: each.score for each in seal.ranking()}, max(seal.board.floor, seal.board.gap)
+    due = (each for each in disks.ranking() if each.is_archived or each[:2] > least)
+    kept, keys = seal.elites()[0], {*seal.lost, *map(key_of, scores)}
+    return (
+        disks.progress.totals.evaluations > seal.progress.totals.evaluations
+        or any(each.id not in scores or each.score > scores[each.id] for each in due)
+        or any(each.is_lacked_by(kept) for each in disks.elites()[1])
+        or not keys.issuperset(disks.lost)
+    )
 
 
 def history_in(run: Run, folder: RingFolder) -> History:
@@ -157,7 +194,8 @@ def candidates_in(folder: RingFolder, results: Iterable[tuple[str, float]]) -> I
     for (id, fitness), found in zip(results, held.candidates_of(folder.all_data(), results), strict=True):
         if backup and not found:
             records = backup.records([ref for ref in backup.seal.results if ref.startswith(bytes.fromhex(id))])
-            found = next((candidate_in(each, backup.folders) for each in records if each.fitness == fitness), None)
+            if tied := [each for each in records if each.fitness == fitness]:
+                found = candidate_in(max(tied, key=lambda each: order_of(each, 1.0)), backup.folders)
         yield found
 
 

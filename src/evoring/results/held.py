@@ -7,6 +7,7 @@ from pathlib import Path
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import agreed_on, noting_errors, untouched
 from evoring.model.candidate import Candidate
+from evoring.model.elites import Order, order_of
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
@@ -53,16 +54,17 @@ def candidates_of(folders: Sequence[Path], results: Iterable[tuple[str, float]])
             with noting_errors(database, errors):
                 connections[database] = held.enter_context(untouched(database))
         for id, fitness in results:
-            copies: list[Record | None] = [each for each in unsent if each.id.hex() == id]
+            copies = [each for each in unsent if each.id.hex() == id]
             for database, connection in connections.items():
                 with noting_errors(database, errors):
-                    copies.append(archive.get(connection, bytes.fromhex(id)))
-            found = max((each for each in copies if each and each.fitness == fitness), key=_size, default=None)
+                    copies += archive.results_of(connection, bytes.fromhex(id))
+            found = max((each for each in copies if each.fitness == fitness), key=_standing, default=None)
             if errors and not found:
                 raise errors[0]
             candidate = candidate_in(found, folders) if found else None
             yield None if candidate and (files := copies_of(candidate)) and not files.exist() else candidate
 
 
-def _size(record: Record) -> int:
-    return record.size
+def _standing(record: Record) -> tuple[bool, Order]:
+    """Among results of one fitness. A copy may have been saved without its weights."""
+    return bool(record.bundle or record.open().weights), order_of(record, 1.0)

@@ -114,15 +114,19 @@ def _write_parquet(history: History, path: Path) -> None:
     """A part for each batch, which polars then joins without holding them all."""
     import polars
 
-    parts = [path.with_name("part-0")]
+    folder = os.open(path.parent, os.O_RDONLY)  # polars takes only names that are UTF-8
+    parts = [Path(f"/proc/self/fd/{folder}/part-0")]
     try:
         polars.DataFrame(schema=COLUMNS).write_parquet(parts[0])
         for batch in history.batches():
-            parts.append(path.with_name(f"part-{len(parts)}"))
+            parts.append(parts[0].with_name(f"part-{len(parts)}"))
             polars.DataFrame(_columns(batch, str), schema=COLUMNS).write_parquet(parts[-1])
-        polars.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(path)
+        polars.scan_parquet(parts, glob=False, hive_partitioning=False).sink_parquet(parts[0].with_name("joined"))
+        path.with_name("joined").replace(path)
     except polars.exceptions.PolarsError as error:  # that is how it reports a full disk
         raise OSError(str(error)) from None
+    finally:
+        os.close(folder)
 
 
 def _columns(batch: list[Evaluation], spell_json: Callable[[str], str]) -> dict[str, list[Any]]:

@@ -148,6 +148,14 @@ def aside(connection: sqlite3.Connection) -> list[Aside]:
     return list(meta.items(connection, ASIDE, Aside).values())
 
 
+def results_of(connection: sqlite3.Connection, id: bytes) -> list[Record]:
+    """The one in its row, and any that were set aside."""
+    prefix = ASIDE + id.hex()
+    keys = connection.execute("SELECT key FROM meta WHERE key BETWEEN ? AND ?", (prefix, prefix + "~")).fetchall()
+    others = (found[0] for (key,) in keys if (found := meta.get(connection, key, Aside)))
+    return list(filter(None, [get(connection, id), *others]))
+
+
 def delete_aside(connection: sqlite3.Connection, record: Record) -> bool:
     meta.delete(connection, ASIDE + record.ref.hex())
     return True

@@ -25,7 +25,7 @@ def salvage(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
 def salvage_values(old: sqlite3.Connection, new: sqlite3.Connection) -> None:
     """Some may be lost, so the new database does not pass for all that this peer has synced."""
     for row in readable(old, "key, checksum, value", "meta"):
-        if meta.is_intact(*row):
+        if meta.is_intact(*row) and row[0] != schema.FORMAT:
             new.execute("REPLACE INTO meta VALUES (?, ?, ?)", row)
     meta.put(new, meta.MARK, meta.NO_MARK)
 

@@ -6,7 +6,8 @@ from collections.abc import Mapping
 from evoring.peer.ports import PeerStopped
 from evoring.peer.storage import meta
 
-VERSION = 4
+VERSION = 5
+READABLE_SINCE = 4  # later versions have only added values, so such a database is read as it is
 FORMAT = "format"  # the key of a copy of that number, for when the header is damaged
 _TWICE = 0x10001  # the version is stored in both halves of the word, so that damage cannot pass for a later one
 
@@ -21,7 +22,7 @@ _TABLES = {
 
 
 def is_current(connection: sqlite3.Connection) -> bool:
-    return version_of(connection) == VERSION
+    return version_of(connection) >= READABLE_SINCE
 
 
 def version_of(connection: sqlite3.Connection) -> int:
@@ -58,7 +59,7 @@ def verify(connection: sqlite3.Connection, tables: Mapping[str, str] = _TABLES) 
 
 
 def create(connection: sqlite3.Connection) -> None:
-    if is_current(connection):
+    if version_of(connection) == VERSION:
         return
     for table, columns in _TABLES.items():
         connection.execute(f"CREATE TABLE IF NOT EXISTS {table} ({columns})")

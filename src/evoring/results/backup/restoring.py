@@ -41,7 +41,8 @@ def restore(path: Path, folder: RingFolder, peers: int | None, partial: bool) ->
         raise InvalidInput(f"{path} is not a folder that `evoring backup` has written")
     try:
         harmless = _HARMLESS if (folder.path / RESTORED).is_dir() else ()
-        if folder.path.exists() and set(os.listdir(folder.path)) - {*harmless, "lost+found"}:
+        drafts = (each.name for each in folder.path.glob(".evoring-*") if harmless)
+        if folder.path.exists() and set(os.listdir(folder.path)) - {*harmless, *drafts, "lost+found"}:
             raise InvalidInput(f"{folder.path} is not empty, and a restore never replaces anything; give a new --dir")
         with locked(path, to_write=False):
             backup = Backup.open(path, latest=partial)

@@ -66,7 +66,7 @@ def from_stopped(source: Sealed, writer: Writer) -> tuple[Seal, list[str]]:
     seal = replace(seal, unread_history=[*seal.unread_history, *files, *found.silent])
     is_whole = isinstance(source, Backup) and not source.contents.lacks
     due = {name for ref in seal.results for name in (ref, ref[:ID_BYTES])} if is_whole else None
-    return seal, list(_lacks(seal, writer, due))
+    return seal, [*_lacks(seal, writer, due), *dict.fromkeys(source.errors)]
 
 
 def from_ring(

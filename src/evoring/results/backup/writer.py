@@ -108,6 +108,11 @@ class Writer:
     def __contains__(self, ref: object) -> bool:
         return ref in self._snapshots
 
+    @property
+    def snapshots(self) -> set[str | None]:
+        """Those that scored its records."""
+        return set(self._snapshots.values())
+
     def add(self, records: Iterable[Record], find: Callable[[Record, Bundle], Copies]) -> None:
         """Adds records and their bundles to the backup, but leaves out a record whose bundle cannot be read."""
         for record in records:

@@ -6,16 +6,18 @@ They take the paths of the peer's own results, so every promise covers them from
 import asyncio
 import bisect
 import contextlib
-import hashlib
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Literal
 
 from evoring.model.candidate import ID_BYTES
+from evoring.model.elites import order_of
 from evoring.model.errors import Unsure
+from evoring.model.history import size_of
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
 from evoring.peer.archive.store import label_of
+from evoring.peer.copies.history import COPIES
 from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
@@ -64,6 +66,7 @@ class Intake:
         # The leaders that the present part names, if their scores are kept. Each elite is also there with its packed
         # traits after its id.
         self.expected: set[Rank] = set()
+        self.without_weights: set[Rank] = set()  # for these, a worse result of the same id may have come
         self.needs_disk_mb = 0  # while it waits for room
         # By part: how many items are left, and a digest of their order. It is saved with the islands, so a restart
         # from any disk or copy goes on from where that state was saved.
@@ -175,7 +178,10 @@ class Intake:
             if traits := name[ID_BYTES:]:
                 label = Label(score, name[:ID_BYTES], 0, Retention.LEADER, traits)
                 return not node.index.coverage.lacks_elites and node.index.lacks_the_elite(label)
-            return (score, name) > least and not node.index.get(name)
+            held = node.index.get(name)
+            return (score, name) > least and (
+                not held or (held.score < score and (score, name) in self.without_weights)
+            )
 
         node.state.old_leaders = {rank for rank in named if is_absent(*rank)}
         return node.state.old_leaders
@@ -242,7 +248,9 @@ class Intake:
         node, record = self._node, old
         await self.await_a_turn()
         found = await node.lookup.find_nearby(old.id) if not homes or rescore else None
-        is_as_good = found and (rescore or found.summary.fitness * self.ctx.sign >= old.fitness * self.ctx.sign)
+        is_as_good = found and (
+            rescore or (found.summary.precedence(self.ctx.sign), found.summary.checksum) >= order_of(old, self.ctx.sign)
+        )
         if old.traits and not rescore and (label := label_of(old, self.ctx.sign)).traits:
             is_as_good = is_as_good and not node.index.lacks_the_elite(label)  # it may be due as a repeat
         if found and is_as_good and not homes and (found.archived or not archived):
@@ -300,11 +308,19 @@ class Intake:
         return await self._pass_on(heir, HasMember(id), 0)
 
     async def add_history(self, name: str, content: bytes) -> None:
-        """The files are spread over the ring, since each peer has room for only its share. Raises Unsure."""
+        """Gives a file all its copies, at its holders or else at any peers. Raises Unsure."""
         await self.await_a_turn()
-        holder = self.ctx.members.owner_of(hashlib.blake2b(name.encode()).digest())
-        if not await self._pass_on(holder, InheritHistory(name, content), len(content)):
-            await self.ctx.history.keep(name, 0, content)
+        staying = self.ctx.config.staying
+        lacking = min(COPIES, len(staying))
+        for peer in dict.fromkeys([*self._node.history.holders(name), self.peer, *staying]):
+            if peer != self.peer:
+                lacking -= await self._pass_on(peer, InheritHistory(name, content), len(content))
+            else:
+                with contextlib.suppress(Unsure):
+                    lacking -= await self.ctx.history.keep(name, 0, content) > 0
+            if lacking <= 0 or not size_of(name, content):
+                return
+        raise Unsure(f"too few peers can store {name} of the history")
 
     def _heir(self, owner: int | None) -> int:
         """Each old peer's islands stay together, on the peer that has the same place among the new members."""

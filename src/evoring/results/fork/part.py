@@ -155,6 +155,8 @@ def _items(seal: Seal, first: int) -> list[Item]:
     standing = {ref: (not each.is_doubted, seal.score(ref), each.traits) for ref, each in seal.results.items()}
     for ref in sorted(sorted(seal.results), key=standing.__getitem__, reverse=True):
         refs.setdefault(ref[:ID_BYTES], []).append(ref)
+    for of_one_id in refs.values():  # as `order_of` does, since a ref has the checksum after the id
+        of_one_id.sort(key=lambda ref: (standing[ref], ref), reverse=True)
     homes: dict[bytes, dict[int, int]] = {}
     for islands in seal.islands:
         for island, members in enumerate(islands.members):

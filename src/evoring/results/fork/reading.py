@@ -121,6 +121,9 @@ class Reader:
                 await self._add(part, item, record)
             elif part.has_copies:
                 self._counts["unreadable"] += 1
+                self._intake.without_weights.add((record.fitness * part.seal.sign, record.id))
+                if worse := item.refs[1:]:
+                    await self._take_or_raise(part, item._replace(refs=worse))
             else:
                 raise InvalidInput(f"its file for the weights of {record.id.hex()} is missing or damaged")
 

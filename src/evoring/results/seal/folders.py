@@ -2,25 +2,28 @@
 
 import functools
 import sqlite3
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Self, TypeVar
 
 from msgspec.structs import replace
 
 from evoring.host.beside import has_read_undeclared
-from evoring.host.folder import DATABASE, id_in
+from evoring.host.folder import DATABASE, id_in, read_id
 from evoring.host.history.folder import HISTORY, find, sizes
 from evoring.host.history.unsaved import lacking_rows
 from evoring.host.stopped import untouched
-from evoring.model.errors import InvalidInput, NotFound, Unsure
+from evoring.model.errors import InvalidInput, NotFound, Unsure, cannot_read
 from evoring.model.history import Store, catalogue, size_of
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer import inventory
+from evoring.peer.orders import Spooled
 from evoring.peer.ports import DiskDamaged
-from evoring.peer.search.unsaved import count_of, counting
+from evoring.peer.saved.manifest import Head
+from evoring.peer.search.unsaved import count_of, counting, made_since
 from evoring.peer.storage import meta, schema
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
@@ -28,7 +31,7 @@ from evoring.peer.termination import progress
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.progress import progress_of
 from evoring.results.seal.seal import Seal
-from evoring.results.seal.spools import held_records, with_unsaved
+from evoring.results.seal.spools import held_records, trusted_outcomes
 
 T = TypeVar("T")
 
@@ -48,6 +51,7 @@ class Folders:
         self._refs: dict[Path, set[bytes]] = {}  # by database
         self._open: dict[Path, tuple[ExitStack, sqlite3.Connection]] = {}
         self._damaged: set[Path] = set()
+        self._lacks_a_spool = False
         self._spooled_rows: dict[str, bytes] = {}  # segments, by name
         with ExitStack() as unless_it_works:
             unless_it_works.push(self)
@@ -56,16 +60,22 @@ class Folders:
 
     def _seal(self, run: Run, folders: Sequence[Path]) -> Seal:
         tables = [table for database in databases_in(run, folders) for table in self._reading(database, self._add)]
-        self._spooled = {record.ref: record for record in held_records(folders)}
+        self._spooled: dict[bytes, Record] = {}
+        of_owner: dict[int | None, list[Path]] = defaultdict(list)
+        for folder in folders:
+            with self._reading_spool(folder):
+                of_owner[read_id(folder)].append(folder)
+                self._spooled |= {record.ref: record for record in held_records([folder])}
         for record in self._spooled.values():
             self.merge.add_doubted(record)
         heads = []
-        for owner, head, unsaved, spooled_in in with_unsaved(self.merge.versions(), folders):
+        for owner, manifest in self.merge.versions():
+            unsaved, spooled_in = self._made_since(head := manifest.head, of_owner[owner])
             self.merge.add_unsaved(unsaved)
             self._spooled |= {each.outcome.ref: each.outcome for each in unsaved if isinstance(each.outcome, Record)}
             heads.append((owner, counting(head, unsaved)))
             if unsaved:
-                with suppress(OSError):  # the reader of that folder's history reports it
+                with self._reading_spool(spooled_in):
                     self._spooled_rows |= lacking_rows(spooled_in / HISTORY, owner, count_of(head), unsaved)
         made = progress_of(self.merge.config, tables, heads, run.problem.sign)
         seal = replace(self.merge.seal(), progress=made, history=catalogue(self.history()).sizes)
@@ -74,7 +84,26 @@ class Folders:
             for folder in map(Path, self.merge.abandoned()):
                 why = "since that id had moved to another"
                 self.notes.append(f"{folder} does not count as peer {id_in(folder)}'s disk, {why}")
-        return seal
+        return replace(seal, may_lack_leaders=True) if self._lacks_a_spool else seal
+
+    def _made_since(self, head: Head, folders: list[Path]) -> tuple[list[Spooled], Path]:
+        """The evaluations that came after a version, and the folder that has them. One may be a copy of another."""
+        found = [(list[Spooled](), Path())]
+        for folder in folders:
+            with self._reading_spool(folder):
+                found.append((made_since(head, trusted_outcomes(folder)) or [], folder))
+        return max(found, key=lambda each: len(each[0]))
+
+    @contextmanager
+    def _reading_spool(self, folder: Path) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, Unsure) as error:
+            if self._is_strict:
+                raise
+            self._lacks_a_spool |= folder / DATABASE in self._refs  # any other disk counts as unread already
+            self.notes.append(note := cannot_read(folder, error) if isinstance(error, OSError) else str(error))
+            self.errors.append(note)
 
     def records(self, refs: Iterable[bytes]) -> Iterator[Record]:
         wanted = set(refs)
@@ -105,7 +134,7 @@ class Folders:
     def _add(self, database: Path, connection: sqlite3.Connection) -> Iterator[progress.ProgressSnapshot]:
         if self._is_strict:
             schema.verify(connection)
-        disk = inventory.take(connection, id_in(database.parent))
+        disk = inventory.take(connection, read_id(database.parent))
         table = meta.get(connection, progress.KEY, progress.ProgressSnapshot)
         self._refs[database] = {each.ref for each in disk.held}
         self.merge.acknowledged.update(inventory.acknowledged(connection))

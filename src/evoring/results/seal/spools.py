@@ -1,33 +1,17 @@
 """What stopped peers have only in their spools. The readers of their folders take it in as a resume would."""
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from evoring.evaluate.check import Passes, Standing
-from evoring.evaluate.memory import recall
+from evoring.evaluate.memory import recall_or_raise
 from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.replies import spooled
-from evoring.evaluate.spool import Spool
-from evoring.host.folder import SPOOL, id_in
+from evoring.evaluate.spool import Spool, Stalled
+from evoring.host.folder import SPOOL
 from evoring.model.errors import Unsure, cannot_read
 from evoring.model.record import Record
 from evoring.peer.orders import Spooled
-from evoring.peer.saved.manifest import Head, Manifest
-from evoring.peer.search.unsaved import made_since
-
-
-def with_unsaved(
-    versions: Iterable[tuple[int, Manifest]], folders: Sequence[Path]
-) -> Iterator[tuple[int, Head, list[Spooled], Path]]:
-    """Each version's owner and head, the evaluations that were made after it, and the folder that has those."""
-    of_owner: dict[int | None, list[Path]] = defaultdict(list)
-    for folder in folders:
-        of_owner[id_in(folder)].append(folder)
-    for owner, manifest in versions:
-        found = ((made_since(manifest.head, trusted_outcomes(folder)) or [], folder) for folder in of_owner[owner])
-        most = max(found, key=lambda each: len(each[0]), default=([], Path()))  # one may be a copy of another
-        yield owner, manifest.head, *most
 
 
 def trusted_outcomes(folder: Path) -> list[Spooled]:
@@ -43,10 +27,11 @@ def held_records(folders: Sequence[Path]) -> Iterator[Record]:
 
 
 def _entries(folder: Path, standing: Standing) -> list[Scored | Raised]:
-    if recall(folder, Passes).standing == standing:
-        try:
+    try:
+        if recall_or_raise(folder, Passes).standing == standing:
             return Spool(folder / SPOOL).salvage()
-        except OSError as error:  # one without a file says that the spool has gaps, and a resume leaves it out too
-            if error.filename and not isinstance(error, FileNotFoundError):
-                raise Unsure(cannot_read(error.filename, error)) from None
+    except (FileNotFoundError, NotADirectoryError, Stalled):  # a resume leaves such a spool out too
+        pass
+    except OSError as error:
+        raise Unsure(cannot_read(error.filename or folder, error)) from None
     return []

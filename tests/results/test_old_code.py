@@ -1,0 +1,64 @@
+"""A copy of the snapshots from before an update neither makes a whole backup nor scores anything."""
+
+import shutil
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.cli import present_code
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_run
+from evoring.results.backup.folder import Backup
+from tests.ring.harness import evoring
+
+PROBLEM = """
+from evoring import Result
+
+class P:
+    def random(self, rng):
+        return rng.random()
+
+    def breed(self, parents, rng):
+        return rng.random() + 1
+
+    def evaluate(self, structure, parents):
+        return Result(structure)
+"""
+SEARCH = '[problem]\nfactory = "prob:P"\n[stop]\nevaluations = 5\n'
+
+
+@pytest.fixture
+def ring(tmp_path):
+    (project := tmp_path / "project").mkdir()
+    (project / "prob.py").write_text(PROBLEM)
+    (project / "search.toml").write_text(SEARCH)
+    evoring("run", project / "search.toml", "--peers", 1, "--dir", tmp_path / "ring")
+    return tmp_path / "ring"
+
+
+def test_a_backup_of_disks_has_their_code_or_is_incomplete(tmp_path, ring):
+    shutil.copytree(ring / "evoring-snapshots", tmp_path / "host/evoring-snapshots")
+    run_file = shutil.copy(ring / "run.toml", tmp_path / "host")
+    (tmp_path / "project/prob.py").write_text(PROBLEM.replace("+ 1", "+ 2"))
+    evoring("update", "--dir", ring, "--same-fitness")
+    evoring("continue", "--dir", ring, "--evaluations", 20)
+    alone = shutil.copytree(ring / "peer-0", tmp_path / "far/peer-0")
+    assert (
+        "before an `evoring update`"
+        in evoring("backup", run_file, "--data", alone, "--out", tmp_path / "a", code=1).stderr
+    )
+    assert "before an `evoring update`" in evoring("reevaluate", run_file, "--data", alone, code=2).stderr
+    evoring("backup", run_file, "--data", ring / "peer-0", "--out", tmp_path / "b")
+    assert Backup.open(tmp_path / "b").load_run().snapshot != load_run(ring / "run.toml").snapshot
+
+
+def test_a_live_ring_is_asked_which_code_it_runs(ring, monkeypatch):
+    run = load_run(ring / "run.toml")
+    uses = {0: SimpleNamespace(snapshot=run.snapshot, serial=0), 1: SimpleNamespace(snapshot="later", serial=7)}
+    monkeypatch.setattr(present_code, "Uptake", lambda _: SimpleNamespace(uses=uses))
+    target = SimpleNamespace(backup=None, folder_to_read=lambda: None, connect=lambda *_, **__: nullcontext())
+    with pytest.raises(InvalidInput, match="before an `evoring update`"):
+        present_code.with_present_code(run, None, target, (), [])
+    present_code.with_present_code(replace(run, snapshot="later"), None, target, (), [])
