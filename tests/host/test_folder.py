@@ -59,8 +59,8 @@ def test_anothers_folder_is_refused_even_if_it_appears_late(tmp_path, run, peer,
 
 
 def test_a_later_format_and_a_file_are_refused(tmp_path):
-    (label := tmp_path / "evoring-v5.whatever").touch()
-    with pytest.raises(InvalidInput, match="has format 5"):
+    (label := tmp_path / "evoring-v6.whatever").touch()
+    with pytest.raises(InvalidInput, match="has format 6"):
         DataFolder(tmp_path, "run", 3)
     with pytest.raises(InvalidInput, match="Not a directory"):
         DataFolder(label, "run", 3)
