@@ -283,9 +283,10 @@ class Ring:
             yield
 
     @contextmanager
-    def loss(self, percent: int) -> Iterator[None]:
+    def loss(self, percent: int, *, all_of_tcp: bool = False) -> Iterator[None]:
         slots = sorted(self.peers.current)
-        with self._dropping("loss", [slots], [f"{self._from_to(slots, slots)} numgen random mod 100 < {percent}"]):
+        lost = [f"numgen random mod 100 < {percent}", *["ip protocol tcp"] * all_of_tcp]
+        with self._dropping("loss", [slots], [f"{self._from_to(slots, slots)} {each}" for each in lost]):
             yield
 
     @asynccontextmanager

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from blackbox.checks import CHECKS, archive, best, ending, growth, health, leaders, members, requests, restarts
+from blackbox.checks import CHECKS, archive, best, ending, growth, health, leaders, losses, members, requests, restarts
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
 from blackbox.record import Call, Evaluation, Fault, Gauge, Launch, Record
@@ -79,6 +79,18 @@ def an_acknowledged_entry_not_listed(record):
     gone = record.answers("submit")[0].body["id"]
     for page in record.answers("page"):
         page.body["candidates"] = [entry for entry in page.body["candidates"] if entry["id"] != gone]
+
+
+@caught_by(losses.only_losses_are_counted)
+def a_loss_counted_after_one_wipe(record):
+    last(record, "status").body["lost_entries"] = 1
+
+
+@caught_by(losses.every_loss_is_counted_once)
+def a_loss_counted_though_all_is_listed(record):
+    call = last(record, "status", audit=True)
+    call.body["lost_entries"] = 1
+    record.faults, record.launches = [], record.launches[3:5]
 
 
 @caught_by(restarts.reports_come_first)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from blackbox.checks import archive, best, ending, growth, health, leaders, members, requests, restarts
+from blackbox.checks import archive, best, ending, growth, health, leaders, losses, members, requests, restarts
 from blackbox.checks.timeline import Timeline
 from blackbox.checks.verdict import Verdict
 from blackbox.record import Record
@@ -11,6 +11,8 @@ CHECKS = [
     ("P1", archive.acknowledgements_are_true),
     ("P1", archive.holders_could_sync),
     ("P1", archive.acknowledged_entries_survive),
+    ("P1", losses.only_losses_are_counted),
+    ("P1", losses.every_loss_is_counted_once),
     ("P1", requests.listings_are_whole),
     ("P2", restarts.reports_come_first),
     ("P2", restarts.states_are_fresh),

@@ -8,7 +8,7 @@ from typing import Any
 from blackbox.checks.timeline import BAD_DISKS, CUTS, Timeline
 from blackbox.checks.verdict import Verdict
 from blackbox.fitness import weights_of
-from blackbox.record import Call, Launch, Record
+from blackbox.record import Call, Record
 
 CACHE_S = 4  # docs/reference.md
 SETTLED_S = 10
@@ -37,20 +37,14 @@ def acknowledgements(record: Record) -> dict[str, Acknowledgement]:
 
 
 def copies_owed(timeline: Timeline, slot: int, start: float, end: float) -> int:
-    """Fewer only if the harness has shrunk the ring, and only as few as stay by an epoch that was in force then."""
+    """Fewer only if the harness has shrunk the ring, and only as few as an epoch in force then had members."""
     record = timeline.record
     if not (shrunk := timeline.faults(start, end, "shrunk")):
         return record.setup.copies
     epochs = [(launch.slot, event) for launch, event in record.logged("epoch") if event["time"] <= end]
     followed = max((event["epoch"] for where, event in epochs if where == slot and event["time"] <= start), default=0)
-    first = {event["epoch"]: event for _, event in reversed(epochs) if event["epoch"] >= followed}
-
-    def is_leaving(launch: Launch, epoch: dict[str, Any]) -> bool:
-        has_asked = any(wish["to"] == "leave" and wish["time"] < epoch["time"] for wish in launch.logged("wish"))
-        return has_asked and not any(left["epoch"] <= epoch["epoch"] for left in launch.logged("left"))
-
-    stay = min(each["members"] - sum(is_leaving(launch, each) for launch in record.launches) for each in first.values())
-    return int(min(record.setup.copies, max(stay, len(shrunk[0].slots))))
+    members = min(event["members"] for _, event in epochs if event["epoch"] >= followed)
+    return int(min(record.setup.copies, max(members, len(shrunk[0].slots))))
 
 
 def acknowledgements_are_true(record: Record, timeline: Timeline, verdict: Verdict) -> None:
@@ -107,8 +101,7 @@ def acknowledged_entries_survive(record: Record, timeline: Timeline, verdict: Ve
     acknowledged = acknowledgements(record)
 
     def may_be_lost(candidate: str, time: float) -> bool:
-        groups = timeline.disks_lost_together(acknowledged[candidate].time, time)
-        return any(len(acknowledged[candidate].holders - group) == 0 for group in groups)
+        return timeline.may_have_lost(acknowledged[candidate].holders, acknowledged[candidate].time, time)
 
     def is_in_the_other_ring(candidate: str, call: Call) -> bool:
         sides = [side for split in timeline.faults(call.start, call.end, "split") for side in split.sides]

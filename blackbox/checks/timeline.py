@@ -68,6 +68,9 @@ class Timeline:
         groups = [{peer for peer, crash in losses if first <= crash <= first + 30} for _, first in losses]
         return [group for group in groups if len(group) >= self.record.setup.copies and not self.are_one_zone(group)]
 
+    def may_have_lost(self, holders: set[int], since: float, until: float) -> bool:
+        return any(holders <= group for group in self.disks_lost_together(since, until))
+
     def are_one_zone(self, peers: Collection[int | None]) -> bool:
         """Of several."""
         setup = self.record.setup

@@ -62,6 +62,34 @@ async def copies_are_restored_in_time(ring: Ring) -> None:
     await ring.finish(2)
 
 
+@scenario(peers=4, root=True, weight_bytes=3_000_000, size=5, population=2, cost_s=1, disk_mb=2000, submits_per_s=0)
+async def repair_without_tcp(ring: Ring) -> None:
+    """Each peer has about 30 MB to fetch. Only datagrams get through, and a fifth of those are lost."""
+    await ring.begin()
+    for _ in range(10):
+        await gather(*(ring.clients.submit_poor(slot, 30) for slot in ring.all))
+    owed = {call.body["id"] for call in ring.record.answers("submit")}
+    ring.require("P1", f"40 submits are acknowledged: {len(owed)}", len(owed) == 40)
+    ring.stop_clients()
+    with ring.loss(20, all_of_tcp=True):
+        await ring.kill([3])
+        await sleep(30)
+        copies = await gather(*(ring.clients.call("local", slot, id=each) for slot in range(3) for each in owed))
+    lacking = sum(answer.status != 200 for answer in copies)
+    ring.expect("P1", f"30 s after slot 3 has died, the others have every entry: {lacking} copies lack", not lacking)
+    ring.launch([3], "empty")
+    await ring.finish(30)
+
+
+@scenario(peers=7, submits_per_s=6)
+async def lost_entries_are_counted(ring: Ring) -> None:
+    """The holders of a poor submit, which no island keeps, lose their disks together."""
+    await ring.begin(20)
+    await ring.crash((await ring.clients.submit_poor(0)).body["holders"], "empty")
+    await ring.everywhere("P1", "a loss is reported", 20, lambda status: status["lost_entries"] > 0)
+    await ring.finish(20)
+
+
 @scenario(peers=11, copies=5, rise_per_s=-0.1)
 async def five_copies(ring: Ring) -> None:
     """Four neighbours lose their disks, and nothing is lost but perhaps their islands."""

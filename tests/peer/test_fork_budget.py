@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
+from evoring.peer.search.islands import LINEAGES
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import ForkSettings
 from evoring.results.fork.importer import _Importer
@@ -26,8 +27,13 @@ def test_so_does_a_fork_that_scores_everything_again():
     assert len(evaluations_of_a_fork(90, fitness="declared")) == 90
 
 
-@pytest.mark.parametrize(("step", "by_s"), [("_await_the_samples", 10), ("_look", 25)])
-def test_the_search_does_not_wait_for_an_import_that_hangs(monkeypatch, step, by_s):
+@pytest.mark.parametrize(
+    ("step", "by_s", "lineages", "budget"),
+    [("_await_the_samples", 10, 4, 400), ("_await_the_samples", 10, LINEAGES, 600), ("_look", 25, LINEAGES, 400)],
+)
+def test_the_search_does_not_wait_for_an_import_that_hangs(monkeypatch, step, by_s, lineages, budget):
+    """The more lineages the old peers kept, the more results the import may have to score."""
+    monkeypatch.setattr("evoring.peer.search.islands.LINEAGES", lineages)
     work = getattr(_Importer, step)
 
     async def late(*arguments):
@@ -35,7 +41,7 @@ def test_the_search_does_not_wait_for_an_import_that_hangs(monkeypatch, step, by
         await work(*arguments)
 
     monkeypatch.setattr(_Importer, step, late)
-    assert min(each.begin for each in evaluations_of_a_fork(600, duration_s=by_s + 5)) < by_s - 2
+    assert min(each.begin for each in evaluations_of_a_fork(budget, duration_s=by_s + 5)) < by_s - 2
 
 
 def test_a_fork_keeps_its_budget_though_its_folders_are_late(monkeypatch):

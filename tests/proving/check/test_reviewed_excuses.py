@@ -62,3 +62,54 @@ def test_the_return_of_a_wiped_machine_does_not_lengthen_the_time_for_repair(thi
     story.wipe(20, 0, 1)
     story.wipe(third_at, 2)
     assert may_have_lost_all_copies(Facts(story.history), 100) == is_excused
+
+
+@pytest.mark.parametrize(("reports_at", "is_excused"), [(30.5, True), (26.5, False)])
+def test_a_restart_stops_the_time_for_repair_only_until_its_report(reports_at, is_excused):
+    story = Story()
+    story.wipe(20, 0, 1)
+    story.kill(25, 3)
+    story.launch(26, 3)
+    story.report(reports_at, 3, "resumed")
+    story.wipe(54, 2)
+    assert may_have_lost_all_copies(Facts(story.history), 100) == is_excused
+
+
+@pytest.mark.parametrize(("rescoring", "cut_at", "may_idle"), [(False, 10, False), (True, 10, True), (False, 3, True)])
+def test_scores_that_a_fork_is_known_to_keep_take_none_of_the_budget(rescoring, cut_at, may_idle):
+    story = Story(stop=StopRules(evaluations=20), old_folders=1)
+    story.history.extend(h.Inherited(key(number), 1.0, True, False, False, True) for number in range(30))
+    story.event(1, 0, "started")
+    story.event(2, 1, "importing", folder="0", results=30, rescoring=rescoring)
+    story.cut_off(cut_at, 40, 0)
+    story.audit(60, [])
+    assert (story.outcome("P7") == "kept") == may_idle
+
+
+@pytest.mark.parametrize(
+    ("found_at", "fitness", "copied_at", "is_kept"),
+    [(57, 9.0, 62, True), (57, 1.0, 62, False), (57, 9.0, 57.5, False), (40, 9.0, 62, False)],
+)
+def test_a_list_may_be_incomplete_only_while_an_elites_bundle_is_on_its_way(found_at, fitness, copied_at, is_kept):
+    story = Story(has_niches=True, bundle_bytes=300_000)
+    shown = find(story, 5, 1, OTHER, 5.0, niche=0)
+    find(story, found_at, 0, ID, fitness, niche=0)
+    story.event(copied_at, 0, "replicated", id=ID, fitness=fitness, holders=[2, 3, 4])
+    story.call(60, 1, "niches", elites=(shown,))
+    assert ("in a calm ring" in story.evidence("elites")) != is_kept
+
+
+@pytest.mark.parametrize(
+    ("weights_bytes", "wiped_at", "others_wiped", "is_kept"),
+    [(500_000, 50, 2, True), (500_000, 50, 1, False), (500_000, 190, 2, False), (1000, 50, 2, False)],
+)
+def test_one_holder_of_a_large_state_may_be_awaited_for_150_s(weights_bytes, wiped_at, others_wiped, is_kept):
+    story = Story(weights_bytes=weights_bytes)
+    story.work(0, wiped_at, 0)
+    facts = Facts(story.history)
+    rule = facts.islands_rule(facts.machines.of_peer[0][0], 10, 3)
+    gone = facts.holders(rule, 10, lambda peer: True)[0]
+    story.kill(20, gone)
+    story.wipe(wiped_at, 0, *facts.holders(rule, 10, lambda peer: peer != gone)[:others_wiped])
+    story.report(wiped_at + 3, 0, "lost")
+    assert ("must have had a fresh copy" in story.evidence("P2")) != is_kept

@@ -25,6 +25,7 @@ CARRY_ON_S = 10.0
 # From when a stopped run can finish until it has, on top of two evaluations.
 FINISH_S = 30.0
 MOST_FULL_DISKS = 3
+PROBES = 3  # of each old folder, by which a fork finds that it may keep the scores
 
 
 def must_finish(facts: Facts) -> bool:
@@ -212,11 +213,23 @@ def _idle(
 def _has_run_out(facts: Facts, process: Process, time: float) -> bool:
     """Every structure of a finite space had been begun, or the whole budget. A smaller side may not know that yet.
 
-    The search leaves enough of the budget for a fork to score every old result again.
+    The search leaves enough of the budget for a fork to score every old result again, or else to probe each folder.
     """
     begun = [each for each in facts.history.all(Evaluation) if each.begin <= time]
     budget = (facts.epochs.known(process, time).stop or facts.setup.stop).evaluations or inf
     read = {event.fields["folder"] for event in facts.events("import_read") if event.time <= time}
     if len(read) < facts.setup.old_folders:
-        budget -= len({each.id for each in facts.history.all(Inherited)} - {each.id for each in begun})
+        old = {each.id for each in facts.history.all(Inherited)} - {each.id for each in begun}
+        probes = PROBES * facts.setup.old_folders + facts.peers  # each peer rounds its share up
+        budget -= min(len(old), probes) if _knows_that_scores_are_kept(facts, process, time) else len(old)
     return len(begun) >= budget or 0 < facts.setup.space <= len({each.id for each in begun if each.kind != "submitted"})
+
+
+def _knows_that_scores_are_kept(facts: Facts, process: Process, time: float) -> bool:
+    imports = [event for event in facts.events("importing") if event.time <= time]
+    is_unchanged = all(each.is_unchanged for each in facts.history.all(Inherited))
+    if not is_unchanged or any(event.fields["rescoring"] for event in imports):
+        return False
+    timely = (event for event in imports if process.begin < event.time < time - 2 * SETTLE_S)
+    spans = ((event.peer, event.time, event.time + SETTLE_S) for event in timely)
+    return any(facts.serving(*span) and facts.conditions.clear(process.peer, *span) for span in spans)

@@ -14,6 +14,7 @@ from weakref import WeakKeyDictionary
 
 from evoring.proving.check.conditions import REPAIRABLE
 from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.machines import Process
 
 REPAIR_S = 30.0
 
@@ -53,11 +54,15 @@ class _Repairs:
         return inf
 
 
+def _back_at(process: Process) -> float:
+    """No repair waits for the start of a machine that has no copies. Any other is back once it has reported."""
+    return process.begin if process.launch.disk == "empty" else min(process.begin + SETTLE_S, process.first("restart"))
+
+
 def _spans(facts: Facts) -> list[_Span]:
     troubles = [(each.begin, each.end) for each in facts.conditions.all if not REPAIRABLE.admit(each.fault)]
     restarts = (pair for own in facts.machines.of_peer for pair in pairwise(own))
-    # No repair waits for the start of a machine that has no copies.
-    downs = [(min(old.end, new.begin), new.begin + SETTLE_S * (new.launch.disk != "empty")) for old, new in restarts]
+    downs = [(min(old.end, new.begin), _back_at(new)) for old, new in restarts]
     times = sorted({-inf, inf, *facts.epochs.moves, *(time for span in (*troubles, *downs) for time in span)})
 
     def under_way(spans: list[tuple[float, float]]) -> list[int]:

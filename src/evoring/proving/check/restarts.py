@@ -13,6 +13,7 @@ from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.peer.saved.replicator import LONGEST_WAIT_S
 from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import Facts
+from evoring.proving.check.island_holders import STATE_COPIES, island_holders
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_at_once, low_points
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -20,7 +21,6 @@ from evoring.proving.check.work import SAVE_S, held, surely_held
 from evoring.proving.history import Call, Evaluation, Event, GivenUp, Outdone, Unspooled
 
 FRESH_S = 15.0
-STATE_COPIES = 3
 # A successor that was in place this long has a complete copy, no older than the beginning of that time.
 COPY_S = 10.0
 # In this time a holder that has started reads its copies, and so finds what is damaged.
@@ -183,7 +183,7 @@ def _stale_over_several_lives(
     ran = f"it ran for over {FRESH_S:g} s since, in several lives"
     if facts.conditions.well(peer, begin, end) and facts.machines.disk_keeps(peer, begin, end, report.time):
         yield oldest, f"{ran}, and its own disk must have had them"
-    for holder in facts.sure_holders(peer, facts.islands_rule(oldest.process, begin, STATE_COPIES), begin, end):
+    for holder in island_holders(facts, oldest.process, begin, end):
         if _can_tell(facts, holder, begin, end, process, report):
             yield oldest, f"{ran}, and its holder, peer {holder}, was in reach throughout"
 
@@ -243,10 +243,10 @@ def _still_returning(facts: Facts, crashed: Process) -> int:
 
 def _fresh_holders(facts: Facts, process: Process, report: Event, crashed: Process, since: float) -> Iterator[int]:
     """The peers in reach that must have a copy of the crashed process's state, made after `since`."""
-    peer, end = process.peer, min(crashed.end, process.begin)
+    end = min(crashed.end, process.begin)
     begin = end - COPY_S
     if begin >= since and process.id in facts.epochs.at(report.time).by_id:
-        holders = facts.sure_holders(peer, facts.islands_rule(crashed, begin, STATE_COPIES), begin, end)
+        holders = island_holders(facts, crashed, begin, end)
         yield from (holder for holder in holders if _can_tell(facts, holder, begin, end, process, report))
 
 
@@ -266,7 +266,7 @@ def _mended_until(facts: Facts, holder: int, owner: Process, end: float) -> floa
     if changed is None:
         return -inf
     begin = changed - SCRUB_S
-    holders = facts.sure_holders(owner.peer, facts.islands_rule(owner, begin, STATE_COPIES), begin, end)
+    holders = island_holders(facts, owner, begin, end)
     return begin if owner.first("restart") < begin and holder in holders else -inf
 
 

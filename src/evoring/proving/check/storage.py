@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from evoring.peer.membership.config import KEYS
 from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.facts import QUIET_S, Facts
-from evoring.proving.check.restarts import STATE_COPIES
+from evoring.proving.check.island_holders import STATE_COPIES
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import GivenUp, Holdings, Listing, Unmatched
 

@@ -15,12 +15,13 @@ from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.departures import by_standing_order, is_lone
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.finish import in_reach_of
+from evoring.proving.check.island_holders import STATE_COPIES
 from evoring.proving.check.leaders import absent
 from evoring.proving.check.lineage import broken_from
 from evoring.proving.check.machines import Process
 from evoring.proving.check.quorum import lost_disks
 from evoring.proving.check.repairs import REPAIR_S, repaired
-from evoring.proving.check.restarts import FRESH_S, STATE_COPIES
+from evoring.proving.check.restarts import FRESH_S
 from evoring.proving.check.spread import has_room_outside, is_spread, only_zone
 from evoring.proving.check.storage import holders_of_everything
 from evoring.proving.check.verdict import Breach, Verdict, verdict
