@@ -210,7 +210,10 @@ def _see_through(
         with supervisor.running():
             with Board() as board:
                 progress = _Progress(board, listening.is_open)
-                ring.follow(stop, progress.show, progress.wait, changes)
+                try:
+                    ring.follow(stop, progress.show, progress.wait, changes)
+                except _HeldTooLong as hold:
+                    raise InvalidInput(str(hold)) from None
             with ring.connect(patience_s=30.0) as client:
                 if gathered.is_needed(plan.folder, client):
                     gathered.gather(client, plan.folder, warn)
@@ -224,8 +227,6 @@ def _see_through(
                 if keep_serving:
                     say(f"Serving until Ctrl-C: {dashboard_link(the_run, client.address)}")
                     _serve(ring, supervisor, plan.folder, status)
-    except _HeldTooLong as hold:
-        raise InvalidInput(str(hold)) from None
     except KeyboardInterrupt:
         options = f"--dir {plan.folder.path}" + f" --listen {address(plan.host, plan.port)}" * listening.is_open
         say(f"The peers have stopped. `evoring run {options}` starts them again where they were.")
