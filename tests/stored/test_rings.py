@@ -15,6 +15,7 @@ from evoring.peer.storage import meta
 from evoring.results.collect import from_disks
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
+from evoring.results.seal.spools import trusted_outcomes
 from tests.ring.harness import contents, events, until
 from tests.stored.conftest import RELEASED
 from tests.stored.write import answers, await_rest, data_folders, serving
@@ -29,7 +30,7 @@ def folder(sample, request):
 
 def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tmp_path):
     then = json.loads((folder / "answers.json").read_bytes())
-    archived = archived_in(shutil.copytree(folder, tmp_path / "copy"))
+    archived, spooled = archived_in(shutil.copytree(folder, tmp_path / "copy")), spooled_in(folder)
     assert len(archived) > 20
     for name in data_folders():
         mark_as_the_original(folder / name)
@@ -39,7 +40,7 @@ def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tm
         assert {(report.outcome, report.unreadable) for report in reports} == {("resumed", 0)}
         until(lambda: clients[0].top(12).exact_to == then["exact_to"], "an exact list", 30)
         await_elites(clients[0], then)
-        now = until(lambda: answers(clients), "the answers")
+        now = without_recovered_rows(until(lambda: answers(clients), "the answers"), then, spooled)
         for islands in (*now["islands"], *then["islands"]):
             islands[0] = len(islands[0])  # the first takes migrants even at rest, the other does not
         assert now == then
@@ -54,14 +55,14 @@ def test_a_backup_of_the_ring_has_everything_that_was_stored_after_recover(sampl
     """Since format 3 a folder can tell that it is a copy, as the sample's are."""
     folder = sample(format)
     then = json.loads((folder / "answers.json").read_bytes())
-    archived = archived_in(shutil.copytree(folder, tmp_path / "copy"))
+    archived, spooled = archived_in(shutil.copytree(folder, tmp_path / "copy")), spooled_in(folder)
     with serving(folder, data_folders()) as (_, clients):
         until(lambda: all(each.status().up == len(clients) for each in clients), "every peer to see all")
         until(lambda: clients[0].recover(confirm=True), "recover")
         await_rest(clients)
         until(lambda: [each.id for each in clients[0].top(12).candidates] == [row[0] for row in then["top"]], "top")
         await_elites(clients[0], then)
-        now = until(lambda: answers(clients), "the answers")
+        now = without_recovered_rows(until(lambda: answers(clients), "the answers"), then, spooled)
         kept = ("ids", "evaluations", "total", "members", "stop_rules", "settings", "best", "top", "history")
         assert {key: now[key] for key in kept} == {key: then[key] for key in kept}
         assert {each.id for each in clients[0].archive() if each.archived} >= archived
@@ -98,6 +99,17 @@ def test_its_ticket_keeps_the_run_from_beginning_again_on_empty_disks(sample):
     folder = sample(3)
     with serving(folder, ["empty-0", "empty-1", "empty-2"]) as (_, clients), pytest.raises(Conflict, match="before"):
         until(lambda: clients[0].start() or True, "an answer")
+
+
+def spooled_in(folder):
+    return {each.id.hex() for name in data_folders() for each in trusted_outcomes(folder / name)}
+
+
+def without_recovered_rows(now, then, spooled):
+    """Up to 0.4.0, a kill cost the last rows of the history. Each may now come back from a spool, once."""
+    for id in spooled.intersection(now["history"]).difference(then["history"]):
+        now["history"].remove(id)
+    return now
 
 
 def await_elites(client, then):

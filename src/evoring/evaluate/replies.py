@@ -27,11 +27,13 @@ def spooled(entry: Scored | Raised) -> Spooled:
     if isinstance(entry, Raised):
         details = Details(entry.subject, entry.seconds) if entry.subject else None
         return Spooled(entry.previous, entry.job, entry.id, failure_of(entry), details)
-    record, subject = entry.record, entry.subject
+    record, subject, metrics, traits = entry.record, entry.subject, entry.metrics, entry.traits
     if record and not subject:
         body = record.open()
-        subject = Subject(body.structure, body.parents, record.lineage, entry.began)
-    details = Details(subject, entry.seconds, entry.metrics, entry.traits) if subject else None
+        began = entry.began or (body.origin.time - entry.seconds if body.origin else 0.0)
+        subject = Subject(body.structure, body.parents, record.lineage, began)
+        metrics, traits = metrics or body.metrics, traits or body.traits
+    details = Details(subject, entry.seconds, metrics, traits) if subject else None
     if record is None:
         return Spooled(entry.previous, entry.job, entry.id, entry.fitness, details)
     return Spooled(entry.previous, entry.job, record.id, record.fitness if entry.is_loser else record, details)

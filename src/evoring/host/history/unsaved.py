@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from evoring.host.history import folder
 from evoring.host.history.batching import add_failure, add_traits
 from evoring.host.history.files import name_after
+from evoring.migrate.history_lines import lines_in, rows_in
 from evoring.model import segments
 from evoring.model.gaps import Count
-from evoring.model.history import SEGMENT, order_of
+from evoring.model.history import SEGMENT, WITH_ROWS, order_of
 from evoring.model.rows import Block, Evaluation, Stretch
 from evoring.peer.orders import Failed, Spooled
 
@@ -19,7 +20,8 @@ SEGMENTS_READ = 4  # the latest, which between them have every row since the las
 
 def lacking_rows(history: Path, peer: int, saved: Count, made: Sequence[Spooled]) -> dict[str, bytes]:
     """A segment, by its name, of those that were made after the saved count and have no row. Raises OSError."""
-    names = sorted(folder.paths(history, f"{peer}-*{SEGMENT}"), key=order_of)[-SEGMENTS_READ:]
+    own = (name for name in folder.paths(history, f"{peer}-*") if name.endswith(WITH_ROWS))
+    names = sorted(own, key=order_of)[-SEGMENTS_READ:]
     written = list(_rows_after(history, names, saved))
     ids, places = {row.id for row in written}, {row.place for row in written}
     free = (step for step in range(1, len(made) + 1) if saved.made + step not in places)
@@ -34,6 +36,10 @@ def lacking_rows(history: Path, peer: int, saved: Count, made: Sequence[Spooled]
 
 def _rows_after(history: Path, names: list[str], saved: Count) -> Iterator[Evaluation]:
     for name in reversed(names):
+        if not name.endswith(SEGMENT):
+            rows = rows_in(lines_in(folder.find(history, name).get(name, b"")) or b"", Evaluation)
+            yield from (row for row in rows if row.session == saved.session and row.place > saved.made)
+            continue
         for frame in reversed(segments.frames_in((history / name).read_bytes())):
             rows = [row for row in segments.rows_in([frame]) if row.session == saved.session and row.place]
             yield from (row for row in rows if row.place > saved.made)
