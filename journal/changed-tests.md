@@ -209,8 +209,8 @@ The strict forms that still fail are in `tests/known_issues/test_near_misses.py`
 | `test_narrow_uplinks.py` | 3 of 11 seeds make under 8 records | The 15 s must hold on four seeds, and 8 results on each with bundles. For records their mean counts. That each of 24 makes 8 is an expected failure |
 | `test_outage.py` | 5 of 24 seeds miss a target: counts up to 5.8 s old, or a fall of up to 3.9 points | On three seeds, each of those targets may be missed once, and the others never. That no seed misses is an expected failure |
 | `test_zone_placement.py` | 20.7 holders change | The old limit of 15 is an expected failure. Another placement would move the copies of existing rings |
-| `test_claims_in_bulk.py` | | Unchanged. Its range checks the size of a sample, which was made smaller on purpose |
-| `test_large_repair.py`, `test_poor_links.py` | | Unchanged. The checker now demands repair at 40% loss in every scenario. That this is as strict as the old form is still not shown |
+| `test_claims_in_bulk.py` | | **Still looser.** Its range checks the size of a sample, which was made smaller on purpose. A new test bounds what that costs: under 1 evaluation in 2,000 is a repeat, at six rates of repeats. It fails if a find earns a tenth as many look-ups |
+| `test_large_repair.py`, `test_poor_links.py` | | Unchanged. The checker now demands repair at 40% loss in every scenario. The simulator cannot play the old form, since the transport now falls back on datagrams by itself. The outside check's `repair-without-tcp` plays that of the first on real peers: 40 entries of 3 MB, no TCP, 20% loss and 30 s. It passed its one run, and CI does not run it. The second, with small entries and two dead holders, has no such form |
 | Expected failures that replay a scenario | `test_large_drain.py` also had unnamed bundles, which are gone once the backlog is | Each names the breaches that it accepts, and all seeded ones are strict |
 | `test_restart_loops.py` | Its second test plants a bug, and demanded that the checker pass the run | It demands that the checker catch it |
 
@@ -223,8 +223,8 @@ The changes that are not below follow a new signature, or are as strict.
 |---|---|
 | `ring/test_snapshots.py`, what another has left | **A case was dropped because it now gives wrong scores.** A file that one evaluation leaves changes later ones: all three exported scores were 100 too high, with no error. The guarantees exclude such a fitness, but private folders had made it right. It is back as `known_issues/test_leftover_file.py` |
 | `ring/test_noisy_outputs.py`, a rare output | **It can hardly fail.** Its fitness no longer reads the file, so nothing could mislead it |
-| `peer/test_fork_budget.py` | **Looser.** The budget rose from 400 to 600 when the import's reservation grew. A fork with a budget in between now waits for an import that hangs |
-| `peer/test_lost_zones.py`, a worn zone | **Slightly looser.** It counts from the detection, so a retirement may come at 31.1 s, where 29 s was the limit |
+| `peer/test_fork_budget.py` | **Looser.** The budget rose from 400 to 600 when the import's reservation grew. A fork with a budget in between now waits for an import that hangs. **Since restored:** 400 holds for folders that hang, and for samples that hang if the old peers keep four lineages, as they did. With 16, the import reserves 536 of 600, where it reserved 248 of 400 |
+| `peer/test_lost_zones.py`, a worn zone | **Slightly looser.** It counts from the detection, so a retirement may come at 31.1 s, where 29 s was the limit. **Since restored:** both limits hold. Five seeds give 27.2 to 28.7 s |
 | `host/test_snapshot.py`, declared outputs and a seldom written database | They follow a weaker product. A declared log gets one row twice, and a project's file is changed, of which only the beginning is checked |
 | `host/test_snapshot.py`, edits; `host/test_wrong_data.py` | They follow a weaker product, and are strict about it. An edit of data that is read now holds the run, and costs checkpoints |
 | `host/test_fork_server.py` | Likewise. Workers share no data, and a seeded generator repeats its draws in each worker of a noisy search |
@@ -246,8 +246,8 @@ Seven planted breaches passed before them, and are caught now. Six are in `test_
 | Tied results, in `is_owed` | **Too wide, and it hid a loss.** A complete list could lack both. Now one may be missing only if the list covers the other, and copies from before the other was made still count |
 | A result outdone by another result of a member's structure | **Too wide, and it hid a loss.** It was made for a merge of two states, but applied on an intact disk too, and its test demanded that. Now a later life must have begun without one of that structure's results |
 | Weights that were lost before they had a copy | **Too wide.** Any such result, however poor, excused every later incomplete or refused list of elites. Now it excuses only an incomplete list in which no other result covers it. For `exact_to` it stands: P8 allows fewer ranks while a result waits for its copies, though it does not say that this can last for good |
-| A smaller side idles during an import | **Too wide.** An old result that had been scored again counted twice against the budget. The rest follows from the stop rules and [the manual](../docs/changing.md#fork). It still counts results whose scores a fork may keep |
-| A machine counts as down for 5 s after its start | **Too wide.** After two wipes, a third excused any loss for 35 s, where P1 says 30 s. The 5 s no longer apply to an empty disk. They remain for one that may hold the last copy |
+| A smaller side idles during an import | **Too wide.** An old result that had been scored again counted twice against the budget. The rest follows from the stop rules and [the manual](../docs/changing.md#fork). Once that side must have heard that the scores are kept, only the probes count |
+| A machine counts as down for 5 s after its start | **Too wide.** After two wipes, a third excused any loss for 35 s, where P1 says 30 s. The 5 s no longer apply to an empty disk. For one that may hold the last copy, they end with its report of the restart |
 | Elites are refused while the best cannot be read | Allowed by P4. Only a 503 is excused, and only without a majority that has caught up |
 | A repeat that the pages leave out | Allowed. It must still be a logged result, archived, and on a disk wherever disks are recorded |
 | Work after done, with new rules in the same instant | Allowed by P5's third exception. The other order is still a breach |

@@ -165,3 +165,16 @@ def test_a_sampled_flood_is_remembered_whole_again_before_a_finite_space_has_rep
     evaluations = sum(granted(rng.sample(space, 100)) for _ in range(500))
     assert not table.is_sampling
     assert len(space) <= evaluations + sum(granted(space[at::300]) for at in range(300)) < 1.1 * len(space)
+
+
+@pytest.mark.parametrize("one_in", [100, 300, 1000, 2000, 4000, 10_000])
+def test_sampling_lets_under_one_evaluation_in_2000_be_a_repeat(monkeypatch, one_in):
+    monkeypatch.setattr(known, "LOOK_UPS_SAVED_UP", 10_000)
+    monkeypatch.setattr(known, "now", lambda: 0.0)
+    table, rng, ids, repeats = known.KnownIds(None), Random(1), new_ids(300_000, 1), 0
+    for at in range(0, len(ids), 100):
+        again = [ids[at - rng.randint(1, 100)] for _ in range(100) if at and rng.randrange(one_in) == 0]
+        table.note_claim(len(claimed := ids[at : at + 100] + again))
+        table.add(pack(granted := set(claimed) - set(table.recent_among(claimed))))
+        repeats += len(granted) - 100
+    assert repeats < len(ids) / 2000

@@ -303,3 +303,14 @@ def test_a_run_whose_large_zone_is_refilled_early_finishes_without_an_operator()
     times = retired_at(run)
     assert all(events(run, "joined", place)[0].time - run.zero_s < times[3] == times[4] < 20 for place in (5, 6))
     assert events(run, "finished")[0].time - run.zero_s < 40
+
+
+@pytest.mark.parametrize("zones", ["00", "33", "03"])
+def test_newcomers_that_replace_a_lost_zone_do_not_also_replace_members_that_are_absent(zones):
+    config, (first, second, third) = config_of((2, 2, 2, 6)), (peerset.of([id, id + 1]) for id in (0, 2, 4))
+    up = config.everyone - first - third
+    config, up = joined(following(config, up, first), up, zones)
+    config = following(config, up)
+    assert config.lost_zone is None
+    config = following(following(config, up - second, second), up - second)
+    assert not may_retire(config, up - second, third)

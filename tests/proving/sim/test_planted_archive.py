@@ -21,7 +21,11 @@ def take_errors_for_losses(patch):
 
 
 def order_by_score(patch):
-    patch.setattr(ArchiveStore, "lacks", lambda store, new: not (held := store.label(new.id)) or held.score < new.score)
+    def is_higher(store, new, checksum=0):
+        return not (held := store.label(new.id)) or held.score < new.score
+
+    patch.setattr(ArchiveStore, "lacks", is_higher)
+    patch.setattr(ArchiveStore, "_would_take_the_row", is_higher)
 
 
 @pytest.mark.parametrize(

@@ -70,7 +70,9 @@ def after_joins(before: Config, config: Config, up: PeerSet) -> Config:
     if len(config.zones) <= 1 and not (config.worn or config.replacements):
         return config
     worn, new = Counter(dict(config.worn)), Counter(map(config.zone_of, config.everyone - before.everyone))
-    early, absent = Counter(config.replacements) + (new - worn), Counter(map(config.zone_of, config.voters - up))
+    lost = config.lost_zone
+    vacant = worn | Counter({lost.name: lost.members - len(before.zones.get(lost.name, ()))} if lost else {})
+    early, absent = Counter(config.replacements) + (new - vacant), Counter(map(config.zone_of, config.voters - up))
     kept = [*(early & absent).elements(), *(early - absent).elements()][: absent.total()]
     if not new and len(kept) == len(config.replacements):
         return config
@@ -82,8 +84,12 @@ def forgotten_if_replaced(config: Config) -> Config:
     if (lost := config.lost_zone) is None:
         return config
     voters = config.voters & config.staying
-    is_back = 2 * len(voters & peerset.of(config.zones.get(lost.name, ()))) > lost.members
-    return replace(config, lost_zone=None, worn=()) if is_back or len(voters) >= lost.ring_members else config
+    if 2 * len(voters & peerset.of(config.zones.get(lost.name, ()))) > lost.members:
+        return replace(config, lost_zone=None, worn=())
+    if len(voters) < lost.ring_members:
+        return config
+    spare = len(config.staying) - lost.ring_members  # the other newcomers have now replaced that zone
+    return replace(config, lost_zone=None, worn=(), replacements=config.replacements[:spare])
 
 
 def _fallen_or_refilled(config: Config, absent: PeerSet) -> list[str]:
