@@ -19,11 +19,13 @@ groups:
       - alert: EvoringRingDown
         # The other alerts need a peer that answers. `up` takes its run from what that target last reported, or else
         # from the launcher's target file. The wait outlasts Slurm's delay before it starts a requeued task.
+        # A run whose targets have all been dropped by discovery has no `up`, and counts as down.
         # A finish counts until some peer reports a later epoch, as it does once the run is continued.
         expr: >
           max by (run) (
             up * on (job, instance) group_right () group by (job, instance, run) (last_over_time(evoring_ring_state[7d]))
             or (up{job="evoring"} unless on (job, instance) last_over_time(evoring_ring_state[7d]))
+            or (0 * group by (run) (last_over_time(evoring_ring_state[7d])) unless on (run) evoring_ring_state)
           ) == 0
           unless (
             max by (run) (last_over_time(evoring_ring_state{state="finished"}[7d])) == 1

@@ -22,6 +22,7 @@ from evoring.model.errors import (
     InvalidInput,
     NoRoom,
     NotFound,
+    NotRepeated,
     OtherVersion,
     Outdated,
     Unsure,
@@ -29,6 +30,7 @@ from evoring.model.errors import (
 from evoring.model.files import load_run
 from evoring.model.gaps import Count
 from evoring.model.history import History, Store
+from evoring.model.limits import NO_REVISION
 from evoring.model.record import Bundle, Record
 from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
@@ -47,6 +49,7 @@ _PARTIAL = "&partial=true"
 _MEMBER = "?member=true"
 _MOST_DROPS = 3
 _MOST_DROPS_OF_A_COMMAND = 2  # it takes seconds, so two are no chance
+_REVISIONS_REMEMBERED = 128  # 64 commands. The ring keeps 256 ids, but those of stops make no revision
 _LONGEST_TIMEOUT_S = 1e6
 _PROBES = 64
 _PROBE_S = 2.0
@@ -65,8 +68,13 @@ def dashboard_link(run: Run, address: str) -> str:
     return f"{Endpoint.parse(address).url}/?key={viewing_key(run.api_token)}"
 
 
-def new_command_id() -> int:
-    return 1 + secrets.randbits(52)
+class Tries:
+    """What all tries of one command share."""
+
+    def __init__(self) -> None:
+        self.id = 1 + secrets.randbits(52)
+        self.revision = NO_REVISION  # to name in the next
+        self.unrefused: list[int] = []  # the revisions of those that may have taken effect
 
 
 class Client:
@@ -93,9 +101,8 @@ class Client:
             raise InvalidInput(f"timeout_s must be above 0, not {timeout_s}")
         self._timeout_s = min(timeout_s, _LONGEST_TIMEOUT_S)
         self._point_at(listed)
-        self._revision = 0  # any that the run has had is safe to name
         self._patience_s = patience_s
-        self.command_id: int | None = None  # for a caller that itself repeats one command, with new clients
+        self.tries: Tries | None = None  # for a caller that itself repeats one command, with new clients
         self.locate: Callable[[], Sequence[str]] | None = None  # gives the addresses anew before each further try
 
     def _point_at(self, addresses: Sequence[str]) -> None:
@@ -360,14 +367,14 @@ class Client:
                 return
 
     def _call(self, request: Request) -> bytes:
-        deadline, dropped_by = time.monotonic() + self._patience_s, list[str]()
+        deadline, dropped_by, tries = time.monotonic() + self._patience_s, list[str](), self.tries or Tries()
         if request.commands:  # however often it is sent, it takes effect once
-            request = _with_query(request, "command", self.command_id or new_command_id())
+            request = _with_query(request, "command", tries.id)
         while True:
             try:
-                return self._ask_each(request, dropped_by)
+                return self._ask_each(request, dropped_by, tries)
             except Unsure as error:
-                if time.monotonic() >= deadline or isinstance(error, Deadly):
+                if time.monotonic() >= deadline or isinstance(error, NotRepeated):
                     raise
             time.sleep(_RETRY_PAUSE_S)
             if self.locate:
@@ -375,25 +382,33 @@ class Client:
                 with suppress(EvoringError):  # their folder may be away just now
                     self._point_at(self.locate())
 
-    def _exchange(self, link: Link, request: Request) -> tuple[int, bytes]:
-        """A command names the revision that this client knows, so one that it gives up on is void after a later one."""
+    def _exchange(self, link: Link, request: Request, tries: Tries) -> tuple[int, bytes]:
+        """A command names the run's revision, so one that this client gives up on is void after a later one."""
         if not request.commands:
             return link.exchange(request)
         while True:
-            status, body = link.exchange(_with_query(request, "revision", named := self._revision))
+            tries.unrefused.append(tries.revision)
+            status, body = link.exchange(_with_query(request, "revision", tries.revision))
             if status != 412 or not isinstance(refusal := _refusal(status, body), Outdated):
                 return status, body
-            if refusal.revision == named:
+            if refusal.revision > min(tries.unrefused) + _REVISIONS_REMEMBERED:
+                raise NotRepeated(
+                    "the ring has had so many other commands meanwhile that it cannot tell whether this one took "
+                    "effect. If it is still wanted, repeat it"
+                )
+            if refusal.revision == tries.unrefused.pop():
                 raise Unsure(str(refusal))
-            self._revision = refusal.revision
+            tries.revision = refusal.revision
 
-    def _ask_each(self, request: Request, dropped_by: list[str]) -> bytes:
+    def _ask_each(self, request: Request, dropped_by: list[str], tries: Tries) -> bytes:
         failures: list[tuple[str, EvoringError]] = []
         links, current = self._links, self._current
         first = links.index(current) if current in links else 0
         for link in (*links[first:], *links[:first]):
             try:
-                status, body = self._exchange(link, request)
+                status, body = self._exchange(link, request, tries)
+            except NotRepeated:
+                raise
             except (Unsure, InvalidInput) as error:
                 failures.append((link.endpoint.address, error))
                 if isinstance(error, Dropped):

@@ -109,3 +109,9 @@ def test_a_refused_best_does_not_pass_for_an_empty_archive():
 def test_a_best_that_is_slow_to_read_does_not_pass_for_an_empty_archive():
     late = replace(HEALTHY, best=None, since_improvement_s=3.0, evaluations_since_improvement=12)
     assert "was not read in time" in words.report(late, [], "link")
+
+
+def test_a_peer_that_waits_to_join_does_not_vouch_for_copies_or_restarts():
+    applicant = replace(HEALTHY, peer=None, obstacles=[Obstacle("applying", "It waits.", [], "Wait.")])
+    text = words.report(applicant, [], "link")
+    assert "none is missing" not in text and "no peer lost work" not in text

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from evoring.evaluate.checkpoints import Checkpoints
+from tests.ring.harness import argv, write_search
 
 READ_ONLY = """
 import pathlib
@@ -20,6 +21,12 @@ for end in (saved.clear, lambda: saved.close(keep=False)):
     (saved.files / "case").chmod(0o555)
     end()
 """
+TEMPORARY = """
+import evoring
+(case := evoring.trial().dir / "case").mkdir()
+(case / "mesh").touch()
+case.chmod(0o555)
+"""
 
 
 def test_a_training_resumes_from_the_copy_in_which_it_went_on(tmp_path):
@@ -31,10 +38,27 @@ def test_a_training_resumes_from_the_copy_in_which_it_went_on(tmp_path):
     assert resumed.step == 108
 
 
-def test_read_only_folders_are_removed_and_those_behind_links_are_left_alone(tmp_path):
-    ordinary = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"] * (os.geteuid() == 0)
+@pytest.fixture
+def ordinary():
+    """The start of a command that is bound by the modes of files."""
+    rights = "-dac_override,-dac_read_search"
+    ordinary = ["setpriv", f"--bounding-set={rights}", f"--inh-caps={rights}"] * (os.geteuid() == 0)
     if ordinary and not (shutil.which("setpriv") and subprocess.run([*ordinary, "true"]).returncode == 0):
         pytest.skip("root cannot give up its rights here")
+    return ordinary
+
+
+def test_read_only_folders_are_removed_and_those_behind_links_are_left_alone(tmp_path, ordinary):
     (tmp_path / "template").mkdir(0o500)
     subprocess.run([*ordinary, sys.executable, "-c", READ_ONLY], cwd=tmp_path, check=True)
     assert {each.name: each.stat().st_mode & 0o777 for each in tmp_path.iterdir()} == {"template": 0o500}
+
+
+@pytest.mark.parametrize("by_hand", [True, False])
+def test_so_are_those_in_the_temporary_folder_of_a_trial(tmp_path, ordinary, by_hand):
+    search, problem = write_search(tmp_path / "project"), tmp_path / "project/hill.py"
+    problem.write_text(problem.read_text().replace("time.sleep(self.sleep_s)", f"exec({TEMPORARY!r})"))
+    (temporary := tmp_path / "tmp").mkdir()
+    command = [sys.executable, "-c", TEMPORARY] if by_hand else argv("init", search, "--out", tmp_path / "run.toml")
+    subprocess.run([*ordinary, *command], env=os.environ | {"TMPDIR": str(temporary)}, check=True)
+    assert not list(temporary.iterdir())

@@ -11,11 +11,14 @@ from evoring.peer import status
 from evoring.peer.archive.writes import Writer
 from evoring.peer.search import migration
 from evoring.peer.search.breeder import Breeder
+from evoring.peer.termination import watchdog
 from evoring.peer.termination.shares import Share, Shares
 from evoring.proving.faults import Partition, Stop, Terminate
 from evoring.proving.history import Evaluation
+from evoring.proving.sim.evaluator import Evaluator
 from evoring.proving.sim.network import Socket
 from evoring.proving.workload import Shape
+from tests.peer.test_imports import follow, fork, obstacles
 from tests.peer.test_true_reasons import Steps
 from tests.peer.watched import calm, events, evolving, watch
 
@@ -134,3 +137,13 @@ def test_a_peer_that_the_token_passes_by_spends_its_share_all_the_same():
     run = watch(scenario, problem=Steps(100))
     ends = [each.end for each in run.history.all(Evaluation) if each.peer == 2]
     assert max(later - earlier for earlier, later in pairwise([*ends, events(run, "stopping")[0].time])) < 10
+
+
+def test_an_import_whose_evaluators_never_answer_is_named_while_the_run_is_finishing(monkeypatch):
+    async def script(stage, machines):
+        monkeypatch.setattr(Evaluator, "submit", lambda *_: None)
+        await asyncio.sleep(135)
+        assert (await obstacles(machines[0])).keys() >= {"importing", "no_progress"}
+
+    monkeypatch.setattr(watchdog, "TIMEOUTS", 0)  # three of them take long to simulate
+    follow(fork(3, 3, fitness="declared", duration_s=150), script)

@@ -4,7 +4,8 @@ import pytest
 
 from evoring import Client
 from evoring.cli.target import Target
-from evoring.model.errors import Unsure
+from evoring.model.errors import NotRepeated, Unsure
+from evoring.peer.membership.config import COMMANDS_KEPT
 from evoring.web.link import Link
 from tests.ring.harness import until, write_search
 
@@ -63,3 +64,22 @@ def test_a_repeated_stop_or_continue_does_not_undo_the_other(client, lose_an_ans
     lose_an_answer(lambda: (client.stop(), await_finish(client)))
     client.continue_run()
     assert client.status().state == "finished"
+
+
+@pytest.mark.parametrize("by_new_clients", [False, True])
+def test_one_that_the_ring_may_have_forgotten_is_not_repeated(ring, client, lose_an_answer, by_new_clients):
+    def change(anyone):
+        return anyone.configure({"archive.size": 5})
+
+    lose_an_answer(lambda: [client.configure({"archive.size": 7}) for _ in range(COMMANDS_KEPT)])
+    with pytest.raises(NotRepeated, match="cannot tell whether this one took effect"):
+        Target(at=[ring.at[-1]], wait=60).insist(str(ring.run_file), change) if by_new_clients else change(client)
+    assert client.status().settings == {"archive.size": 7}
+
+    with Client(ring.run, [ring.free_address(), ring.at[-1]]) as first_meets_a_dead_peer:
+        assert change(first_meets_a_dead_peer) == {"archive.size": 5}
+
+
+def test_one_that_the_ring_just_remembers_succeeds(client, lose_an_answer):
+    lose_an_answer(lambda: [client.configure({"archive.size": 7}) for _ in range(COMMANDS_KEPT - 1)])
+    assert client.configure({"archive.size": 5}) == {"archive.size": 7}

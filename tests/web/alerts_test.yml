@@ -121,3 +121,19 @@ tests:
       - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingGone"})
         eval_time: 30m
         exp_samples: [{labels: '{run="gone"}', value: 1}]
+
+  - name: a ring is down when discovery has dropped all its targets, unless it has finished
+    interval: 1m
+    input_series:
+      - {series: 'up{job="pods",instance="a"}', values: 1x4 stale}
+      - {series: 'evoring_ring_state{job="pods",instance="a",run="dropped",state="running"}', values: 1x4 stale}
+      - {series: 'up{job="pods",instance="b"}', values: 1x4 stale}
+      - {series: 'evoring_ring_state{job="pods",instance="b",run="over",state="finished"}', values: 0x3 1 stale}
+      - {series: 'up{job="pods",instance="c"}', values: 1x4 stale}
+      - {series: 'evoring_ring_state{job="pods",instance="c",run="moved",state="running"}', values: 1x4 stale}
+      - {series: 'up{job="pods",instance="d"}', values: _x6 1x30}
+      - {series: 'evoring_ring_state{job="pods",instance="d",run="moved",state="running"}', values: _x6 1x30}
+    promql_expr_test:
+      - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingDown"})
+        eval_time: 30m
+        exp_samples: [{labels: '{run="dropped"}', value: 1}]

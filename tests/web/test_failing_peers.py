@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from evoring import Client
 from evoring.cli.target import Target
 from evoring.model.errors import Conflict, Deadly, InvalidInput, Outdated, Unsure
+from evoring.model.limits import NO_REVISION
 from evoring.web import connections, late
 from evoring.web.link import Link
 from evoring.web.server import serve
@@ -107,7 +108,7 @@ def test_a_command_names_a_revision_and_follows_the_rings(served, client):
     served.api.stop = stop
     client.stop()
     client.stop()
-    assert named == [0, 6, 6]
+    assert named == [NO_REVISION, 6] * 2
 
 
 def test_a_stop_goes_past_a_peer_that_knows_of_no_start(served):

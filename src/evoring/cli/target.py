@@ -13,9 +13,9 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 from cyclopts import Parameter
 
 from evoring.cli.words import UNSURE
-from evoring.client import Client, new_command_id
+from evoring.client import Client, Tries
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import Deadly, InvalidInput, Unsure
+from evoring.model.errors import InvalidInput, NotRepeated, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
 from evoring.results.backup.mark import IS_NO_RING, is_backup
@@ -82,22 +82,22 @@ class Target:
             try:
                 yield client
             except Unsure as error:
-                if not isinstance(error, Deadly) and (folder := self.stopped_folder()):
+                if not isinstance(error, NotRepeated) and (folder := self.stopped_folder()):
                     raise _stopped(folder) from error
                 raise
 
     def insist(self, run_file: str | None, action: Callable[[Client], T], usual_wait_s: float = 0.0) -> T:
         """Repeat the whole of `action` while it is unsure, and say what it waits for. It may give one command."""
-        began, told, command_id = time.monotonic(), "", new_command_id()
+        began, told, tries = time.monotonic(), "", Tries()
         deadline, tell_at = began + (usual_wait_s if self.wait is None else self.wait), began + TELL_EVERY_S
         self._await_launch()
         while True:
             try:
                 with replace(self, wait=0.0).connect(run_file) as client:
-                    client.command_id = command_id
+                    client.tries = tries
                     return action(client)
             except Unsure as error:
-                if time.monotonic() >= deadline or isinstance(error, Deadly):
+                if time.monotonic() >= deadline or isinstance(error, NotRepeated):
                     raise
                 if time.monotonic() >= tell_at and str(error) != told:
                     tell_at, told = time.monotonic() + TELL_EVERY_S, str(error)

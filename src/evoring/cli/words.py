@@ -37,8 +37,8 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Token": _token(status),
         "Dashboard": link,
     }
-    if status.state == "waiting":  # these peers may be all that is left of a run, and would not know
-        del rows["Restarts"], rows["Copies"]
+    if status.state == "waiting" or any(each.kind == "applying" for each in status.obstacles):
+        del rows["Restarts"], rows["Copies"]  # only a member knows
     return "\n\n".join([health(status).headline, _table(rows), *map(advice, status.obstacles)])
 
 

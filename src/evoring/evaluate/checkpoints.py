@@ -100,7 +100,7 @@ class Checkpoints:
     def clear(self) -> None:
         """The record goes first, so that what a kill leaves of the files is never resumed."""
         (self._folder / "inputs").unlink(missing_ok=True)
-        _remove_tree(self.files)
+        remove_tree(self.files)
         self.files.mkdir()
         self.note(-math.inf)
 
@@ -135,7 +135,7 @@ def remove(folder: Path, ended_s: float = 0.0, unused_s: float = 0.0) -> None:
 def sweep(root: Path, is_finished: bool) -> int:
     """Removes the folders that were left behind. Gives how many there were to look at."""
     for folder in root.glob("removed-*"):
-        _remove_tree(folder)
+        remove_tree(folder)
     folders = list(root.glob("[0-9a-f]*"))
     for folder in folders:
         remove(folder, 0.0 if is_finished else ENDED_KEPT_S, UNUSED_KEPT_S)
@@ -186,10 +186,10 @@ def _delete(folder: Path) -> None:
     """It first loses its name, so that nobody resumes from a part of the files or makes a new lock among them."""
     with suppress(OSError):
         folder = folder.rename(folder.with_name(f"removed-{folder.name}-{time.time_ns()}"))
-    _remove_tree(folder)
+    remove_tree(folder)
 
 
-def _remove_tree(root: Path) -> None:
+def remove_tree(root: Path) -> None:
     """A folder that was copied from a read-only one is read-only too, and only root could empty it as it is."""
     for folder, names, _ in os.walk(root):
         for path in (folder, *(os.path.join(folder, name) for name in names)):

@@ -8,7 +8,6 @@ import atexit
 import math
 import os
 import resource
-import shutil
 import tempfile
 import time
 from collections.abc import Callable
@@ -17,7 +16,7 @@ from pathlib import Path
 from typing import NamedTuple, SupportsFloat
 
 from evoring.evaluate import protocol
-from evoring.evaluate.checkpoints import Checkpoints
+from evoring.evaluate.checkpoints import Checkpoints, remove_tree
 from evoring.evaluate.devices import SLOT
 from evoring.evaluate.folds import Folds
 from evoring.evaluate.inputs import Inputs
@@ -116,7 +115,7 @@ class Trial:
                 if self._kin:
                     self._kin.folder = 0
                 else:
-                    atexit.register(shutil.rmtree, scratch, ignore_errors=True)
+                    atexit.register(remove_tree, scratch)
             return self._scratch
 
     def _open(self, root: Path) -> Checkpoints:
@@ -202,7 +201,7 @@ class Trial:
             self._checkpoints.close(keep or is_put_off)
         self._shared.saves = self._shared.has_advanced = False
         if self._scratch:
-            shutil.rmtree(self._scratch, ignore_errors=True)
+            remove_tree(self._scratch)
         return error
 
 

@@ -4,18 +4,22 @@ The order is for speed: the workers start loading the problem before this proces
 """
 
 import gc
+import itertools
 import os
 import resource
 import signal
 import sys
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import replace
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from evoring.host.events import Listener
 from evoring.host.setup import PeerOptions, set_up
 from evoring.model.search import Run
+from evoring.system.terminal import warn
 
 if TYPE_CHECKING:
     from evoring.peer.ports import Ports
@@ -48,6 +52,8 @@ def run_peer(
     os.putenv("SSL_CERT_FILE", os.devnull)
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(DESCRIPTORS, hard)), hard))
+    if not options.fence:  # a launcher tries again by itself
+        _wait_until_readable(options.data)
     with ExitStack() as held:
         setup = set_up(run, options, held)
         options = replace(options, join=(*options.join, *options.last_seen))  # the handshake has only the former
@@ -62,3 +68,17 @@ def run_peer(
                 listener("short_of_room", {"message": warning})
 
         return uvloop.run(Lifetime(run, options, setup, adapt, listener).run())
+
+
+def _wait_until_readable(data: Path) -> None:
+    for tries in itertools.count():
+        try:
+            os.listdir(data)
+        except PermissionError as error:
+            if not tries:
+                warn(f"cannot read {data}: {error.strerror}. This peer waits until it can")
+            time.sleep(1.0)
+        except OSError:  # `DataFolder` judges the rest
+            return
+        else:
+            return

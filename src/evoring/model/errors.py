@@ -49,8 +49,12 @@ class Unsure(EvoringError):
     """This peer cannot be sure of the answer now; another peer, or a later try, may be (HTTP 503)."""
 
 
-class Deadly(Unsure):
-    """Several peers went down while they served this request. It may be the cause, so it is not repeated unasked."""
+class NotRepeated(Unsure):
+    """Another try might do harm, so none is made unasked."""
+
+
+class Deadly(NotRepeated):
+    """Several peers went down while they served this request, which may be the cause."""
 
 
 def cannot_read(path: object, error: OSError) -> str:

@@ -18,3 +18,4 @@ MEMBERS_PER_PEER = 200_000
 TOP_K = 100_000
 USUAL_TOP_K = 10_000  # a run with more leaders gives them all
 SUBMITS_IN_FLIGHT = 64
+NO_REVISION = 2**53  # no run has it, so a command that names it only learns the revision

@@ -8,7 +8,6 @@ import gc
 import importlib
 import mmap
 import os
-import shutil
 import signal
 import socket
 import sys
@@ -22,6 +21,7 @@ from typing import NamedTuple
 from threadpoolctl import ThreadpoolController
 
 from evoring.evaluate import generators, inheritance
+from evoring.evaluate.checkpoints import remove_tree
 from evoring.evaluate.child import ONE_THREAD
 from evoring.evaluate.inheritance import OpenFiles
 from evoring.evaluate.server import Server, fork
@@ -73,7 +73,7 @@ def server(given: Task, threads: int) -> Iterator[CallersServer]:
                     _part_from_caller(given, files, [requests.fileno(), theirs.fileno()])
                     _limit_threads(libraries, threads)
                     serve(Server(requests, theirs.detach(), Doubts(given.scratch).hold_crash), files.reopen)
-                    shutil.rmtree(given.scratch, ignore_errors=True)
+                    remove_tree(given.scratch)
         try:
             has_threads = len(os.listdir("/proc/self/task")) > 1  # OpenBLAS's have ended at the fork
             is_whole = not (has_threads or has_connections)

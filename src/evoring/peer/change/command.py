@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from evoring.model.errors import Outdated, Unsure
+from evoring.model.limits import NO_REVISION
 from evoring.peer.membership.config import COMMANDS_KEPT, Config, Phase
 
 
@@ -42,7 +43,7 @@ class Command:
 
     def refuse_if_behind(self, config: Config) -> None:
         """By any config, which spares a round."""
-        if self.revision is not None and self.revision < revision_of(config):
+        if not (self.revision is None or revision_of(config) <= self.revision < NO_REVISION or self.is_in(config)):
             raise Outdated(revision_of(config))
 
     def check(self, agreed: Config) -> None:

@@ -70,7 +70,7 @@ class Watchdog:
         done = made, self._migration.deliveries
         if self._still_s("activity", done, is_busy and not is_overdue) > QUIET_S:
             self.lacks |= Flag.NO_ACTIVITY
-        if self._still_s("work", done, (is_busy and not is_overdue) or self._may_rest) > QUIET_S:
+        if self._still_s("work", done, not is_overdue and (is_busy or self._may_rest)) > QUIET_S:
             self.lacks |= Flag.NO_WORK
         if (
             self._still_s("copies", None, self._replicator.fresh_copies() or not self._replicator.holders())

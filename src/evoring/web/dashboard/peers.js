@@ -91,7 +91,7 @@ function showRestarts(members, status) {
     [member.id, peerLink(member.id), badge(member.outcome, member.outcome), whatWasLost(member), ago(member.started)];
   show("restarts", table({ Peer: "", Outcome: "", "What it lost": "", When: "number" }, restarted.slice(0, PEER_ROWS).map(row)));
   const { former_recovered: recovered, former_lost: lost } = status;
-  const present = restarted.length ? `Restarts that lost work, in the whole run: ${lossesOf(members)}.` : "No peer has restarted.";
+  const present = restarted.length ? `Restarts that lost work, in the whole run: ${lossesOf(members)}.` : isOutsider(status) ? "" : "No peer has restarted.";
   const former = `Members' restarts that lost work: ${lossesOf(members)}. Former members' restarts: ${count(recovered)} went back to a saved state and ${count(lost)} lost all islands.`;
   show("restarts-note", recovered || lost ? former : present);
 }

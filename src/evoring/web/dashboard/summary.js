@@ -100,12 +100,17 @@ function bestFigure(status, { value, time, error }) {
   return [candidateLink(value.id, significant(value.fitness)), aim];
 }
 
+// Only a member knows of missing copies and of restarts.
+function isOutsider(status) {
+  return status.state === "waiting" || status.obstacles.some(({ kind }) => kind === "applying");
+}
+
 function showFigures(status, best, members, isLive) {
   const { peers, up, margin, remaining_s: remaining, evaluations_per_minute: rate } = status;
   const failed = `${count(status.failures)} failed${status.infeasible ? `, ${count(status.infeasible)} infeasible` : ""}${status.pruned ? `, ${count(status.pruned)} pruned` : ""}`;
   const majority = margin < 0 ? `${count(-margin)} short of a majority` : `a majority survives ${counted(margin, "more failure")}`;
   const fullest = Math.max(0, ...members.map((member) => member.archive_share));
-  const missing = status.missing_copies ? `${count(status.missing_copies)} missing` : !status.lost_entries && "none missing";
+  const missing = status.missing_copies ? `${count(status.missing_copies)} missing` : !status.lost_entries && !isOutsider(status) && "none missing";
   const copies = [`${status.copies} copies of each`, missing, status.entries_at_risk && `${count(status.entries_at_risk)} in one zone only`, status.lost_entries && `every copy of ${count(status.lost_entries)} lost`].filter(Boolean).join(", ");
   const age = status.counts_age_s === null ? "not counted lately" : `counted ${duration(status.counts_age_s)} ago`;
   const left = remaining === null ? "no end foreseen" : `about ${duration(remaining)} left`;

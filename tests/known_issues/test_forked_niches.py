@@ -1,0 +1,32 @@
+"""One flag says whether a fork may lack members of the front, or the best of some niches."""
+
+from tests.known_issues.verdict import demand, known
+from tests.ring.harness import ask, evoring
+from tests.ring.test_forks_of_fronts import SEARCH
+
+PROBLEM = """
+from evoring import Result
+
+class Line:
+    def random(self, rng):
+        return rng.random()
+
+    def breed(self, parents, rng):
+        return rng.random()
+
+    def evaluate(self, x, parents):
+        return Result((x, 2 - x), niche=[int(4 * x)])
+"""
+
+
+@known("other steps put the niches in doubt, as well as the front")
+def test_a_fork_with_other_steps_has_complete_niches(tmp_path):
+    def is_complete(name, step, *words):
+        (search := tmp_path / "search.toml").write_text(SEARCH.format(name="mass", step=step) + "problem.niches = [4]")
+        evoring("run", search, "--peers", 1, "--dir", tmp_path / name, *words)
+        return ask("niches", "--dir", tmp_path / name)["complete"]
+
+    (tmp_path / "project").mkdir()
+    (tmp_path / "project/line.py").write_text(PROBLEM)
+    assert is_complete("old", 0.5) and is_complete("same", 0.5, "--from", tmp_path / "old")
+    demand(is_complete("finer", 0.001, "--from", tmp_path / "old"), "incomplete")
