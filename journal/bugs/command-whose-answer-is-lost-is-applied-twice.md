@@ -10,6 +10,6 @@
 
 **Test.** `tests/ring/test_lost_answers.py`.
 
-**Cost.** The config and the run state each have one more field, of at most 2.3 KB. A command can still take effect twice if 256 others come between its tries.
+**Cost.** The config and the run state each have one more field, of at most 2.3 KB. A command that the ring may have forgotten [is not repeated](forgotten-command-is-repeated.md).
 
 **Tried and failed.** Rejected without being built: giving up with `Unsure` when the revision has moved after a doubtful try. The caller could then only repeat it blindly.

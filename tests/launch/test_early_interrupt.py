@@ -33,3 +33,17 @@ def test_so_does_a_peer_without_a_launcher_that_gets_sigterm_during_its_imports(
     )
     command = PeerCommand(run_file, 0, tmp_path / "peer", "127.0.0.1:0", "127.0.0.1:0")
     subprocess.run(command.argv(), env=os.environ | {"PYTHONPATH": str(hook)}, timeout=PATIENCE_S, check=True)
+
+
+@pytest.mark.parametrize("moment", ["event == 'socket.bind'", "event == 'import' and args[0] == 'uvloop'"])
+def test_a_signal_counts_even_if_it_comes_where_python_drops_exceptions(tmp_path, moment):
+    evoring("init", write_search(tmp_path), "--out", run_file := tmp_path / "run.toml", "--peers", 1)
+    (hook := tmp_path / "hook").mkdir()
+    (hook / "sitecustomize.py").write_text(
+        "import signal, sys\n"
+        "class Finalized:\n    def __del__(self): signal.raise_signal(15)\n"
+        "held = [Finalized()] if 'peer' in sys.orig_argv else []\n"
+        f"sys.addaudithook(lambda event, args: {moment} and held.clear())"
+    )
+    command = PeerCommand(run_file, 0, tmp_path / "peer", "127.0.0.1:0", "127.0.0.1:0")
+    subprocess.run(command.argv(), env=os.environ | {"PYTHONPATH": str(hook)}, timeout=PATIENCE_S, check=True)

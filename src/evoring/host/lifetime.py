@@ -9,7 +9,7 @@ import signal
 import socket
 import threading
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from random import Random
 from typing import Any
@@ -80,11 +80,13 @@ class Lifetime:
         mode = 0o644 if options.events else 0o600  # a log that is put elsewhere is often for others to collect
         self._log = EventFile(options.events or setup.folder.path / EVENTS, listener=listener, mode=mode)
 
-    async def run(self) -> bool:
+    async def run(self, early_signals: Iterable[int] = ()) -> bool:
         """Whether the peer has left the ring."""
         loop = asyncio.get_running_loop()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signal_number, self._on_signal, signal_number)
+        for number in early_signals:
+            self._on_signal(number)
         async with contextlib.AsyncExitStack() as held:
             held.enter_context(compact_heap())
             held.enter_context(watch_for_spinning())

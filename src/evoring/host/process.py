@@ -42,8 +42,16 @@ def run_peer(
     Raises Unsure if another start may help, any other EvoringError if not.
     `adapt` may wrap the ports, as a drill does to inject faults. It is called inside the running loop.
     """
+    setup, signals = None, list[int]()
+
+    def on_signal(number: int, _: object) -> None:
+        """Until there is something to save. A finalizer, or the import of a native module, may drop the exit."""
+        signals.append(number)
+        if setup is None:
+            sys.exit(0)
+
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, lambda *_: sys.exit(0))  # until there is something to save
+        signal.signal(signal_number, on_signal)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT, signal.SIGTERM])  # they were held back until now
     gc.set_threshold(YOUNG_OBJECTS)
     sys.setswitchinterval(SWITCH_S)
@@ -67,7 +75,7 @@ def run_peer(
             if listener:
                 listener("short_of_room", {"message": warning})
 
-        return uvloop.run(Lifetime(run, options, setup, adapt, listener).run())
+        return uvloop.run(Lifetime(run, options, setup, adapt, listener).run(signals))
 
 
 def _wait_until_readable(data: Path) -> None:
