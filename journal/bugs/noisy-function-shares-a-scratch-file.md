@@ -6,7 +6,7 @@
 
 **Cause.** Only a repeated score showed a clash.
 
-**Fix.** Files are claimed before they are written. An evaluation that has shared one is made again, in turn. Files that only a program knows, and other machines, are still unseen.
+**Fix.** Files are claimed before they are written. An evaluation that has shared one is made again, in turn. inotify shows [those of programs](../stamps-of-files.md) in the working folder. Other machines are still unseen.
 
 **Test.** `tests/optimize/test_noisy_scratch_file.py`.
 

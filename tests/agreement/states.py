@@ -95,7 +95,7 @@ class States:
         """One turn of `Reconfigurer.change`. None if the proposer is outbid, or has its change."""
         agreement = self.real[committed].agreement
         config, name = self.configs[agreement.version], f"proposer {count}"
-        if agreement.is_at_rest and name in config.settings:
+        if agreement.transferred and name in config.settings:
             return None
         following = agreement.advance((count, 0), config, lambda: change.of(config, name).succeeding(config))
         if following is None:

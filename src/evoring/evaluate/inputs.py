@@ -237,7 +237,7 @@ class Inputs:
 
     def changed_reads(self, file: str) -> set[str]:
         """Gives the files that a killed evaluation's scripts had just read, and that have changed since."""
-        paths = [path for path in changed_since_read(file) if not self._files.is_machines(path)]
+        paths = [path for path in changed_since_read(file) if not self._files.is_machines(path, lambda _: True)]
         names = (self._files.name_of(path) or (self.project and self.project.pinned_name(path)) for path in paths)
         return {name for name in names if name}
 
@@ -352,7 +352,7 @@ class Inputs:
         self._note_file(use, path, lambda _: is_chosen)
 
     def _note_file(self, use: Use, path: str, is_chosen: Callable[[str], bool]) -> None:
-        if self._files.is_machines(path) or not (name := self._files.name_of(path)):
+        if self._files.is_machines(path, is_chosen) or not (name := self._files.name_of(path)):
             return
         if use in (Use.WRITE, Use.APPEND, Use.REPLACE):
             for each in (name, listing_of(name), *(each + SUBFOLDERS for each in above(os.path.dirname(name)))):

@@ -120,15 +120,19 @@ class Writer:
     def has_enough_peers(self) -> bool:
         return len(self._ctx.members.up & self._ctx.config.staying) >= self._register.copies
 
-    def awaits_leavers(self) -> bool:
-        """Whether an entry would lack a copy only because members that are still up are leaving."""
-        leaving = self._ctx.members.up & self._register.unretired - self._ctx.config.staying
-        return bool(leaving) and self._register.copies < self._ctx.run.archive.copies
-
     def nearest(self, id: bytes, spare: int = 0) -> Iterator[int]:
         """The live peers that should hold an entry, and some more after them."""
         holders = self._ctx.members.holders(self._ctx.members.position_of(id))
         yield from itertools.islice(holders, self._register.copies + spare)
+
+    def _candidates(self, id: bytes) -> Iterator[int]:
+        """Beyond the nearest, only peers that may have room: the next ones, and then others for each try."""
+        nearest, members = list(self.nearest(id, SPARE_HOLDERS)), self._ctx.members
+        yield from nearest
+        further = [peer for peer in self.nearest(id, members.size) if peer not in members.failing_disks]
+        further, copies = [peer for peer in further if peer not in nearest], self._register.copies
+        yield from further[:copies]
+        yield from self._ctx.rng.sample(further[copies:], min(SPARE_HOLDERS, len(further[copies:])))
 
     async def write(
         self, record: Record, submitted: bool, others_wait: bool, others: Sequence[Record] = ()
@@ -194,7 +198,7 @@ class Writer:
         new_bytes = sum(each.size_bytes for each in held if each.retention == Retention.LEADER)
         if held and request.retention == Retention.PINNED and self._register.awaited:
             size_bytes = archive.segment_of(held[0].id).pinned_bytes + new_bytes
-            if self.awaits_leavers() or not self.link.sends_in_time(size_bytes):
+            if not self.link.sends_in_time(size_bytes):
                 return []
         return await archive.promote([each.id for each in held], request.retention)
 
@@ -261,9 +265,9 @@ class Writer:
             return attempts[peer]
 
         copies = self._register.copies
-        nearest = list(self.nearest(record.id, SPARE_HOLDERS))
+        candidates = self._candidates(record.id)
         holders = await first_successes(
-            map(attempt, nearest), copies, _hedge_s(request), lambda: coming_s + self._slack_s(request)
+            map(attempt, candidates), copies, _hedge_s(request), lambda: coming_s + self._slack_s(request)
         )
         disk_s = max((answer.disk_s for peer in holders if (answer := answers[peer])), default=0.0)
         self._note_disks(disk_s)

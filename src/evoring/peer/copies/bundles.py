@@ -21,7 +21,7 @@ from typing import Any
 
 from evoring.model.record import Bundle
 from evoring.peer.copies.deadlines import SYNC_BYTES_PER_S, Deadlines, DiskHangs
-from evoring.peer.copies.lending import ANSWER_S, Borrow, Lender, Return, Turn, share_of_a_turn
+from evoring.peer.copies.lending import ANSWER_S, TURNS_BYTES, Borrow, Lender, Return, Turn, share_of_a_turn
 from evoring.peer.copies.priority import Priority
 from evoring.peer.membership.members import Members
 from evoring.peer.ports import Bundles, DiskError
@@ -185,8 +185,19 @@ class Fetcher:
         want = self._wants.get(bundle.name)
         await asyncio.wait([obtaining, want.arrived if want else obtaining], return_when=asyncio.FIRST_COMPLETED)
 
-    async def obtain_all(self, bundles: Collection[Bundle], source: int, priority: Priority) -> Got:
-        """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring."""
+    async def obtain_all(
+        self,
+        bundles: Collection[Bundle],
+        source: int,
+        priority: Priority,
+        turn: Callable[[], Awaitable[None]] | None = None,
+        others: Sequence[int] = (),
+    ) -> Got:
+        """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring.
+
+        Each first waits for `turn`. Small ones wait mostly for round trips, so more of them go at once.
+        The `others` may have them too, and share the work.
+        """
         lacking, worst = iter([each for each in bundles if not self.has(each.name)]), Got.HERE
 
         def note_the_source() -> bool:
@@ -194,22 +205,26 @@ class Fetcher:
                 self._couriers[source.address] = now()
             return True
 
-        async def obtain(bundle: Bundle) -> None:
+        async def obtain(bundle: Bundle, first: int) -> None:
             nonlocal worst
-            got = await self.obtain(bundle, [source], priority, note_the_source)
+            got = await self.obtain(bundle, [first, source], priority, note_the_source)
             worst = max(worst, got)
 
-        async def work() -> None:
+        async def work(first: int) -> None:
             begun = []
             while worst < Got.UNREACHED and (bundle := next(lacking, None)):
-                begun.append(task := self._spawn(obtain(bundle)))
+                if turn:
+                    await turn()
+                begun.append(task := self._spawn(obtain(bundle, first)))
                 await self.arrival(bundle, task)
             for task in begun:
                 await task
 
         if not self.has_all(bundles):
             note_the_source()
-            await asyncio.wait([self._spawn(work()) for _ in range(FETCHES // 3)])
+            fitting = TURNS_BYTES // max(each.size + 1 for each in bundles)
+            firsts = [source] * min(max(FETCHES // 3, fitting), FETCHES) + [*others]
+            await asyncio.wait([self._spawn(work(first)) for first in firsts])
         return worst
 
     def may_have(self, name: bytes) -> bool:

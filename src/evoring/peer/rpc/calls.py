@@ -34,6 +34,7 @@ Traffic = Literal["deltas", "repair", "archive", "control"]
 
 MAX_HANDLERS_WAITING = 4096  # of each kind, so that a flood of one keeps no other out
 HANDLER_BYTES = 8192  # a larger request counts as several, which bounds their memory whatever the number of senders
+HELD_BACK_S = 0.5
 REFUSED_S = 0.05  # a refused call fails after this pause, so that a caller which tries again cannot spin
 SLACK_PER_QUEUE = 2
 ANYONE = -1
@@ -57,6 +58,7 @@ class Message(msgspec.Struct, array_like=True, frozen=True):
 class Request(Message, Generic[Reply], frozen=True):
     traffic: ClassVar[Traffic] = "control"
     spans_generations: ClassVar[bool] = False
+    gives_way: ClassVar[bool] = False  # it comes again and again, so a reserved link refuses its large replies
 
 
 class Bare(Request[None], frozen=True):
@@ -157,6 +159,8 @@ class Rpc:
         self.given_up: set[Version] = set()  # configs that must become another generation; see `quorum.generations`
         self.without_majority: set[int] = set()  # generations that had none when they were last met
         self.last_caller: str | None = None  # a member of a started ring
+        self.is_reserved: Callable[[], bool] = bool  # whether the link is full, and this peer's results need it
+        self.holds_back_copies: Callable[[], bool] = lambda: False  # other than the changes of islands
         self._watcher: Watcher | None = None
         self._answered = self.kinds
         self._network = network
@@ -264,6 +268,9 @@ class Rpc:
 
     def _try(self, number: int) -> None:
         call = self._calls[number]
+        if call.kind.traffic in ("repair", "archive") and self.holds_back_copies() and not call.future.done():
+            call.timer = call.future.get_loop().call_later(HELD_BACK_S, self._try, number)
+            return
         if not call.address and (row := self._members.rows.get(call.peer)):
             call.address = row.address  # a newcomer's may have come since the last try
         call.tries -= 1
@@ -347,7 +354,7 @@ class Rpc:
             elif call is not None:
                 self._end(envelope.call, reply_decoder(call.kind)(envelope.body))
         elif (kind := self._answered.get(envelope.kind)) is not None and envelope.call not in self._in_hand:
-            reply = functools.partial(self._reply, envelope, now(), kind.traffic)
+            reply = functools.partial(self._reply, envelope, now(), kind)
             places = 1 + len(payload) // HANDLER_BYTES
             sender = Stranger(envelope.reply_to) if envelope.sender == ANYONE else envelope.sender
             self._handle(request_decoder(kind)(envelope.body), sender, envelope.call, places, reply)
@@ -389,11 +396,13 @@ class Rpc:
             self._send(envelope.reply_to, self._wrap(Bare.__name__, 0, envelope.sender, 0, Bare()), Bare.traffic)
         return False
 
-    def _reply(self, to: Envelope, received: float, traffic: Traffic, reply: object) -> None:
+    def _reply(self, to: Envelope, received: float, kind: type[Request[Any]], reply: object) -> None:
         if to.call and reply is not None and self._open:
             sent_ms = to.sent_ms + int((now() - received) * 1000)
-            if not self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, reply), traffic):
-                self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, _REFUSAL), traffic)
+            payload = self._wrap("", to.call, to.sender, sent_ms, reply)
+            gives_way = kind.gives_way and len(payload) > DATAGRAM_PAYLOAD_BYTES and self.is_reserved()
+            if gives_way or not self._send(to.reply_to, payload, kind.traffic):
+                self._send(to.reply_to, self._wrap("", to.call, to.sender, sent_ms, _REFUSAL), kind.traffic)
 
     def _handle(self, request: Request[Any], sender: int, call: int, places: int, reply: Callable[[Any], None]) -> None:
         kind = type(request)

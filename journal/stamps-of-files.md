@@ -1,0 +1,14 @@
+# Stamps of files
+
+**The problem.** The peers of `minimize` give up a file that keeps changing or may be written, note only 64 missing files, and see nothing that a program reads. The next call took all of those for unchanged, and four tests showed mixed scores.
+
+**The decision.** The forks log the state of each such file, and the search's folder keeps it as a stamp. A stamp that no longer fits is a doubt: all results are evaluated again, or the user vouches. A fork that runs programs learns of their reads from inotify. The same events show a scratch file that is written twice and read, and then evaluations take turns.
+
+| Option | Outcome |
+|---|---|
+| Raise the peers' limits | Rejected. Each new name costs a round with the peer, and any limit ends in silence |
+| Doubt any change in the working folder, if the function runs programs | Rejected. A plot that the script saves would keep every noisy search from resuming |
+| Trace the programs | Not built. It needs ptrace or a preloaded library, which containers and static programs defeat |
+| Try some noisy results before raising a doubt | Built, so that a plain difference still begins a new search. It is skipped where outputs lie among the data, as the first version's own outputs then raised new doubts |
+
+**What stays.** inotify cannot tell who read a file. So a file that the user reads and later edits raises a doubt, and a change ends a running call only after three evaluations in a row have read the file. Reads by native code within the fork, beyond 200 folders, or without a free inotify instance are not seen.
