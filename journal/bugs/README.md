@@ -334,6 +334,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A restored search by `minimize` crashed, or mixed the scores of two functions](restored-minimize-mixes-scores.md)
 - [`start_from` took one machine's share of the results in silence](start-from-takes-one-machines-share.md)
 - [A restart dated its state after results that it lacked](state-is-dated-after-refused-results.md)
+- [A command that the ring had forgotten was repeated](forgotten-command-is-repeated.md)
+- [`status` called a ring healthy while its import hung](hung-import-is-called-healthy.md)
+- [A peer that waited to join said that no copy was missing](applicant-vouches-for-copies.md)
+- [No alert fired once discovery had dropped every peer](no-alert-without-targets.md)
 
 ## Hangs, crashes and needless refusals
 
@@ -448,6 +452,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One leader's unreadable weights cost the whole export](unreadable-weights-cost-the-whole-export.md)
 - [A repeat ended the exact ranks of `top`](repeat-ends-the-exact-ranks.md)
 - [A peer that had joined again kept `top` inexact for good](ignored-result-is-expected-for-ever.md)
+- [A peer missed a Ctrl-C that came while it started](early-signal-is-dropped.md)
+- [A peer without a launcher gave up on an unreadable folder](bare-peer-gives-up-on-an-unreadable-folder.md)
 
 ## Wasted time and room
 
@@ -470,6 +476,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A submitted structure was evaluated again when it came up as a child](submitted-structure-is-evaluated-again-as-a-child.md)
 - [A machine that had left a fork imported its old folder again at each return](returning-machine-imports-again.md)
 - [A parent's unpacked files could stay on the disk for ever](unpacked-folders-leak.md)
+- [A temporary trial folder with a read-only part was left behind](temporary-trial-folder-stays.md)
 
 ## Tests
 
