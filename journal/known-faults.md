@@ -95,7 +95,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 |---|---|
 | Missed notice on starved cores needs `recover` | [Fixed](bugs/wave-on-starved-cores.md) in simulation, if the leavers live for one change of the members |
 | A run on slow disks takes over 30 s to end | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) for syncs of up to about 3 s |
-| Copies of large weights lag after many disks were full | Open: seed 440700006 now finishes in time, but leaves unnamed bundles. It is not traced |
+| Copies of large weights lag after many disks were full | Open: seed 440700006 now finishes in time, but leaves unnamed bundles. It is not traced ([test](../tests/known_issues/test_lagging_weights.py)) |
 | A ring stays stuck if little of its full disks is freed | Not reproduced in a ring. Its likely cause is [fixed](bugs/log-cannot-be-written-back.md) |
 | A peer that starts after all others have exited waits for ever | No fix possible: a finish looks like a partition |
 | Native code cannot rename a draft into an output folder | Gone with [the private folders](real-folder.md) |
@@ -187,7 +187,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | It judges little after a split into two rings | Open, not tried |
 | It may ask too much of leavers whose heirs are new | Open, not tried |
 | A kill can take a decision from a drill's logs | Open, not tried |
-| Tests with deadlines were eased | [Partly fixed](changed-tests.md): the grace is 6 s again. They still run in memory |
+| Tests with deadlines were eased | [Partly fixed](changed-tests.md): the grace is 6 s again, and two more limits are restored. They still run in memory |
 | The guarantees gained two exceptions after failing runs | Open. Both are still there |
 | Two fixes have no test that fails without them | Open, not tried |
 | The simulator takes no backups, and forks no bundles | Open, not tried |
@@ -236,7 +236,7 @@ The models that made and tested the fixes named these.
 | Turns wait for another run in that folder, and for a frozen evaluator | Open, not tried |
 | A running peer notices only at its next start that its machine has a new address | Open, not tried |
 | With no free inodes, `top` and `front` were once exact without a result whose weights the disk had refused | Open, not reproduced in one try with four real peers and `top`. The full peer counted none of its refused evaluations |
-| `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | Open, with no test. The list is rightly called incomplete, since elites wait in an outbox, probably behind better results |
+| `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
 | In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | Open, with no test. The checker may ask too much |
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Open, not tried |
 | `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | Open: reproduced, with no fix tried and no test |
