@@ -4,18 +4,22 @@ The order is for speed: the workers start loading the problem before this proces
 """
 
 import gc
+import itertools
 import os
 import resource
 import signal
 import sys
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import replace
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from evoring.host.events import Listener
 from evoring.host.setup import PeerOptions, set_up
 from evoring.model.search import Run
+from evoring.system.terminal import warn
 
 if TYPE_CHECKING:
     from evoring.peer.ports import Ports
@@ -38,8 +42,16 @@ def run_peer(
     Raises Unsure if another start may help, any other EvoringError if not.
     `adapt` may wrap the ports, as a drill does to inject faults. It is called inside the running loop.
     """
+    setup, signals = None, list[int]()
+
+    def on_signal(number: int, _: object) -> None:
+        """Until there is something to save. A finalizer, or the import of a native module, may drop the exit."""
+        signals.append(number)
+        if setup is None:
+            sys.exit(0)
+
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, lambda *_: sys.exit(0))  # until there is something to save
+        signal.signal(signal_number, on_signal)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT, signal.SIGTERM])  # they were held back until now
     gc.set_threshold(YOUNG_OBJECTS)
     sys.setswitchinterval(SWITCH_S)
@@ -48,6 +60,8 @@ def run_peer(
     os.putenv("SSL_CERT_FILE", os.devnull)
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(DESCRIPTORS, hard)), hard))
+    if not options.fence:  # a launcher tries again by itself
+        _wait_until_readable(options.data)
     with ExitStack() as held:
         setup = set_up(run, options, held)
         options = replace(options, join=(*options.join, *options.last_seen))  # the handshake has only the former
@@ -61,4 +75,18 @@ def run_peer(
             if listener:
                 listener("short_of_room", {"message": warning})
 
-        return uvloop.run(Lifetime(run, options, setup, adapt, listener).run())
+        return uvloop.run(Lifetime(run, options, setup, adapt, listener).run(signals))
+
+
+def _wait_until_readable(data: Path) -> None:
+    for tries in itertools.count():
+        try:
+            os.listdir(data)
+        except PermissionError as error:
+            if not tries:
+                warn(f"cannot read {data}: {error.strerror}. This peer waits until it can")
+            time.sleep(1.0)
+        except OSError:  # `DataFolder` judges the rest
+            return
+        else:
+            return
