@@ -121,3 +121,17 @@ def test_a_worse_result_does_not_take_the_row_of_one_whose_file_has_just_come_ba
         return node.archive.label(ID).score, name in files
 
     assert with_niches(script) == (-4.0, True)
+
+
+def test_a_list_is_incomplete_from_the_loss_of_an_uncopied_elite_until_a_better_one_comes():
+    async def script(stage, machines):
+        nodes, seen = await rest(machines, 3), []
+        nodes[0].outbox.post(lost := await made(machines[0], 50.0, 999))
+        nodes[0].state.give_up(lost, for_good=True)
+        for score in 40.0, 60.0:
+            nodes[0].outbox.post(await made(machines[0], score, 999, structure_id({"n": score})))
+            await asyncio.sleep(8)
+            seen.append((await nodes[1].elite_lists.read("niches", partial=False)).complete)
+        return seen
+
+    assert with_niches(script) == [False, True]

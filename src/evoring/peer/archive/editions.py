@@ -127,7 +127,8 @@ class Editions:
         except Unsure as error:
             return None, Shown(refusal=str(error))
         outcome = state.outcome
-        return state.digest, Shown(state.members, outcome.has_all_elites and is_exact(outcome), outcome.silent)
+        is_complete = outcome.has_all_elites and not outcome.has_lost_elites and is_exact(outcome)
+        return state.digest, Shown(state.members, is_complete, outcome.silent)
 
     async def _publish(self, deadline: float) -> _State:
         """Gives a state that may be shown. Raises Unsure."""

@@ -55,6 +55,7 @@ class Outbox:
         self._wanted: dict[bytes, tuple[Label, float]] = {}  # those, with when each was posted
         self._beaten: set[bytes] = set()  # wanted a little longer, or a search that improves quickly would send none
         self._gave_up_at = -math.inf  # on one of those. What has beaten it was posted before, and is as late
+        self._lost_elites: list[Label] = []
         self._repeats: set[bytes] = set()
         self._pruned_for = ctx.elites.digest
 
@@ -196,6 +197,9 @@ class Outbox:
         waiting = (label for label, since in self._wanted.values() if since <= late and label.id in self.records)
         return any(since < due for _, since in self.expected.values()) or any(map(self._index.lacks_the_elite, waiting))
 
+    def has_lost_elites(self) -> bool:
+        return any(map(self._index.lacks_the_elite, self._lost_elites))
+
     def waited_s(self, id: bytes) -> float:
         return now() - self._posted_at.get(id, now())
 
@@ -227,6 +231,14 @@ class Outbox:
         del self.records[id], self._posted_at[id]
         self.submitted.discard(id)
         self.unacknowledged.discard(id)
+
+    def give_up(self, record: Record) -> None:
+        """Its weights are lost. It may have displaced others, so no list is sure until a better result has come."""
+        if wanted := self._wanted.get(record.id):
+            self._lost_elites.append(wanted[0])
+        self._unwant(record.id)
+        self.remove(record.id)
+        self.note_dropped(self.rank(record), waited_s=math.inf)
 
     def note_cut(self, cut: Floor | None) -> None:
         self._dropped += [(cut.rank, -math.inf)] if cut else []

@@ -71,6 +71,7 @@ class Findings(Message, frozen=True):
     rows: list[bytes]  # the answers to the heartbeat's `census`
     lacks_elites: bool = False  # one is stuck in an outbox
     lacks_an_outbox: bool = False  # a peer has been restoring its own for as long as one may be silent
+    has_lost_elites: bool = False  # before they had copies, and nothing has outdone them
 
 
 class PollLeaders(Query[Findings], frozen=True):
@@ -100,6 +101,7 @@ class PollLeaders(Query[Findings], frozen=True):
             list(dict.fromkeys(rows for answer in answers for rows in answer.rows)),
             any(answer.lacks_elites for answer in answers),
             any(answer.lacks_an_outbox for answer in answers),
+            any(answer.has_lost_elites for answer in answers),
         )
 
 
@@ -119,7 +121,8 @@ class Outcome(Request[None], frozen=True):
     began: float = -math.inf  # by the ring's clock
     era: int = 0  # of that clock
     overdue: float = -math.inf  # the best score that waits for its copies, or for its check
-    has_all_elites: bool = False
+    has_all_elites: bool = False  # that can still come
+    has_lost_elites: bool = False
 
 
 class AskToPoll(Request[Outcome], frozen=True):
@@ -241,6 +244,7 @@ class LeaderPoll:
             era,
             first.overdue[0],
             has_all_elites and is_sure,
+            first.has_lost_elites or (not is_complete and self._complete.has_lost_elites),
         )
         self._scatter.broadcast(outcome)
         self._accept(outcome)
@@ -328,6 +332,7 @@ class LeaderPoll:
             self._give_rows(query.heartbeat) if query.heartbeat else [],
             self._outbox.has_overdue_elites(),
             now() - self._outbox.restoring_since > SILENT_S,
+            self._outbox.has_lost_elites(),
         )
 
     def _on_outcome(self, outcome: Outcome, sender: int) -> None:

@@ -169,8 +169,7 @@ class State:
         for child in self.children.values():
             child.parents = () if record in child.parents else child.parents
         if for_good and self.outbox.records.get(record.id) == record:
-            self.outbox.remove(record.id)
-            self.outbox.note_dropped(self.outbox.rank(record), waited_s=math.inf)
+            self.outbox.give_up(record)
         if for_good and self.outbox.delivered.get(record.id) == record:
             del self.outbox.delivered[record.id]
 

@@ -1,0 +1,17 @@
+# A list was called complete after an elite had been lost
+
+**Found by** a campaign of random simulations: seed 1000000000429 with `--peers 3-8`.
+
+**How it showed.** After a peer had restarted on a damaged disk, `niches` was complete, but lacked a niche in which that peer had found four results.
+
+**Cause.** An outbox drops results that a newer one has beaten. If the newer one then loses its weights before its first copy, only its rank was put in doubt.
+The outbox also went on counting it as the niche's best, and so refused later, lesser results there.
+
+**Fix.** The outbox withdraws a lost elite, and reports it until the index has a result that covers it. Lists are incomplete meanwhile.
+The first try reported it as an elite that is still on its way. That was dropped on reading, since a fork's import waits for those.
+
+**Test.** `test_a_list_is_incomplete_from_the_loss_of_an_uncopied_elite_until_a_better_one_comes` in `tests/peer/test_two_results.py`.
+
+**Cost.** Two messages have one more flag.
+
+**What is left.** The peer does not save that doubt. After it restarts or leaves, lists are called complete again. No test shows that yet.
