@@ -203,6 +203,9 @@ def test_a_migrant_costs_nothing_until_it_is_chosen():
         assert holders() == before and record.ref in taker.replicator.committed.records
         taker.state.islands.lacks_founders = lambda island: False
         machines[taker.ctx.me].processes[0].loop.call_soon(taker.breeder.resume)
+        earlier = set(taker.state.children)
+        while taker.state.children.keys() <= earlier:  # these were bred before it came
+            await asyncio.sleep(0.01)
         await asyncio.sleep(1)
         assert holders() == before | {taker.ctx.me}
 

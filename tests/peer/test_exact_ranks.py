@@ -24,7 +24,7 @@ from evoring.peer.restart.restore import Restart
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
 from evoring.proving.faults import Fault
-from evoring.proving.history import Call
+from evoring.proving.history import Call, Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.test_bundles import rest
 from tests.peer.test_configure import follow
@@ -77,18 +77,28 @@ def test_leaders_that_are_on_some_disk_do_not_pass_for_forgotten(monkeypatch):
     assert [call.exact_to for call in run.history.all(Call) if call.operation == "top"][-1] == 10
 
 
-def test_an_index_that_is_short_for_a_while_is_exact_again_once_it_has_filled():
-    """As when all who have the index leave, and the rest get the floor first."""
+def exact_ranks_and_later_leaders(seed):
+    floors = []
 
     def look(stage, machines):
         if round(stage.now()) == 15:
             node = evolving(machines)[0]
             told = RunState(floor=Floor(*node.index.ranking[-5][:2], leaders=10))
+            floors.append(told.floor.score)
             stage.clock.post(stage.now(), machines[0].processes[0].loop, node.register.merge, told)
 
     shape = Shape(cost_s=0.2, weights_bytes=100, trend=0)
-    run = watch(replace(ring(3, ArchiveSettings(size=10), duration_s=25), workload=shape), look, must_pass=False)
-    assert [call.exact_to for call in run.history.all(Call) if call.operation == "top"][-1] == 10
+    scenario = replace(ring(3, ArchiveSettings(size=10), duration_s=25), workload=shape, seed=seed)
+    run = watch(scenario, look, must_pass=False)
+    above = {each.id for each in run.history.all(Evaluation) if each.fitness is not None and each.fitness >= floors[0]}
+    return [call.exact_to for call in run.history.all(Call) if call.operation == "top"][-1], len(above)
+
+
+def test_an_index_that_is_short_for_a_while_is_exact_again_once_it_has_filled():
+    """As when all who have the index leave, and the rest get the floor first. It fills by chance."""
+    outcomes = list(map(exact_ranks_and_later_leaders, range(6)))
+    assert all(exact_to == (10 if above >= 10 else 0) for exact_to, above in outcomes), outcomes
+    assert any(above >= 10 for _, above in outcomes)
 
 
 def test_a_floor_that_comes_from_a_smaller_side_without_its_leaders_shows_no_loss():

@@ -35,7 +35,7 @@ def test_results_that_turn_up_after_many_restarts_reach_the_leaderboard(only_on)
     archive = replace(scenario.search.archive, size=5000)  # every result is a leader
     workload = replace(scenario.workload, rediscover_share=0.0)
     watch(replace(scenario, search=replace(scenario.search, archive=archive), workload=workload), look)
-    assert listed[BACK_S - 5] < len(stranded) / 2
+    assert len(stranded) - listed[BACK_S - 5] >= 10, "too few are stranded to show anything"
     assert listed[-1] == len(stranded)
 
 
