@@ -14,4 +14,4 @@ The first try reported it as an elite that is still on its way. That was dropped
 
 **Cost.** Two messages have one more flag.
 
-**What is left.** The peer does not save that doubt. After it restarts or leaves, lists are called complete again. No test shows that yet.
+**What is left.** The peer does not save that doubt. After it restarts or leaves, lists are called complete again. `tests/known_issues/test_forgotten_elite.py` shows that. Saving it takes a new field in the saved state, and has not been tried.

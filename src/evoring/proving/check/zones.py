@@ -188,6 +188,9 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
                     yield facts.breach(time, decider, f"removed {zone} by the standing order, as well as {first}")
             given_up[zone] = until = _replaced_at(facts, zone, before, time)
             for event in (event for event in orders if time <= event.time < until):
+                is_unaware = facts.known_at(event.peer, event.time).epoch < config.epoch
+                if is_unaware and facts.is_majority(facts.disks_lost(time, event.time), time, [config.voters]):
+                    continue  # most of those who had given up the first zone have lost their disks since
                 id, heard = event.fields["peer"], in_reach_of(facts, event.peer, event.time)
                 for other, members in _zones(facts, then := facts.epochs.at(event.time - 0.001), event.time).items():
                     if len(members) == len(then.members) and id not in then.staying | then.voters:

@@ -1,0 +1,29 @@
+"""A peer does not save that it has lost an elite, so its restart makes an incomplete list complete."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from evoring.proving.faults import Kill
+from tests.known_issues.verdict import demand, known
+from tests.peer.test_bundles import MB, heavy, rest
+from tests.peer.test_configure import follow
+from tests.peer.test_two_results import made
+
+
+@known("the doubt is only in memory")
+def test_a_list_that_lacks_a_lost_elite_stays_incomplete_after_its_finder_restarts():
+    async def script(stage, machines):
+        nodes, seen = await rest(machines, 3), []
+        nodes[0].outbox.post(lost := await made(machines[0], 50.0, 999))
+        nodes[0].state.give_up(lost, for_good=True)
+        for wait_s in 5, 20:
+            await asyncio.sleep(wait_s)
+            seen.append((await nodes[1].elite_lists.read("niches", partial=False)).complete)
+        return seen
+
+    scenario = replace(heavy(5, size=MB, duration_s=45), faults=(Kill(at_s=18, for_s=1, victims=(0,)),))
+    search = replace(scenario.search, problem=replace(scenario.search.problem, niches=(1000,)))
+    before, after = follow(replace(scenario, search=search), script)[1]
+    assert not before
+    demand(not after, "the list is complete")
