@@ -304,8 +304,11 @@ Reading for other causes found [a wrong answer](bugs/minimize-returns-the-search
 
 ## After the fixes to 0.4.0
 
-Of 240 scenarios from seed 710900000 with `--peers 3-14`, 60 of each kind, one fails. In 710900045 with `--zones`, 9 of 12 peers go within 23 s. One returns on an empty disk and reports `lost`,
-and the checker says that a survivor must have had a fresh copy (P2). That seed also fails on `f3fa059c`.
-The survivor never had a copy. Two holders had gone, and the peer had replaced one and was still waiting for the other, which P2 allows for 150 s. Why the checker expects that survivor is not traced.
+Of 240 scenarios from seed 710900000 with `--peers 3-14`, 60 of each kind, one failed. Of 549 with seeds from 830000000, of all four kinds, three failed.
+Those from 830100000 on had `--peers 4-14`. They ran on these commits: 236 on `e47bf1b0`, 91 on `dd792076`, 84 on `4f2f5ba0`, 64 on `8fc96536`, 40 on `2200c005`, 25 on `04763d9c`, 9 on `d7dfe8ed`.
 
-Seed 1000000000365 with `--peers 3-8` fails too: `niches` is incomplete in a calm ring. The list is rightly called so, since elites with bundles come faster than they get their copies. In seed 1000000000429, a complete list lacks a result that had no copy, and that its finder gave up after a start on a damaged disk.
+| Seed | Cause |
+|---|---|
+| 830300301 with `--zones --peers 4-14` | [The same newcomers replaced two zones](bugs/newcomers-replace-two-zones.md) |
+| 1000000000429 with `--peers 3-8` | [A list was complete after an elite had been lost](bugs/complete-list-after-a-lost-elite.md) |
+| 710900045 and 830500503 with `--zones`; 830700201 with `--elastic`; 1000000000365 | [The checker was wrong](bugs/checker-excused-too-much.md#false-alarms) |

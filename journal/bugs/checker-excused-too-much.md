@@ -41,12 +41,13 @@ Each has a test in that file, beside the nearest case that is still a breach.
 | 700000072 with `--peers 4-9` | A result's only weights were damaged while all other disks hung, so the exact ranks ended there |
 | `test_full_core.py` | The run finished during the audit, and `status` showed that epoch |
 
-The tests of these two are in `test_reviewed_excuses.py`. They have had no second reader.
+The tests of these three are in `test_reviewed_excuses.py`. They have had no second reader.
 
 | Seed | Why the ring was right |
 |---|---|
 | 710900045 with `--zones --peers 3-14` | A peer with 9 MB of state had waited 21 s for a holder, of the 150 s that P2 allows. It was then lost with its two other holders. The checker had wanted a third after 15 s |
 | 1000000000365 with `--peers 3-8` | Three peers made up to 120 results of 300 kB a second, and many were elites. Some always waited over 1.5 s for their copies, so `niches` was incomplete. The checker had allowed that only for `exact_to` |
+| 830700201 with `--elastic --peers 4-14` | Peers began no evaluation after their SIGTERM, and a partition kept the ring from agreeing that they were leaving |
 
 In 830500503 with `--zones --peers 4-14`, four of the six voters that had retired a zone came back on older disks, and the other two stayed down. No running peer could know of that retirement, and two logged the retirement of a second zone, which never took effect.
 The checker now allows that to a peer that knows no better, if most of those voters have lost their disks. Only that seed shows this excuse.

@@ -201,6 +201,7 @@ def _idle(
     leaving = (time for time, config in facts.epochs.followed(process) if (process.id or 0) not in config.staying)
     since = max((event.time for event in process.events.get("continued", ()) if event.time <= begin), default=-inf)
     end = min(end, process.end, process.first("stopping", "done", "finished", since=since), next(leaving, inf))
+    end = min(end, (process.exit and process.exit.asked_at) or inf)  # after SIGTERM it begins nothing
     for before, after in pairwise([begin, *(each.end for each in made if begin < each.end < end), end]):
         if after - before > limit_s and facts.conditions.well(process.peer, before - limit_s, after):
             if _has_run_out(facts, process, before + limit_s):
