@@ -304,8 +304,8 @@ Reading for other causes found [a wrong answer](bugs/minimize-returns-the-search
 
 ## After the fixes to 0.4.0
 
-Of 240 scenarios from seed 710900000 with `--peers 3-14`, 60 of each kind, one failed. Of 549 with seeds from 830000000, of all four kinds, three failed.
-Those from 830100000 on had `--peers 4-14`. They ran on these commits: 236 on `e47bf1b0`, 91 on `dd792076`, 84 on `4f2f5ba0`, 64 on `8fc96536`, 40 on `2200c005`, 25 on `04763d9c`, 9 on `d7dfe8ed`.
+Of 240 scenarios from seed 710900000 with `--peers 3-14`, 60 of each kind, one failed. Of 640 with seeds from 830000000, of all four kinds, three failed.
+Those from 830100000 on had `--peers 4-14`. They ran on these commits: 280 on `e47bf1b0`, 96 on `dd792076`, 96 on `4f2f5ba0`, 72 on `8fc96536`, 48 on `2200c005`, 36 on `04763d9c`, 12 on `d7dfe8ed`.
 
 | Seed | Cause |
 |---|---|

@@ -116,10 +116,10 @@ def test_one_holder_of_a_large_state_may_be_awaited_for_150_s(weights_bytes, wip
 
 
 @pytest.mark.parametrize(("asked_at", "may_idle"), [(6, True), (20, False)])
-def test_a_smaller_side_may_idle_only_once_it_has_been_told_to_exit(asked_at, may_idle):
+def test_a_smaller_side_may_idle_only_once_it_has_notice(asked_at, may_idle):
     story = Story()
     story.event(1, 0, "started")
     story.cut_off(5, 40, 0)
-    story.add(h.Exit(35, 0, story.pid[0], "term", asked_at=asked_at))
+    story.event(asked_at, 0, "wish", to="leave")
     story.audit(60, [])
     assert ("finished no evaluation" in story.evidence("P7")) != may_idle

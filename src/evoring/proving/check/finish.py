@@ -196,12 +196,12 @@ def _declared_by_few(facts: Facts, event: Event) -> Breach | None:
 def _idle(
     facts: Facts, process: Process, begin: float, end: float, made: list[Evaluation], limit_s: float
 ) -> Iterator[Breach]:
-    """Until it says why it stops, which `rules` judges, or learns that it is leaving. New rules may end a stop."""
+    """Until it says why it stops, which `rules` judges, or has notice or is leaving. New rules may end a stop."""
     begin = max(begin, process.first("restart"), process.first("started"))
     leaving = (time for time, config in facts.epochs.followed(process) if (process.id or 0) not in config.staying)
     since = max((event.time for event in process.events.get("continued", ()) if event.time <= begin), default=-inf)
     end = min(end, process.end, process.first("stopping", "done", "finished", since=since), next(leaving, inf))
-    end = min(end, (process.exit and process.exit.asked_at) or inf)  # after SIGTERM it begins nothing
+    end = min([end, *(wish.time for wish in process.events.get("wish", ()) if wish.fields["to"] == "leave")])
     for before, after in pairwise([begin, *(each.end for each in made if begin < each.end < end), end]):
         if after - before > limit_s and facts.conditions.well(process.peer, before - limit_s, after):
             if _has_run_out(facts, process, before + limit_s):
