@@ -20,16 +20,19 @@ fanotify cannot replace inotify, since it merges a file's events, which loses th
 
 ## What was built
 
-- **An evaluator's own read always counts,** whatever the file is called. If it has no programs and no connections, another process's read does not. The search for clashes between writers is gone.
-- **A file that was read during every evaluation so far is an input,** from the first one on. One evaluation without it ends that.
-- **A removed file counts** if the problem's Python looked for it or listed its subfolder, or if any process listed its folder and read its kind there. Every Python lists the folders that hold code, so those listings count only if the audit hook shows them.
-- **A name that a call has done without is remembered.** If the file appears and is used, it must be shown to be the problem's: by a write that Python or fanotify shows, by one call that misses, makes and uses it, or by a repeat that writes it again.
-- **A log is a file to which an evaluation appended while nothing read it,** whatever its suffix.
+- **An evaluator's own read always counts,** whatever the file is called. If it has no programs and no [means to connect](bugs/one-observation-excuses-for-good.md), another process's read does not. The search for clashes between writers is gone.
+- **A file that every evaluation so far may have read is an input,** from the first one on. One evaluation without it ends that.
+- **A removed file counts** if the problem's Python looked for it or listed its subfolder with no pattern that rules it out. It also counts if, during a turn, a process that may be the problem's listed its folder and read its kind there. Every Python lists the folders that hold code, so those listings count only if the audit hook shows them.
+- **A name that a call has done without is remembered.** If the file appears and is used, it must be shown to be the problem's: by a write that Python or fanotify shows, by a call that misses it and meets its writing before any score has counted, or by a repeat that writes it again.
+- **A log is a file to which an evaluation appended while nothing read it,** whatever its suffix. A later read costs turns, and holds nothing.
 
 ## What is still a guess
 
 With programs, a read of a README passes for the user's unless every evaluation has read it, and so does a read of a module if the last evaluation read none. A name that only a program looks for makes no event.
 `tests/known_issues/test_project_folder.py` shows the last two. Counting every read of a module would hold a run whose user is editing its code. Counting every read of a new file would hold one whose user is watching a plot.
+
+A sought file that is added during the first evaluation passes for a cache, and has a test there too. During a slow evaluation, a read of a `*.log` or other text to which Python only appends passes for the user's, since `tail` would otherwise repeat every training.
+A helper that native code reaches through shared memory or a pipe is not noticed.
 
 ## What it costs
 

@@ -39,6 +39,12 @@ REMOTE = (
 )
 
 
+def require_fanotify(home):
+    (openings := Openings()).add(str(home))
+    if openings.may_have_missed("a"):
+        pytest.skip("this machine has no fanotify")
+
+
 def user(home, command):
     subprocess.run(command, shell=True, cwd=home, check=True)
 
@@ -129,9 +135,7 @@ async def test_a_result_that_the_first_program_failed_to_write_is_no_addition(ho
 
 @on_uvloop
 async def test_an_edited_file_that_only_another_program_keeps_reading_holds_nothing(home):
-    (openings := Openings()).add(str(home))
-    if openings.may_have_missed("a"):
-        pytest.skip("this machine has no fanotify")
+    require_fanotify(home)
     put(home / (name := "table.csv"), "1")
     with a_pool(home) as pool:
         put(home / name, "2")
@@ -189,9 +193,9 @@ async def test_the_user_may_keep_reading_a_table_to_which_a_problem_with_program
     code = "open('log.csv', 'a').write('1'), {}, shell('cat a')"
     with a_pool(home, outputs=("out/",)) as pool:
         assert await outcome(pool, code.format(0)) == 1
-        for _ in range(4):
+        for calls in ("xx", "x", "x", "x"):  # the reader may be its program, so it takes turns
             assert await during(pool, home, code.format(WAIT), "tail log.csv") == 1
-            assert (home / "out/calls").read_text() == "x"
+            assert (home / "out/calls").read_text() == calls
             user(home, "rm out/*")
 
 

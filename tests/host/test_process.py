@@ -88,6 +88,19 @@ def test_a_signal_ends_the_peer_and_its_workers_quietly(tmp_path, held, signal_n
     assert not (one.data / "events.jsonl").exists()
 
 
+def test_evaluators_are_told_the_real_path_of_the_event_log(tmp_path, held):
+    (tmp_path / "link").symlink_to(".")
+    one = OnePeer(tmp_path, held)
+    with open(tmp_path / "problems.py", "a") as module:
+        module.write(
+            f"open({str(tmp_path / 'told')!r}, 'a').write(os.environ.get('EVORING_PEER_EVENTS', '') + '\\n')\n"
+        )
+    one.launch("--events", os.path.relpath(tmp_path / "link/events"))
+    one.start()
+    wait_for(one.evaluations)
+    assert str(tmp_path.resolve() / "events") in (tmp_path / "told").read_text().splitlines()
+
+
 def test_sigkill_loses_only_the_evaluation_in_flight(tmp_path, held):
     one = OnePeer(tmp_path, held)
     process = one.launch()

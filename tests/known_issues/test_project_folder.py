@@ -2,6 +2,7 @@
 
 from tests.host.support import on_uvloop
 from tests.host.test_other_data import put
+from tests.host.test_who_used_a_file import WAIT, during
 from tests.host.test_working_folder import a_pool, home, outcome  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
@@ -24,3 +25,12 @@ async def test_an_edited_module_that_a_program_reads_only_now_and_then_is_in_no_
         assert await outcome(pool, "shell('echo 1')") == 1
         put(home / "cost.py", "print(2)")
         demand((found := await outcome(pool, "shell(os.sys.executable + ' -Em cost')")) != 2, found)
+
+
+@known("a file that the first evaluation misses, and that appears while its program runs, looks like a cache")
+@on_uvloop
+async def test_a_sought_file_that_is_added_during_the_first_evaluation_is_in_no_score(home):  # noqa: F811
+    code = f"v := open('gain').read() if os.path.exists('gain') else 1, shell(':'), {WAIT}, v"
+    with a_pool(home, outputs=("out/",)) as pool:
+        await during(pool, home, code, "echo 2 > gain")
+        demand((found := await outcome(pool, code)) != 2, found)

@@ -51,7 +51,6 @@ class Activity:
         self._names: dict[str, str | None] = {}  # by path; None if it is not watched
         self._began_ns, self._has_gaps = 0, False
         self._before: Listing = {}  # only without inotify
-        self._watch_all()
 
     def follow(self, on_news: Callable[[], None]) -> None:
         """From now on a thread takes the events in as they come."""
@@ -65,6 +64,7 @@ class Activity:
                     on_news()
                 time.sleep(DRAIN_EVERY_S)
 
+        self._watch_all()
         if not self._watch.is_blind:
             threading.Thread(target=drain, name="project", daemon=True).start()
 

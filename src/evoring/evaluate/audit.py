@@ -26,6 +26,9 @@ _COMMANDS = {"subprocess.Popen": 1, "os.system": 0, "os.posix_spawn": 1}  # the 
 _WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
 _SHELL = re.compile(rb"#!.*[/ ](ba|da|k|z)?sh\b")
 _REMARKS = re.compile(r"(?<!\S)#.*|\becho\s[^\n;|&`$]*")
+_REMOVALS = re.compile(r"(?<![^\s;&|(/])rm\s([^\n;|&`)<>]*)")
+_CONNECTIONS = "socket.connect", "socket.bind", "socket.sendto"
+_GLOBS = {"glob.glob": 0, "pathlib.Path.glob": 1, "pathlib.Path.rglob": 1}  # the argument that holds the pattern
 _GO_BETWEENS = "os", "collections.abc", "_collections_abc"  # they read for their caller
 _DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
 
@@ -74,6 +77,8 @@ _EVENTS = frozenset(
 _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
 has_connected = False  # to a server, which may use files for it
+patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
+removals: set[str] = set()  # the paths and patterns that this call's commands give to `rm`
 call_began_ns = 0  # by the clock of files
 
 
@@ -124,8 +129,11 @@ def is_installed(path: str) -> bool:
 
 def _hook(event: str, arguments: tuple[Any, ...]) -> None:
     global has_connected
-    if event == "socket.connect":
+    if event in _CONNECTIONS or (event == "ctypes.dlsym" and arguments[1] == "socket"):
         has_connected = True
+    elif event in _GLOBS:
+        *folders, last = os.fsdecode(arguments[_GLOBS[event]]).split("/")
+        patterns.update({*folders} - {"**"} | {last or "*"} if len(patterns) < MOST_WORDS else "*")
     elif event in _EVENTS:
         with suppress(OSError, ValueError, TypeError):  # a descriptor, or an argument that the call will refuse
             for use, name in _uses(event, arguments):
@@ -139,6 +147,8 @@ def reported(event: str, name: str, flags: int) -> tuple[Use, str] | None:
     if event == sitecustomize.IMPORT and flags < call_began_ns:
         return None
     use = _mode(flags) if event == "open" else _REPORTED.get(event, Use.REMOVE)
+    if use is Use.LIST:
+        patterns.add("*")
     return (use, path) if (path := _path_of(use, name)) else None
 
 
@@ -188,14 +198,30 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         parts = list(map(os.fsdecode, command if isinstance(command, list | tuple) else [command]))
         words = dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS])
         paths = [os.path.join(os.fsdecode(folder), word) for word in words]
+        _note_removals(" ".join(parts), folder)
         for index, path in enumerate(paths):  # the list grows
             yield Use.PASS if index < len(words) else Use.MENTION, path
-            script = _script_at(path)
-            mentioned = list(dict.fromkeys(_WORDS.findall(_REMARKS.sub("", script))))[:MOST_WORDS]
+            _note_removals(script := _REMARKS.sub("", _script_at(path)), folder)
+            mentioned = list(dict.fromkeys(_WORDS.findall(script)))[:MOST_WORDS]
             named = (os.path.join(os.fsdecode(folder), word) for word in mentioned)
             paths += [each for each in named if os.path.isfile(each) and each not in paths]
     elif not sitecustomize.looks_for_packages(sys._getframe(2)):
+        is_by_name = _PLAIN[event] is Use.LIST and not isinstance(arguments[0], int | Unwatched)
+        if is_by_name and not (_is_a_glob(frame := sys._getframe(2)) or _is_our_look(frame)):
+            patterns.add("*")
         yield _PLAIN[event], arguments[0] or "."
+
+
+def _is_a_glob(frame: FrameType) -> bool:
+    """Before Python 3.13, `pathlib` has a search of its own."""
+    module, caller = frame.f_globals.get("__name__"), frame.f_back and frame.f_back.f_code.co_name
+    return module == "glob" or (module == "pathlib" and caller in ("_select_from", "_iterate_directories"))
+
+
+def _note_removals(commands: str, folder: Any) -> None:
+    if len(removals) < MOST_WORDS:
+        words = _WORDS.findall(" ".join(_REMOVALS.findall(commands)))
+        removals.update(os.path.realpath(os.path.join(os.fsdecode(folder), word)) for word in words)
 
 
 def _caller() -> object:

@@ -3,7 +3,9 @@
 import os
 import re
 import time
+from fnmatch import fnmatchcase
 
+from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
 from evoring.evaluate.openings import Openings
 from evoring.model.search import SLOW_REFERENCE_S
@@ -66,11 +68,21 @@ class Call:
         """The folder of this file."""
         return Use.LIST in self.uses.get(os.path.dirname(name), ())
 
+    def would_have_found(self, name: str, folder: str) -> bool:
+        """By Python's listing of a folder above this file."""
+        parts = name.removeprefix(folder).strip("/").lower().split("/")
+        is_listed = Use.LIST in self.uses.get(folder, ())
+        return is_listed and any(fnmatchcase(part, each.lower()) for each in tuple(audit.patterns) for part in parts)
+
+    def may_have_listed_unseen(self, folder: str) -> bool:
+        is_native = self.own.has_read(".") and Use.LIST not in self.uses.get(folder, ())
+        return folder in self.listed and (is_native or self.acts_unseen_on(folder))
+
     def may_have_used(self, name: str) -> bool:
-        """An editor makes the same events as a program of the problem's. Notes, code and logs are put down to it."""
+        """An editor makes the same events as a program. Notes, code and a slow call's log are put down to it."""
         if self.has_used(name) or name in self.usual or self.own.has_read(name):
             return True
-        if is_a_note(name) or (self.is_a_log(name) and (name in self.logs or is_text(name))):
+        if is_a_note(name) or (self.is_a_log(name) and is_text(name) and self.is_slow):
             return False
         if name.endswith(".py"):  # Pythons report what they read
             return self.runs_programs and (self.reads_code == "yes" or not (self.reads_code or self.is_slow))

@@ -11,14 +11,16 @@ import os
 import time
 from collections import Counter
 from contextlib import suppress
+from pathlib import PurePath
 
 import msgspec
 
+from evoring.evaluate import audit
 from evoring.evaluate.activity import Traffic
 from evoring.evaluate.audit import Unwatched, Use
 from evoring.evaluate.calls import Call, is_a_note
 from evoring.evaluate.contents import FOLDER, State, file_digest, prefix_digest, state_of
-from evoring.evaluate.ledger import CLEARED, MOST_NAMES, SOUGHT, USUAL, Ledger, Note, Role
+from evoring.evaluate.ledger import MOST_NAMES, SOUGHT, USUAL, Ledger, Note, Role
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.snapshot import EXECUTABLE
 from evoring.evaluate.tree import Tree, parents
@@ -44,15 +46,20 @@ class Pins:
         self._reads = Counter[str]()
         self._streaks: dict[str, tuple[int, int]] = {}  # the last evaluation that read it, and how many in a row had
         self._calls, self._is_swept = 0, False
-        store = os.fsdecode(plan.store)
-        pairs = ((name, state_of(tree.path_of(name)), state_of(f"{store}/{name}")) for name in tree.entries)
-        self._touched = {name for name, real, copy in pairs if real and copy and real[:2] != copy[:2]}
+        self._touched: set[str] = set()
         self._modules: set[str] = set()
-        self._missing = {name for name in tree.entries if not self._exists(name)}
+        self._missing: set[str] = set()
         self._kinds = {(folder, _kind_of(name)) for name in tree.entries for folder in ("", *parents(name))}
         self.usual, self._sought = ledger.names(USUAL), ledger.names(SOUGHT)
         self._is_remote = is_on_a_network(tree.root)
         self._folders: dict[str, State | None] = {}
+
+    def survey(self) -> None:
+        """Finds what has changed before the watching began."""
+        store, tree = os.fsdecode(self._plan.store), self._tree
+        pairs = ((name, state_of(tree.path_of(name)), state_of(f"{store}/{name}")) for name in tree.entries)
+        self._touched = {name for name, real, copy in pairs if real and copy and real[:2] != copy[:2]}
+        self._missing = {name for name in tree.entries if not self._exists(name)}
 
     def note_write(self, name: str) -> None:
         """Just before Python makes it, so that an import which follows gets the new text."""
@@ -94,8 +101,10 @@ class Pins:
                 self._strike(name, call, found, is_sure=False)  # a new process follows it
         for name, target in self._tree.switched.items():
             inside = (each for each in {*traffic, *call.uses, *call.held} if f"{each}/".startswith(f"{target}/"))
-            if any(map(call.may_have_used, inside)) or (call.runs_programs and target in call.listed):
+            if any(map(call.may_have_used, inside)):
                 self._strike(name, call, found, is_sure=False)
+            elif call.runs_programs and target in call.listed:
+                self._strike_if_alone(name, call, found)
         for name in tuple(self._touched) if call.runs_programs else ():
             if name in self._sound and self._sound[name] == state_of(self._tree.path_of(name)):
                 self._touched.remove(name)
@@ -116,6 +125,7 @@ class Pins:
             self._sought = self._ledger.names(SOUGHT)
         if is_an_evaluation and not (self.usual and self.usual <= traffic.keys() | {"/"}):
             read = {name for name, file in traffic.items() if file.is_read and not (file.is_changed or file.is_guessed)}
+            read = {name for name in read if call.acts_unseen_on(name) or call.may_have_used(name)}
             if usual := self._ledger.names(USUAL):
                 read &= usual
             elif self._is_swept:
@@ -160,6 +170,8 @@ class Pins:
                 return False
         if (name in self._modules or name in call.imported) and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
             return False
+        if name in call.logs and not (call.has_used(name) or call.own.has_read(name)):
+            return False  # if a program may have read it, the call needs a turn
         is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
         return name in call.held or Use.READ in uses or (file.is_read and not is_a_log and call.may_have_used(name))
 
@@ -276,6 +288,13 @@ class Pins:
         is_sure = call.has_used(name) if is_sure is None else is_sure
         (found.edited if is_sure or note.strikes >= STRIKES else found.doubted).add(name)
 
+    def _strike_if_alone(self, name: str, call: Call, found: Findings) -> None:
+        """For a listing, which each new evaluator makes too."""
+        if call.is_alone:
+            self._strike(name, call, found, is_sure=False)
+        else:
+            found.contested.add(name)
+
     def _has_only_grown(self, name: str, call: Call) -> bool:
         """What was appended to is read as earlier calls have left it."""
         if call.has_written(name):
@@ -303,23 +322,21 @@ class Pins:
     def _judge_missing(self, call: Call, traffic: dict[str, Traffic], found: Findings) -> None:
         self._missing = {name for name in self._missing if not self._exists(name)}
         found.edited.update(name for name in self._missing if self._is_missed(name, call))
-        if not (self.usual or self._ledger.read(USUAL)):
-            gone = (name for name in self._missing & traffic.keys() if call.acts_unseen_on(name))
-            self._ledger.add_names(CLEARED, {name for name in gone if not traffic[name].is_read_first})
         read = (name for name, file in traffic.items() if file.is_read_first and call.may_have_used(name))
         kinds = {(each, _kind_of(name)) for name in read for each in (os.path.dirname(name), *parents(name))}
-        if doubted := {name for name in self._missing if self._may_be_missed(name, call, traffic, kinds)}:
-            for name in doubted - self._ledger.names(CLEARED):
-                if not self._ledger.note_on(name).role:
-                    self._strike(name, call, found, is_sure=False)
+        for name in self._missing:
+            if self._may_be_missed(name, call, traffic, kinds) and not self._ledger.note_on(name).role:
+                paths = (PurePath(self._tree.path_of(each)) for each in (name, *parents(name)))
+                if not any(path.match(pattern) for path in paths for pattern in tuple(audit.removals)):
+                    self._strike_if_alone(name, call, found)
 
     def _is_missed(self, name: str, call: Call) -> bool:
         """No event tells of a file that a program does not find, so a known input counts for every call."""
-        role = self._ledger.note_on(name).role
+        role, is_found = self._ledger.note_on(name).role, call.would_have_found(name, os.path.dirname(name))
         if name.endswith(".py"):
             is_named = not {Use.PASS, Use.MENTION, Use.READ}.isdisjoint(call.uses.get(name, ()))
-            return role != Role.OWN and (is_named or (call.has_listed(name) and ("/" in name or role == Role.INPUT)))
-        is_listed = "/" in name and call.has_listed(name) and not is_a_note(name)
+            return role != Role.OWN and (is_named or (is_found and ("/" in name or role == Role.INPUT)))
+        is_listed = "/" in name and is_found and not is_a_note(name)
         return role == Role.INPUT or ((name in call.uses or name in call.usual or is_listed) and role == Role.UNKNOWN)
 
     def _may_be_missed(self, name: str, call: Call, traffic: dict[str, Traffic], kinds: set[tuple[str, str]]) -> bool:
@@ -329,24 +346,24 @@ class Pins:
         if name in call.looked_at or (traffic.get(name, _UNTOUCHED).is_guessed and call.may_have_used(name)):
             return True
         home = self._nearest_folder(name)
-        is_listed = Use.LIST in call.uses.get(home, ()) or (home in call.listed and (home, ".py") not in self._kinds)
-        return is_listed and (home, _kind_of(name)) in kinds
+        is_unseen = call.may_have_listed_unseen(home) and (home, ".py") not in self._kinds
+        return (is_unseen or call.would_have_found(name, home)) and (home, _kind_of(name)) in kinds
 
     def _nearest_folder(self, name: str) -> str:
         return next((each for each in parents(name) if os.path.isdir(self._tree.path_of(each))), "")
 
     def _judge_sought(self, call: Call, traffic: dict[str, Traffic], found: Findings) -> None:
-        """Earlier calls have done without these files. A cache is missed, made and then used by one and the same."""
+        """Earlier calls have done without these files. One that is written unseen must be written again."""
         used = call.looked_at | call.uses.keys()
         names = (name for name in used.union(each for each in traffic if traffic[each].is_written) if name)
         others = {name for name in names if name not in self._tree.entries and name not in self._tree.folders}
         for name in others and others & self._ledger.names(SOUGHT):
             uses, file = {*call.uses.get(name, ())}, traffic.get(name, _UNTOUCHED)
             is_written = file.is_written and call.acts_unseen_on(name)
-            is_built = is_written and name in call.missed and bool(uses if file.is_read_after else uses - {Use.READ})
+            is_built = is_written and name in call.missed and not self._ledger.read(USUAL)  # no score has counted yet
             if is_built or call.has_written(name) or uses & {Use.APPEND, Use.MAKE} or call.own.has_made(name):
                 self._take_for_own(name)
-            elif name not in call.missed and self._exists(name) and self.is_foreign(name):
+            elif self._exists(name) and self.is_foreign(name):
                 if not is_written and name in used:
                     (found.edited if call.is_alone else found.contested).add(name)
                 elif is_written and not self._is_confirmed(name, self._ledger.note_on(name), call) and name in used:

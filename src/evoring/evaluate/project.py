@@ -22,8 +22,9 @@ from evoring.evaluate import audit, ledger
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
-from evoring.evaluate.contents import family, file_clock_ns, held_by_family, is_an_idle_journal, some_of
+from evoring.evaluate.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of
 from evoring.evaluate.frozen import Frozen
+from evoring.evaluate.helpers import Helpers
 from evoring.evaluate.pins import Pins
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.stale import StaleFiles
@@ -88,8 +89,7 @@ class Project:
         self._held: set[str] = set()
         self._openings = Counter[str]()
         self._logs = self._ledger.names(ledger.LOGS)
-        self._has_helpers = False
-        self._activity.follow(self.look)
+        self._helpers, self._is_watching = Helpers(), False
         audit.listen_to_stat(self._note_look)
 
     def begin(self, kind: Kind) -> None:
@@ -106,6 +106,10 @@ class Project:
             else:
                 has_lock = self._turns.enter(self._wants_a_turn, self._waiting)
             with self._activity.lock:
+                if not self._is_watching:  # this lists every folder, which must not show in another's turn
+                    self._is_watching = True
+                    self._activity.follow(self.look)
+                    self._pins.survey()
                 changed = self._activity.begin()
                 if changed and kind is Kind.EVALUATION and not self._wants_a_turn and self._ledger.read(ledger.TURNS):
                     self._takes_turns = True
@@ -116,6 +120,7 @@ class Project:
                 self._call.changed_before, self._call.reads_code = changed, self._reads_code
                 self._call.logs, self._call.is_first = self._logs, self._may_be_first and self._call.is_alone
                 self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
+                audit.removals.clear()
                 audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
                 return
 
@@ -145,6 +150,8 @@ class Project:
                     self._pins.note_write(name)
                 elif name in self._tree.entries:
                     self.look()
+            else:
+                self._helpers.note(use, path)
 
     def _note_look(self, path: str) -> None:
         if (call := self._call) and path.startswith(self._tree.root) and len(call.looked_at) < MOST_LOOKS:
@@ -196,10 +203,8 @@ class Project:
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
         self._find_held(call, traffic)
-        self._has_helpers |= audit.has_connected or (call.is_a_load and _ended_programs() != self._programs)
-        if not (self._has_helpers or call.runs_programs or traffic.keys() <= call.uses.keys()):
-            self._has_helpers = len(list(family(self._pid))) > 1  # native code has started one
-        call.has_helpers = self._has_helpers
+        self._helpers.are_possible |= call.is_a_load and _ended_programs() != self._programs
+        call.has_helpers = self._helpers.after_a_call(not (call.runs_programs or all(map(call.has_used, traffic))))
         found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
             if not self._wants_a_turn:  # the reader may have been another evaluator
@@ -233,11 +238,11 @@ class Project:
         return Verdict(True) if is_doubted and not (verdict and verdict.error) else verdict
 
     def _note_logs(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> None:
-        """A template to which each evaluation appends is read by its program. A log is not."""
+        """A template to which each evaluation appends is read by its program. A log costs turns at most."""
         self._logs -= {name for name in call.uses if not call.is_a_log(name)}
         if self._kind is Kind.EVALUATION and not has_failed and call.has_started_one == call.runs_programs:
             appended = filter(call.is_a_log, call.uses.keys() & traffic.keys() - self._logs)
-            if logs := {name for name in appended if not traffic[name].is_read}:
+            if logs := {name for name in appended if not traffic[name].is_read and call.acts_unseen_on(name)}:
                 self._logs |= logs
                 self._ledger.add_names(ledger.LOGS, logs)
 

@@ -109,7 +109,14 @@ def _differ(plan: Plan, link: str, target: str) -> bool:
     if link in (files := plan.files):
         return files.get(target, files[link]) != files[link]
     old, new = ({n.removeprefix(top): files[n] for n in files if n.startswith(f"{top}/")} for top in (link, target))
-    return not all(plan.leaves_out(link + name) for name, _ in new.items() - old.items())
+    others = (link + name for name, _ in new.items() - old.items())
+    return any(name in files or not (plan.leaves_out(name) or _leads_back(plan, name)) for name in others)
+
+
+def _leads_back(plan: Plan, name: str) -> bool:
+    """Whether the way to a file has a link to a folder above, at which a snapshot stops."""
+    way = [os.path.realpath(os.path.join(os.fsdecode(plan.project), each)) + "/" for each in parents(name)]
+    return any(above.startswith(folder) for index, folder in enumerate(way) for above in way[index + 1 :])
 
 
 def parents(name: str) -> Iterator[str]:

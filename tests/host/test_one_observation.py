@@ -1,0 +1,160 @@
+"""What one call has shown excuses no later one, and what the user has looked at holds none."""
+
+import asyncio
+import subprocess
+import sys
+
+import pytest
+
+from tests.host.support import on_uvloop, until
+from tests.host.test_changed_project import LIBC, require_fanotify, user
+from tests.host.test_evaluator import evaluate
+from tests.host.test_fork_server import scores
+from tests.host.test_other_data import put
+from tests.host.test_who_used_a_file import WAIT, during
+from tests.host.test_working_folder import a_pool, home, is_held_for, outcome
+
+__all__ = ["home"]
+
+SERVER = """
+import os, socket
+server = socket.socket(socket.AF_UNIX)
+server.bind("../draft"), server.listen(), os.rename("../draft", "../door")
+while True:
+    with server.accept()[0] as client:
+        client.send(open("a", "rb").read())
+"""
+PIPE = """
+import os
+os.mkfifo("../answer"), os.mkfifo("../door")
+while True:
+    open("../door").read(), open("../answer", "w").write(open("a").read())
+"""
+CLIENTS = {
+    "ctypes": (SERVER, r"c.connect(d := c.socket(1, 1, 0), b'\1\0../door', 9), t := os.read(d, 9), os.close(d), t"),
+    "pipe": (PIPE, "open('../door', 'w').close(), open('../answer').read()"),
+}
+
+
+@pytest.mark.parametrize("client", CLIENTS)
+@on_uvloop
+async def test_an_edit_that_a_server_reads_now_and_then_is_in_no_score(home, client):
+    program, code = CLIENTS[client]
+    with subprocess.Popen([sys.executable, "-c", program], cwd=home) as server:
+        try:
+            await until((home.parent / "door").exists)
+            with a_pool(home, LIBC) as pool:
+                assert await outcome(pool, "1") == await outcome(pool, code) == 1
+                put(home / "a", "2")
+                assert is_held_for("a", await outcome(pool, code))
+        finally:
+            server.kill()
+
+
+@pytest.mark.parametrize(("modules", "calls"), [("uvloop", "xx"), ("numpy.random, ssl, uuid, sqlite3", "x")])
+@on_uvloop
+async def test_a_reader_may_be_a_server_only_if_a_library_can_connect(home, modules, calls):
+    require_fanotify(home)
+    with a_pool(home, f"import {modules}", outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == 1
+        put(home / "a", "2")
+        assert await during(pool, home, f"{WAIT}, 1", "cat a") == 1
+    assert (home / "out/calls").read_text() == calls
+
+
+@pytest.mark.parametrize(("name", "first"), [("cases.csv", "0"), ("cases.csv", "shell(':')"), ("cases.log", "0")])
+@on_uvloop
+async def test_a_table_that_only_some_evaluations_programs_read_is_not_shared(home, name, first):
+    append = f"print({{}}, file=open('{name}', 'a'))"
+    with a_pool(home, slots=3) as pool:
+        assert await scores(pool, *[f"{append.format(0)}, {first}, time.sleep(0.1), 0"] * 6) == [0] * 6
+        outputs = await evaluate(pool, *(f"{append.format(x)}, shell('sleep 0.1; tail -n1 c*')" for x in range(6)))
+    assert sorted((each.job, each.record.fitness) for each in outputs) == [(x, x) for x in range(6)]
+
+
+@on_uvloop
+async def test_a_sought_file_that_the_user_adds_and_reads_is_no_cache(home):
+    code = "v := open('gain').read() if os.path.exists('gain') else 1, shell(': gain'), {}, v"
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, code.format(0)) == 1
+        assert is_held_for("gain", await during(pool, home, code.format(WAIT), "echo 2 > gain; cat gain"))
+        (home / "gain").unlink()
+        assert await outcome(pool, code.format(0)) == 1
+
+
+@on_uvloop
+async def test_data_that_is_removed_during_the_first_evaluation_is_no_leftover(home):
+    put(home / "data/1.csv", "1"), put(home / "data/2.csv", "2")
+    code = f"{WAIT}, shell('rm -f *.csv; cat data/*.csv')"
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert is_held_for("data/2.csv", await during(pool, home, code, "rm data/2.csv"))
+        put(home / "data/2.csv", "2")
+        assert await outcome(pool, code) == 12
+
+
+@on_uvloop
+async def test_a_file_that_the_user_read_during_the_first_evaluation_can_be_removed(home):
+    require_fanotify(home)
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await during(pool, home, f"{WAIT}, 1", "cat a") == 1
+        (home / "a").unlink()
+        assert await outcome(pool, "1") == 1
+
+
+@pytest.mark.parametrize("read", ["open('data/train.csv').read()", "shell('cat data/train.csv')"])
+@on_uvloop
+async def test_new_evaluators_that_list_a_folder_do_not_make_a_removed_file_missed(home, read):
+    put(home / "data/train.csv", "1"), put(home / "data/old/a.csv", "2")
+    with a_pool(home, slots=3, outputs=("out/",)) as pool:
+        codes = [f"{WAIT}, time.sleep({0.3 + x % 3 * 0.6}), {read}" for x in range(6)]
+        outputs = asyncio.create_task(evaluate(pool, *codes))
+        await until((home / "out/calls").exists)
+        user(home, "rm -r data/old; ls data; touch out/go")
+        assert [each.record.fitness if hasattr(each, "record") else each.error for each in await outputs] == [1] * 6
+
+
+@on_uvloop
+async def test_a_file_that_native_code_no_longer_lists_is_missed(home):
+    put(home / "data/1.csv", "1"), put(home / "data/2.csv", "2")
+    with a_pool(home, LIBC) as pool:
+        (home / "data/2.csv").unlink()
+        code = "c.glob(b'data/*', 0, None, found := bytes(200)), open('data/1.csv').read(), found[0]"
+        assert is_held_for("data/2.csv", await outcome(pool, code))
+
+
+@on_uvloop
+async def test_folders_may_link_to_each_other(home):
+    put(home / "store/v1/k", "1"), put(home / "common/c", "2")
+    user(home, "ln -s store/v1 data; ln -s ../../common store/v1/common; ln -s ../store/v1 common/v1")
+    with a_pool(home) as pool:
+        assert await outcome(pool, "open('data/k').read()") == 1
+
+
+@pytest.mark.parametrize("found", ["__import__('glob').glob('data/?.csv')", "Path('data').glob('?.csv')"])
+@on_uvloop
+async def test_a_removed_file_is_missed_only_by_a_pattern_that_it_matches(home, found):
+    for name in ("1.csv", "2.csv", "old.csv", "download.log", "fetch.py"):
+        put(home / "data" / name, "1")
+    with a_pool(home) as pool:
+        user(home, "cd data; rm old.csv download.log fetch.py")
+        assert await outcome(pool, code := f"open('data/1.csv').read(), len([*{found}])") == 2
+        user(home, "rm data/2.csv")
+        assert is_held_for("data/2.csv", await outcome(pool, code))
+        assert "data/download.log" in await outcome(pool, "len(os.listdir('data'))")
+
+
+@on_uvloop
+async def test_the_first_evaluations_may_build_what_the_load_has_looked_for(home):
+    code = "os.path.exists('table') or shell('echo 1 > table'), open('table').read()"
+    with a_pool(home, "os.path.exists('table')", slots=3) as pool:
+        assert await scores(pool, *[code] * 6) == [1] * 6
+
+
+@on_uvloop
+async def test_a_cache_that_a_program_builds_late_counts_once_it_is_built_again(home):
+    code = "os.path.exists('table') or shell('echo 1 > table'), open('table').read()"
+    with a_pool(home, "os.path.exists('table')") as pool:
+        assert await outcome(pool, "0") == 0
+        assert "wait, since the problem reads table," in await outcome(pool, code)
+        (home / "table").unlink()
+        assert await scores(pool, *[code] * 3) == [1] * 3
