@@ -10,8 +10,8 @@ The outbox also went on counting it as the niche's best, and so refused later, l
 **Fix.** The outbox withdraws a lost elite, and reports it until the index has a result that covers it. Lists are incomplete meanwhile.
 The first try reported it as an elite that is still on its way. That was dropped on reading, since a fork's import waits for those.
 
-**Test.** `test_a_list_is_incomplete_from_the_loss_of_an_uncopied_elite_until_a_better_one_comes` in `tests/peer/test_two_results.py`.
+The lost elite's label is saved with the state, and reads of stopped folders heed it. It lies in `Head.set_aside`, because a field of its own would have changed the size of every state's copies, and so the timing of every seeded test.
+
+**Test.** `test_a_list_is_incomplete_from_the_loss_of_an_uncopied_elite_until_a_better_one_comes` in `tests/peer/test_two_results.py`. `tests/peer/test_lost_elites.py` restarts the finder. No test covers a finder that leaves, or a read of stopped folders.
 
 **Cost.** Two messages have one more flag.
-
-**What is left.** The peer does not save that doubt. After it restarts or leaves, lists are called complete again. `tests/known_issues/test_forgotten_elite.py` shows that. Saving it takes a new field in the saved state, and has not been tried.

@@ -6,10 +6,10 @@
 
 **Cause.** A restarted peer answers polls before it has read its saved outbox, and so reported that nothing was waiting. It did that for as long as the restore took, which can be minutes.
 
-**Fix.** A peer that has been restoring for 4 s says so, and no rank is then exact, as for a peer that is silent for so long.
+**Fix.** A peer that has been restoring for 1.5 s says so, as if a result had waited so long for its copies. An earlier poll holds for 3.3 s, so no rank is exact 5 s after the restore began, which is P8's limit. The first fix waited 4 s, and so left a list exact for up to 7.3 s. A list without exact ranks no longer counts a peer as unreachable that has answered a later poll.
 
 Saying so at once was rejected, without a trial: among 600 peers some are always restarting.
 
-**Test.** `test_no_rank_is_exact_while_a_peer_that_is_up_has_yet_to_read_its_results` in `tests/peer/test_exact_ranks.py`.
+**Test.** `test_no_rank_is_exact_5_s_after_a_slow_restore_began` and the next in `tests/peer/test_exact_ranks.py`.
 
-**Cost.** No exact ranks during a slow restore. The run that showed it was within those 4 s, so it would pass no better: its checker counts a peer as up from its launch, which took 7 s.
+**Cost.** No exact ranks during a slow restore. In the run that showed it, the finder had answered for only 3 s, which P8 allows. That run would pass no better: its checker counts a peer as up from its launch, which took 7 s.

@@ -254,3 +254,17 @@ def test_peers_that_fail_or_are_slow_far_more_than_the_rest_are_named():
     assert named([gauged(rng), gauged(rng, cost_s=4)]) == [("slow", [1])]
     assert named([gauged(rng, failing=0.5)] * 3) == [("failing", [])]
     assert named([gauged(rng, cost_s=1e-4), gauged(rng, cost_s=1e-2)]) == []
+
+
+def test_a_lost_segment_of_a_peer_that_has_rotated_is_not_called_rotated(tmp_path):
+    async def work(log):
+        for first in range(1, 20_000, 500):
+            add(log, range(first, first + 500))
+            await log.sizes()
+
+    session(tmp_path, work, 300_000)
+    _, *between, _ = sorted(tmp_path.glob("*.rows"))
+    between[-1].unlink()
+    notes = read([tmp_path], {0: 20_000})[1].notes
+    assert any("lost" in each for each in notes), notes
+    assert len(list(tmp_path.glob("*.rotated"))) == 2

@@ -30,7 +30,7 @@ class Process:
             me=0,
             history=log,
         )
-        self.state = State(ctx, SimpleNamespace(saved=list, cut=None, note_cut=lambda cut: None))
+        self.state = State(ctx, SimpleNamespace(saved=list, lost_elites=list, cut=None, note_cut=lambda cut: None))
         for version in versions:
             self.state.merge(version)
 

@@ -300,6 +300,28 @@ def test_ranks_are_exact_though_the_index_has_a_new_best_a_moment_before_the_reg
     assert top.exact_to == 5 and top.candidates[0].fitness == 1e9
 
 
+@pytest.mark.parametrize("down_s", [1, 1.7, 2.4])
+def test_no_rank_is_exact_5_s_after_a_slow_restore_began(monkeypatch, down_s):
+    read_disk, restoring = Restart._read_disk, []
+
+    async def read_slowly(restart, manifests):
+        restoring.extend(manifests)
+        await asyncio.sleep(15 * bool(manifests))
+        return await read_disk(restart, manifests)
+
+    async def script(stage, machines):
+        for _ in range(400):
+            await asyncio.sleep(0.05 * (not restoring))
+        await asyncio.sleep(5)
+        top = await machines[0].request("top", 5)
+        assert restoring and 1 not in evolving(machines) and 1 in evolving(machines)[0].ctx.members.up
+        return top.exact_to
+
+    monkeypatch.setattr(Restart, "_read_disk", read_slowly)
+    kill = {"kind": "kill", "at_s": 4, "for_s": down_s, "victims": [1]}
+    assert follow(ring(4, ArchiveSettings(size=5), kill, warm_up=0, duration_s=25), script)[1] == 0
+
+
 def test_no_rank_is_exact_while_a_peer_that_is_up_has_yet_to_read_its_results(monkeypatch):
     read_disk = Restart._read_disk
 

@@ -20,7 +20,7 @@ def process(session, *versions):
         me=0,
         history=History(),
     )
-    state = State(ctx, SimpleNamespace(saved=list, cut=None, note_cut=lambda cut: None))
+    state = State(ctx, SimpleNamespace(saved=list, lost_elites=list, cut=None, note_cut=lambda cut: None))
     for version in versions:
         state.merge(version)
     return state

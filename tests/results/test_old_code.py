@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli import present_code
+from evoring.evaluate import updates
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
 from evoring.results.backup.folder import Backup
@@ -62,3 +63,23 @@ def test_a_live_ring_is_asked_which_code_it_runs(ring, monkeypatch):
     with pytest.raises(InvalidInput, match="before an `evoring update`"):
         present_code.with_present_code(run, None, target, (), [])
     present_code.with_present_code(replace(run, snapshot="later"), None, target, (), [])
+
+
+def test_a_backup_with_the_first_of_two_updates_is_not_whole(tmp_path, ring):
+    def update(step):
+        (tmp_path / "project/prob.py").write_text(PROBLEM.replace("+ 1", f"+ {step}"))
+        evoring("update", "--dir", ring, "--same-fitness")
+
+    update(2)
+    shutil.copytree(ring / "evoring-snapshots", tmp_path / "host/evoring-snapshots")
+    update(3)
+    evoring("continue", "--dir", ring, "--evaluations", 20)
+    alone = shutil.copytree(ring / "peer-0", tmp_path / "far/peer-0")
+    run_file = shutil.copy(ring / "run.toml", tmp_path / "host")
+    backup = evoring("backup", run_file, "--data", alone, "--out", tmp_path / "safe", code=1)
+    assert "before an `evoring update`" in backup.stderr
+    assert "before an `evoring update`" in evoring("reevaluate", run_file, "--data", alone, code=2).stderr
+    shutil.move(tmp_path / "host/evoring-snapshots", tmp_path / "outdated")
+    shutil.copytree(ring / "evoring-snapshots", tmp_path / "host/evoring-snapshots")
+    evoring("backup", run_file, "--data", alone, "--out", tmp_path / "safe")
+    assert Backup.open(tmp_path / "safe").load_run().snapshot == updates.latest(load_run(ring / "run.toml")).snapshot

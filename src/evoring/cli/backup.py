@@ -6,7 +6,7 @@ from pathlib import Path
 
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
-from evoring.cli.present_code import OLD_CODE, beside_disks, is_behind_its_results, is_behind_the_ring
+from evoring.cli.present_code import OLD_CODE, beside_disks, is_behind_its_disks, is_behind_the_ring
 from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.evaluate import updates
 from evoring.evaluate.contents import some_of
@@ -41,7 +41,7 @@ def backup(
             if isinstance(source, Backup) and target.backup:
                 is_behind = OLD_CODE in source.contents.lacks
             else:
-                is_behind = is_behind_its_results(as_written, writer.snapshots)
+                is_behind = is_behind_its_disks(as_written, data, writer.snapshots)
         else:
             with target.connect(run_file, usual_wait_s=10.0) as client:
                 is_behind = is_behind_the_ring(run, client)

@@ -30,8 +30,10 @@ def is_behind_the_ring(run: Run, client: Client) -> bool:
     return run.snapshot != (later[0].snapshot if later else newest.snapshot)
 
 
-def is_behind_its_results(run: Run, snapshots: Iterable[str | None]) -> bool:
+def is_behind_its_disks(run: Run, data: Sequence[Path], snapshots: Iterable[str | None]) -> bool:
     """For a run as it is written. Unless it was restored or knows of an update, it has had only one snapshot."""
+    if updates.is_older_than_that_of(run, data):
+        return True
     has_only_one = run.operator and updates.latest(run) is run and not run.fork.restores
     return bool(has_only_one) and any(each and each != run.snapshot for each in snapshots)
 
@@ -44,7 +46,7 @@ def with_present_code(
         return run
     if data or target.folder_to_read():
         run = beside_disks(run, data)
-        is_behind = is_behind_its_results(run, (each.origin.snapshot for each in leaders if each.origin))
+        is_behind = is_behind_its_disks(run, data, (each.origin.snapshot for each in leaders if each.origin))
     else:
         with target.connect(run_file, usual_wait_s=10.0) as client:
             is_behind = is_behind_the_ring(updates.latest(run), client)

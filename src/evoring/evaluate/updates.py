@@ -24,6 +24,8 @@ from evoring.model.files import write_private
 from evoring.model.search import Run, Snapshot
 from evoring.model.syncing import sync_written
 
+IN_USE = "update.json"  # in a peer's folder
+
 
 class Update(msgspec.Struct, frozen=True):
     run_id: str
@@ -99,6 +101,26 @@ def later(run: Run, serial: int) -> tuple[Run, int] | None:
     """The same, with the number of its update, if that is above `serial`."""
     update = _latest(run)
     return (_with(run, update), update.serial) if update.serial > serial else None
+
+
+def note_in_use(run: Run, data: Path) -> None:
+    """Leaves the latest update in a peer's folder, which may be moved away from the snapshots. Raises OSError."""
+    if (update := _latest(run)).serial > _noted(run, data).serial:
+        write_private(data / IN_USE, msgspec.json.encode(update), overwrite=True)
+
+
+def is_older_than_that_of(run: Run, disks: Iterable[Path]) -> bool:
+    """Whether the peers of these folders ran later code than the run's latest. Raises OSError."""
+    here = _latest(run)
+    newest = max([here, *(_noted(run, each) for each in disks)], key=lambda update: update.serial)
+    return newest.project != here.project
+
+
+def _noted(run: Run, data: Path) -> Update:
+    with suppress(FileNotFoundError, NotADirectoryError, ValueError, msgspec.DecodeError):
+        if update := _verified(run, (data / IN_USE).read_bytes()):
+            return update
+    return Update(run.run_id, 0, run.project)
 
 
 def accept(run: Run, offered: bytes, store: Callable[[Run], object]) -> None:

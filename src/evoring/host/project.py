@@ -32,9 +32,16 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
     def wait_s() -> float:
         return until_tick(time.time(), LOOK_S, 1.0)
 
+    def note_the_update() -> bool:
+        with suppress(OSError, EvoringError):
+            updates.note_in_use(run, setup.folder.path)
+            return True
+        return False
+
     def follow() -> None:
-        workspace, has_told = setup.workspace, False
+        workspace, has_told, is_noted = setup.workspace, False, note_the_update()
         for look in itertools.takewhile(lambda _: not ended.wait(wait_s()), itertools.count(1)):
+            is_noted = is_noted or note_the_update()
             with suppress(OSError, RuntimeError):  # the peer is exiting, and its folders or its loop are gone
                 if not has_told and (has_told := bool(files := workspace.taking_turns_for())):
                     tell("taking_turns", files=files)
@@ -46,6 +53,7 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
                         loop.call_soon_threadsafe(pool.reload, workspace.environment)
                         tell("updated", snapshot=latest.snapshot)
                     in_use.snapshot, in_use.serial = latest.snapshot, update[1]
+                    is_noted = note_the_update()
                 except EvoringError as error:
                     if look % LOOKS_PER_WARNING == 1:
                         tell("not_updated", message=str(error))

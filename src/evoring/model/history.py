@@ -4,6 +4,7 @@
     PEER-MILLISECONDS.failures.json  its failures by cause, which outlast the rows
     PEER-MILLISECONDS.descent.json   the sessions that its count stood for at that time; see `gaps`
     PEER-0.rotated                   empty: its oldest segments were deleted for room
+    PEER-MILLISECONDS.rotated        empty: that segment is the latest which some disk has deleted for room
 
 A file's name is unique in the run, so copies of it on several peers count once. A file only grows, so the copy with the
 largest *size* has everything: that is the number of rows in a segment, and of failures in a table.
@@ -77,7 +78,8 @@ class History:
         if silent:
             self.notes.append(f"could not read {_some(silent)}")
         coverage: dict[int, Coverage] = defaultdict(Coverage)
-        rotated, overtaken = {_numbers_in(name)[0] for name in holders if name.endswith(ROTATED)}, []
+        marks = sorted(order_of(name) for name in holders if name.endswith(ROTATED))
+        rotated, overtaken = {peer: time for time, peer in marks}, []
         names = sorted((name for name in holders if name.endswith(WITH_ROWS)), key=_numbers_in)
         for name, (rows_in_it, fault) in _ahead(files.open, names):
             if fault == UNREAD and _numbers_in(name)[0] in rotated:  # a quick ring rotates while it is read
@@ -105,20 +107,23 @@ class History:
                 places[key].append(row.place)
             yield batch
         for peer, session in numbers:
-            coverage[self._writer(name, peer)].add_rows(session, numbers[peer, session], places[peer, session])
+            own = coverage[self._writer(name, peer)]
+            own.add_rows(session, numbers[peer, session], places[peer, session], order_of(name)[0])
 
     def _writer(self, name: str, peer: int) -> int:
         """A peer from before a restore counts as a former member, though a present one may have its id."""
         return -1 - peer if order_of(name)[0] <= self._restored_until_ms else peer
 
-    def _account(self, coverage: Mapping[int, Coverage], rotated: set[int]) -> None:
+    def _account(self, coverage: Mapping[int, Coverage], rotated: Mapping[int, int]) -> None:
+        """`rotated` has the time of each peer's latest rotated segment, or 0 if that is unknown."""
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
         for peer, count in self._counts.items():
             own = coverage.get(peer) or Coverage()
             missing = count.evaluations - own.covered(count)
             lost = "were lost with a crash or a failing disk"
             if peer in rotated:  # each disk rotates by itself, so an old segment may outlive a later one
-                gaps["were rotated away"][peer] = gone = min(own.head(count) + own.between_segments(), missing)
+                gone = min(own.head(count) + own.between_segments(rotated[peer]), missing)
+                gaps["were rotated away"][peer] = gone
                 lost = "were rotated away, or lost with a crash or a failing disk"
             else:  # a crash before a peer's first write leaves the same files as the loss of its disk
                 unread = f"are on a disk that was wiped, replaced or not read{self._or_never_kept}"

@@ -116,6 +116,8 @@ class Files:
         if not held and self._would_rotate(name):
             self._note_rotated(name)
             return UNWANTED
+        if name.endswith(ROTATED) and any(0 < order_of(name)[0] < each for each in self._marks_of(order_of(name)[1])):
+            return UNWANTED
         if not content or name == self.being_written:
             return held
         if name.endswith(SEGMENT):
@@ -132,6 +134,8 @@ class Files:
             for other in folder.forms_of(name)[1:]:
                 (self.path / other).unlink(missing_ok=True)
             self.sizes[name] = size
+        if name.endswith(ROTATED):
+            self._drop_marks_before(*order_of(name))
         size = self.sizes[name]
         if not held:
             self.make_room()
@@ -224,9 +228,23 @@ class Files:
         return is_full and order_of(name) < min(map(order_of, self._on_disk))
 
     def _note_rotated(self, name: str) -> None:
-        if (marker := f"{order_of(name)[1]}-0{ROTATED}") not in self.sizes:
-            (self.path / marker).touch(0o600)
-            self.sizes[marker] = 1
+        time, peer = order_of(name)
+        earlier = self._marks_of(peer)
+        for marker in (f"{peer}-0{ROTATED}", f"{peer}-{max([time, *earlier])}{ROTATED}"):
+            if marker not in self.sizes:
+                (self.path / marker).touch(0o600)
+                self.sizes[marker] = 1
+        self._drop_marks_before(time, peer)
+
+    def _marks_of(self, peer: int) -> list[int]:
+        """The times of its rotated segments."""
+        marks = (order_of(name) for name in self.sizes if name.endswith(ROTATED))
+        return [time for time, of in marks if time and of == peer]
+
+    def _drop_marks_before(self, time: int, peer: int) -> None:
+        for earlier in self._marks_of(peer):
+            if earlier < time:
+                self.discard(f"{peer}-{earlier}{ROTATED}", 1)
 
     def _drop_descents_before(self, time: int, peer: int) -> None:
         """That peer's, and those of peers that have no rows here, with which they would go."""

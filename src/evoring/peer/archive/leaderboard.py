@@ -95,6 +95,7 @@ class Leaderboard:
             with contextlib.suppress(Unsure):
                 labels += await self._listing.archived_below(floor.rank, count)
         silent = outcome.silent if outcome.epoch == ctx.config.epoch else 0
+        silent = silent if unsure < HIGHEST else min(silent, self._polls.silent)  # the last sure poll may be long ago
         unreachable = max(silent, len(ctx.config.everyone - ctx.members.up))
         if best is None:
             return Top([], unreachable, budget_of(ctx).leaders if unsure == LOWEST and not ranking else 0)

@@ -197,6 +197,13 @@ class Outbox:
         waiting = (label for label, since in self._wanted.values() if since <= late and label.id in self.records)
         return any(since < due for _, since in self.expected.values()) or any(map(self._index.lacks_the_elite, waiting))
 
+    def lost_elites(self) -> list[Label]:
+        """Those that the index has yet to cover. They are saved with the state."""
+        return list(filter(self._index.lacks_the_elite, self._lost_elites))
+
+    def note_lost_elite(self, label: Label) -> None:
+        self._lost_elites += [label] * (label not in self._lost_elites)
+
     def has_lost_elites(self) -> bool:
         return any(map(self._index.lacks_the_elite, self._lost_elites))
 

@@ -27,7 +27,7 @@ from evoring.peer.archive.budget import budget_of, floor_for
 from evoring.peer.archive.holdings import Holdings
 from evoring.peer.archive.index import Index, Leaders
 from evoring.peer.archive.listing import Entry, merged
-from evoring.peer.archive.outbox import Outbox
+from evoring.peer.archive.outbox import OVERDUE_S, Outbox
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
@@ -70,7 +70,7 @@ class Findings(Message, frozen=True):
     lowest_best: Rank
     rows: list[bytes]  # the answers to the heartbeat's `census`
     lacks_elites: bool = False  # one is stuck in an outbox
-    lacks_an_outbox: bool = False  # a peer has been restoring its own for as long as one may be silent
+    lacks_an_outbox: bool = False  # a peer has been restoring its own for as long as a result may wait there
     has_lost_elites: bool = False  # before they had copies, and nothing has outdone them
 
 
@@ -148,6 +148,7 @@ class LeaderPoll:
         self.ranking: list[Label] = []  # that index, when it was taken in
         self.missing: list[Label] = []  # at this peer's own last poll, best first
         self.overdue_score = -math.inf  # as the last poll found it
+        self.silent = 0  # likewise
         self.listeners: list[Callable[[], None]] = []  # told of a new `outcome`
         self._complete = self.outcome  # the latest outcome that every live peer answered for
         self._ctx = ctx
@@ -331,7 +332,7 @@ class LeaderPoll:
             run_state.best_rank,
             self._give_rows(query.heartbeat) if query.heartbeat else [],
             self._outbox.has_overdue_elites(),
-            now() - self._outbox.restoring_since > SILENT_S,
+            now() - self._outbox.restoring_since > OVERDUE_S,
             self._outbox.has_lost_elites(),
         )
 
@@ -355,7 +356,7 @@ class LeaderPoll:
     def _accept(self, outcome: Outcome) -> None:
         """The epoch goes first. A poll that this peer asked for counts for its own, which the hub may not know yet."""
         self._index.save_soon()
-        self.overdue_score = outcome.overdue
+        self.overdue_score, self.silent = outcome.overdue, outcome.silent
         is_later = (outcome.epoch, outcome.began) > (self.outcome.epoch, self.outcome.began)
         if is_later and outcome.unsure < HIGHEST:
             self.outcome, self.ranking = outcome, self._index.ranking

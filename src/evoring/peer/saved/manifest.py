@@ -19,10 +19,12 @@ import msgspec
 from evoring.model.record import REF_BYTES, Bundle, Record
 from evoring.peer.quorum.run_state import Floor
 from evoring.peer.rpc.calls import Message
+from evoring.peer.storage.leaders import Label
 
 SESSIONS_KEPT = 16
 EMPTY_SLOT = bytes(REF_BYTES)
 _STRIDE_BYTES = 32 * REF_BYTES
+LOST_ELITE = -1  # in place of an island in `Head.set_aside`, where an encoded label then stands for the ref
 
 
 class Session(Message, frozen=True):
@@ -191,6 +193,11 @@ class Head(Message, frozen=True):
     clock: tuple[int, int] = (0, 0)  # whole seconds of the run, at its latest finish and now; see `termination.clock`
     borrowed: tuple[bytes, ...] = ()  # refs of the members whose bundles other peers answer for
     set_aside: tuple[tuple[int, bytes], ...] = ()  # islands and refs of the candidates that wait for their bundles
+
+    @property
+    def lost_elites(self) -> list[Label]:
+        """Of the outbox."""
+        return [msgspec.msgpack.decode(each, type=Label) for island, each in self.set_aside if island == LOST_ELITE]
 
 
 class Manifest(Message, frozen=True):

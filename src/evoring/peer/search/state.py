@@ -15,6 +15,7 @@ from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.orders import Failed, Parents, Spooled
 from evoring.peer.saved.manifest import (
+    LOST_ELITE,
     Head,
     IslandStats,
     Losses,
@@ -211,6 +212,7 @@ class State:
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
         bundled = _by_bundle(members.values()) if self.borrowed else {}
+        lost = [(LOST_ELITE, msgspec.msgpack.encode(label)) for label in self.outbox.lost_elites()]
         head = Head(
             stamp,
             self.failures,
@@ -236,7 +238,7 @@ class State:
             lacking=tuple([each for each in owed if not has(each.name)]),
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
-            set_aside=tuple([(island, ref) for ref, (island, _) in self.set_aside.items()]),
+            set_aside=tuple([(island, ref) for ref, (island, _) in self.set_aside.items()] + lost),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -281,6 +283,8 @@ class State:
         self.set_aside |= {ref: (island, records[ref]) for island, ref in head.set_aside if ref in records}
         self.to_retry.merge(records[ref] for ref in head.to_retry if ref in records)
         self.outbox.note_cut(head.cut)
+        for label in head.lost_elites:
+            self.outbox.note_lost_elite(label)
         for ref in head.outbox:
             if ref in records:
                 self.outbox.post(records[ref], late=True)

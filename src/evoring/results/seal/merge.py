@@ -149,7 +149,9 @@ class Merge:
         }
         leaders = sorted({each.as_repeat() if each in stale else each for each in leaders})
         verdict = max((disk.verdict for disk in self._disks.values()), default=Verdict())
-        board = Board(leaders, floor.rank, floor.indexed, coverage.gap, run.archive.size, coverage.lacks_elites)
+        lost = (label for _, each in versions for label in each.head.lost_elites)
+        lacks_elites = coverage.lacks_elites or any(label.is_lacked_by(kept) for label in lost)
+        board = Board(leaders, floor.rank, floor.indexed, coverage.gap, run.archive.size, lacks_elites)
         seal = Seal(
             run.problem.sign,
             results,

@@ -1,17 +1,15 @@
-"""A peer does not save that it has lost an elite, so its restart makes an incomplete list complete."""
+"""A peer saves that it has lost an elite, so its restart makes no incomplete list complete."""
 
 import asyncio
 
 from msgspec.structs import replace
 
 from evoring.proving.faults import Kill
-from tests.known_issues.verdict import demand, known
 from tests.peer.test_bundles import MB, heavy, rest
 from tests.peer.test_configure import follow
 from tests.peer.test_two_results import made
 
 
-@known("the doubt is only in memory")
 def test_a_list_that_lacks_a_lost_elite_stays_incomplete_after_its_finder_restarts():
     async def script(stage, machines):
         nodes, seen = await rest(machines, 3), []
@@ -26,4 +24,4 @@ def test_a_list_that_lacks_a_lost_elite_stays_incomplete_after_its_finder_restar
     search = replace(scenario.search, problem=replace(scenario.search.problem, niches=(1000,)))
     before, after = follow(replace(scenario, search=search), script)[1]
     assert not before
-    demand(not after, "the list is complete")
+    assert not after
