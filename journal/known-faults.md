@@ -82,7 +82,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |
 | A submit is acknowledged with the worse of two results | No bug: [P3 and P8 allow it](bugs/submit-during-a-restart-replaces-a-result.md) |
 | Counts lack a state that turns up after 16 restarts | Open, not tried |
-| Lost rows are called rotated | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_rotation.py)) |
+| Lost rows are called rotated | Fixed for rows between newer segments. The rest is open, with no test |
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
 | A day before a time is read as the hour | [Fixed](bugs/ambiguous-cells-are-guessed.md) |

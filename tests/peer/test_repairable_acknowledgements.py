@@ -6,7 +6,9 @@ import pytest
 
 from evoring.model.candidate import structure_id
 from evoring.model.search import ArchiveSettings
+from evoring.peer.archive.link import Padding
 from evoring.peer.archive.repair import Repair
+from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import Preempt
 from tests.peer.test_configure import follow
 from tests.peer.test_narrow_uplinks import narrow
@@ -43,3 +45,24 @@ def test_no_submit_gets_two_copies_while_a_third_member_is_still_there(monkeypat
     notice = Preempt(at_s=3, victims=(2,), notice_s=30, leave_within_s=25)
     scenario = calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=40, faults=(notice,))
     assert follow(scenario, script, Inheriting())[1] == ({"Unsure": 1}, {"Acknowledged": 1})
+
+
+@pytest.mark.parametrize("mb_s", [0.125, 1])
+def test_measuring_takes_little_of_a_link_that_stays_too_slow(monkeypatch, mb_s):
+    call, sent = Rpc.call, []
+
+    def noting(rpc, peer, request, *rest, **more):
+        sent.extend([len(request.content)] if isinstance(request, Padding) else [])
+        return call(rpc, peer, request, *rest, **more)
+
+    async def script(stage, machines):
+        narrow(machines, mb_s)
+        link, loop, answers = evolving(machines)[0].writer.link, machines[0].processes[0].loop, set()
+        for _ in range(120):
+            stage.clock.post(stage.now(), loop, lambda: answers.add(link.sends_in_time(80_000_000)))
+            await asyncio.sleep(0.5)
+        return answers
+
+    monkeypatch.setattr(Rpc, "call", noting)
+    assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=70), script)[1] == {None, False}
+    assert 0 < sum(sent) < 0.15 * 60 * mb_s * 1e6

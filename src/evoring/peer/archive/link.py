@@ -1,7 +1,8 @@
 """Finds out whether this peer could send a segment's acknowledged entries in time, if it had their last copy (P1).
 
 Ordinary copies mostly wait for round trips and disks, so they show only that a link is at least so quick. Where that
-is not enough, the peer sends padding to some others: a second's worth at the speed that it needs.
+is not enough, the peer sends padding to some others: a second's worth at the speed that it needs. It works up to
+that from a little, and stops at the first step that is late, so that it does not fill a link that is far too slow.
 """
 
 import asyncio
@@ -17,7 +18,9 @@ PROBE_S = 1.0
 PADDING_BYTES = 500_000  # in one message
 RECEIVERS = 3
 TRUSTED_S = 300.0
-AGAIN_S = 3.0  # after a measurement that was too low
+AGAIN_S = (3.0, 24.0)  # after one measurement that was too low, and after many
+FIRST_STEP_BYTES = 16_000
+ROUND_TRIP_S = 0.3
 
 
 class Padding(Request[bool], frozen=True):
@@ -30,6 +33,7 @@ class Link:
         self._ctx = ctx
         self._bytes_per_s = 0.0
         self._measured_at = -math.inf
+        self._rest_s = 0.0
         self._measuring: asyncio.Task[None] | None = None
         ctx.rpc.serve(Padding, lambda *_: True)
 
@@ -40,12 +44,26 @@ class Link:
             return True
         if needed <= max(self._ctx.bundles.lender.bytes_per_s, self._bytes_per_s * (age_s < TRUSTED_S)):
             return True
-        if age_s < AGAIN_S:
+        if age_s < max(self._rest_s, AGAIN_S[0]):
             return False
         self._measuring = self._measuring or self._ctx.spawn(self._measure(math.ceil(needed * PROBE_S)))
         return None
 
     async def _measure(self, size_bytes: int) -> None:
+        step_bytes = FIRST_STEP_BYTES
+        while step_bytes < size_bytes / 2:
+            in_time_s = PROBE_S * step_bytes / size_bytes + ROUND_TRIP_S
+            if await self._speed_of(step_bytes) * in_time_s < step_bytes:
+                self._bytes_per_s = 0.0
+                break
+            step_bytes *= 2
+        else:
+            self._bytes_per_s = await self._speed_of(size_bytes)
+        is_enough = self._bytes_per_s * PROBE_S >= size_bytes
+        self._rest_s = 0.0 if is_enough else min(max(2 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
+        self._measured_at, self._measuring = now(), None
+
+    async def _speed_of(self, size_bytes: int) -> float:
         """It ends once enough has arrived, so that a receiver which is slow or silent does not count."""
         ctx, began, arrived_bytes, bytes_per_s = self._ctx, now(), 0, 0.0
         receivers = ctx.members.others(RECEIVERS) * 2  # so that the link is in use while an answer comes back
@@ -62,4 +80,4 @@ class Link:
         sending = {ctx.spawn(send(peer)) for peer in receivers}
         while sending and arrived_bytes < size_bytes:
             _, sending = await asyncio.wait(sending, return_when=asyncio.FIRST_COMPLETED)
-        self._bytes_per_s, self._measured_at, self._measuring = bytes_per_s, now(), None
+        return bytes_per_s
