@@ -6,7 +6,7 @@
 
 **Cause.** [The measurement before an acknowledgement](more-is-acknowledged-than-a-link-can-repair.md) sent a second's worth at the needed speed at once, and again 3 s after each failure.
 
-**Fix.** It doubles its padding from 16 KB, and stops at the first step that is late. The rest between failures doubles up to 24 s.
+**Fix.** It doubles its padding from 16 KB, and stops at the first step that is late. The rest between failures triples up to 24 s.
 
 **Test.** `test_measuring_takes_little_of_a_link_that_stays_too_slow` in `tests/peer/test_repairable_acknowledgements.py`.
 

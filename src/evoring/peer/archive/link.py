@@ -60,7 +60,7 @@ class Link:
         else:
             self._bytes_per_s = await self._speed_of(size_bytes)
         is_enough = self._bytes_per_s * PROBE_S >= size_bytes
-        self._rest_s = 0.0 if is_enough else min(max(2 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
+        self._rest_s = 0.0 if is_enough else min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
         self._measured_at, self._measuring = now(), None
 
     async def _speed_of(self, size_bytes: int) -> float:
