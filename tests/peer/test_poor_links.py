@@ -76,6 +76,7 @@ def test_large_weights_are_repaired_and_recovered_over_a_slow_link(monkeypatch):
             held["after" if is_slow[0] else "before"] = {label.id for label in node.archive.ranking}
 
     delay_large_messages(monkeypatch, lambda _, size: size / 250_000 * is_slow[0])  # 9.6 s for one candidate
+    monkeypatch.setattr("evoring.peer.search.breeder.AHEAD_JOBS", 7)  # each peer begins with eight cheap founders
     faults = (Kill(at_s=5, for_s=1, victims=(1,), disk="empty"),)
     islands, shape = IslandSettings(count=1, population=2), Shape(cost_s=20, weights_bytes=2_400_000)
     scenario = calm(4, islands, ArchiveSettings(size=100), workload=shape, duration_s=65, faults=faults)

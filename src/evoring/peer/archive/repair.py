@@ -78,6 +78,7 @@ class Repair(Keeper[Span, Version]):
         self._config = ctx.config
         self._held: list[Span] = []
         self._begun: set[bytes] | None = None  # writes that have been under way since the hand-over began
+        self._stayed_at = -math.inf  # when it last got a config in which it stays
         self._new_since: dict[Span, dict[int, float]] = {}  # holders that have yet to confirm acknowledged entries
         self._from_the_end: dict[tuple[Span, int], bool] = {}  # of the offers under way
         self._failed: set[tuple[Span, int]] = set()  # holders whose last offer ended in a refusal or in silence
@@ -150,7 +151,10 @@ class Repair(Keeper[Span, Version]):
         return Version(list(segment.digests), segment.best[:2], self._needs_reading_back(key, to_drop), only_in, held)
 
     def _contents(self, span: Span) -> set[tuple[Label, int]]:
-        return {(label, self._archive.checksums[id]) for id, label in self._archive.segments[span].entries.items()}
+        """Without what a leaver gains and confirms to nobody: higher retentions, and entries that it has refused."""
+        labels, checksums = self._archive.segments[span].entries.values(), self._archive.checksums
+        owed = (each for each in labels if (each.id, checksums[each.id]) not in self._writer.kept_too_late)
+        return {(each._replace(retention=Retention.LEADER), checksums[each.id]) for each in owed}
 
     def _offer(self, key: Span, version: Version, peer: int) -> Offer:
         from_the_end = self._choose_an_end(key, peer)
@@ -210,7 +214,9 @@ class Repair(Keeper[Span, Version]):
     def _on_run_state(self) -> None:
         if self._config is not self._ctx.config:
             self._config = self._ctx.config
-            self._begun = None if self._ctx.members.stays(self._ctx.me) else self._begun
+            if self._ctx.members.stays(self._ctx.me):  # its drain may have been called off
+                self._begun, self._stayed_at = None, now()
+                self._writer.kept_too_late.clear()
             if (held := self._ctx.members.spans_held(self._register.copies)) != self._held:
                 self._held, self._offers_due = held, now() + OFFERS_WITHIN_S
             self.hurry.set()
@@ -225,7 +231,7 @@ class Repair(Keeper[Span, Version]):
         if (confirmed := self._confirmation(key, peer)) is None:
             return False
         is_same, held = confirmed.version.digests == self._archive.segments[key].digests, confirmed.version.held
-        return is_same or (held is not None and self._contents(key) <= held)
+        return is_same or (held is not None and confirmed.time > self._stayed_at and self._contents(key) <= held)
 
     def _is_optional(self, span: Span, peer: int) -> bool:
         """It stands in for a holder that may only be slow, and a third peer has confirmed the segment."""

@@ -103,6 +103,7 @@ class Writer:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
         self.on_archived: Callable[[list[bytes], Sequence[int]], Sequence[asyncio.Future[Any]]] = lambda *_: ()
         self.link = Link(ctx)
+        self.kept_too_late: set[tuple[bytes, int]] = set()  # ids and checksums, refused since this peer leaves
         self._ctx = ctx
         self._archive = archive
         self._index = index
@@ -138,7 +139,8 @@ class Writer:
         self, record: Record, submitted: bool, others_wait: bool, others: Sequence[Record] = ()
     ) -> Kept | None:
         """The peers that have synced the record, if they are enough. A submitted one is archived too, unless short."""
-        request = Coordinate(record, submitted, 0.0 if submitted or others_wait else COMMIT_DELAY_S, others)
+        is_awaited = submitted or others_wait or self._register.run_state.stop_reason  # the last by the finish
+        request = Coordinate(record, submitted, 0.0 if is_awaited else COMMIT_DELAY_S, others)
 
         async def through(peer: int) -> Kept | None:
             kept = await self._call(peer, request)
@@ -200,7 +202,8 @@ class Writer:
             size_bytes = archive.segment_of(held[0].id).pinned_bytes + new_bytes
             if not self.link.sends_in_time(size_bytes):
                 return []
-        return await archive.promote([each.id for each in held], request.retention)
+        promoted = await archive.promote([each.id for each in held], request.retention)
+        return promoted if self._ctx.members.stays(self._ctx.me) else []  # a leaver hands no later retention over
 
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
         """A large record goes without its body, which the receiver pulls within its credit."""
@@ -330,6 +333,8 @@ class Writer:
             for listener in self.listeners if self._ctx.members.owner_of(each.id) == self._ctx.me else ():
                 listener(each)
         stays = self._ctx.members.stays(self._ctx.me)  # a hand-over does not wait for a write that hangs
+        if not stays:
+            self.kept_too_late.update((each.id, each.checksum) for each in new)
         return KeepReply(stays, max(0.0, now() - due))
 
     def _note_disks(self, disk_s: float) -> None:
