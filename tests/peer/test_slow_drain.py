@@ -6,6 +6,7 @@ import contextvars
 import pytest
 from msgspec.structs import replace
 
+from evoring.peer.archive.writes import Writer
 from evoring.peer.change.command import Command
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.membership.members import Wish
@@ -34,6 +35,21 @@ def drain_on_slow_disks_s(seed=0):
 @pytest.mark.parametrize("seed", range(24))
 def test_a_drain_takes_under_30_s_with_syncs_of_two_and_a_half_seconds(seed):
     assert drain_on_slow_disks_s(seed) < 30
+
+
+def test_a_leaver_confirms_no_pin_that_it_syncs_after_its_hand_over_has_begun(monkeypatch):
+    on_promote, confirmed = Writer._on_promote, []
+
+    async def note(writer, request, sender):
+        ids = await on_promote(writer, request, sender)
+        if not writer._ctx.members.stays(writer._ctx.me):
+            confirmed.append(ids)
+        return ids
+
+    monkeypatch.setattr(Writer, "_on_promote", note)
+    for seed in (2, 3, 6):
+        drain_on_slow_disks_s(seed)
+    assert confirmed and not any(confirmed)
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -203,7 +203,10 @@ class Writer:
             if not self.link.sends_in_time(size_bytes):
                 return []
         promoted = await archive.promote([each.id for each in held], request.retention)
-        return promoted if self._ctx.members.stays(self._ctx.me) else []  # a leaver hands no later retention over
+        if self._ctx.members.stays(self._ctx.me):
+            return promoted
+        self.kept_too_late.update((id, archive.checksums[id]) for id in promoted)  # a pin undoes a displacement
+        return []
 
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
         """A large record goes without its body, which the receiver pulls within its credit."""
