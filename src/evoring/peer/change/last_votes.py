@@ -18,7 +18,6 @@ from evoring.peer.waiting import now
 LOOK_EVERY_S = 0.25
 WAVE_SHARE = 0.2  # of the voters
 LONGEST_HOLD_S = 15.0
-OVERTIME_S = 8.0  # beyond the time to leave
 
 
 class LastVotes:
@@ -36,9 +35,9 @@ class LastVotes:
         return self._ctx.config.staying - peerset.of(noticed + [self._ctx.me] * self._register.exiting)
 
     async def see_through(self, ends: float) -> None:
-        """Once all is saved, being killed costs less than an exit that takes the majority away during a change."""
+        """Once all is saved, a peer waits rather than take the majority away during a change."""
         members = self._ctx.members
-        while now() < ends + OVERTIME_S and self._reconfigurer.is_under_way and members.margin >= 0:
+        while now() < ends and self._reconfigurer.is_under_way and members.margin >= 0:
             if not (heirs := self.without_notice() & members.up) or members.is_majority(heirs):
                 return
             await asyncio.sleep(LOOK_EVERY_S)
