@@ -1,6 +1,5 @@
 """A wave of notice on a full core leaves a ring that can go on: journal/bugs/wave-on-starved-cores.md."""
 
-import pytest
 from msgspec.structs import replace
 
 from evoring.peer.change.next_config import Seen, next_config
@@ -16,10 +15,10 @@ from tests.peer.watched import calm, events, watch
 STARVED = 14  # times the simulator's usual costs. At 4, all nine leave in time
 
 
-def wave(monkeypatch, starved, must_pass=True, seed=0):
+def wave(monkeypatch, starved, must_pass=True):
     for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
         monkeypatch.setattr(module, cost, starved * getattr(module, cost))
-    scenario = calm(16, duration_s=30, settle_s=10, seed=seed, faults=(Preempt(at_s=10, victims=tuple(range(9))),))
+    scenario = calm(16, duration_s=30, settle_s=10, faults=(Preempt(at_s=10, victims=tuple(range(9))),))
     run = watch(replace(scenario, machines=replace(scenario.machines, cores=1)), must_pass=must_pass)
     return run, [call for call in run.history.all(Call) if call.operation == "recover"]
 
@@ -27,13 +26,6 @@ def wave(monkeypatch, starved, must_pass=True, seed=0):
 def test_a_ring_on_a_starved_core_needs_no_recovery_after_most_of_it_had_notice(monkeypatch):
     run, recoveries = wave(monkeypatch, STARVED)
     assert not recoveries and events(run, "not_left") and events(run, "finished")
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_a_ring_needs_no_recovery_though_one_epoch_takes_the_whole_notice(monkeypatch, seed):
-    run, recoveries = wave(monkeypatch, 20, must_pass=False, seed=seed)
-    breaches = [each.message for verdict in run.report.verdicts for each in verdict.breaches]
-    assert not recoveries and all("this peer is overloaded" in each for each in breaches)  # in the audit
 
 
 def after_notice(count):

@@ -262,7 +262,7 @@ class Node:
         self.claim_heirs = ClaimHeirs(ctx, self.offers, self.claims)
         self.generations = Generations(ctx, register, reconfigurer)
         self.wishes = Wishes(ctx, register, self.gossip, coordinator, self.repair, self._hand_over)
-        self.last_votes = LastVotes(ctx, register, reconfigurer)
+        self.last_votes = LastVotes(ctx, register)
         self.standing_order = StandingOrder(ctx, register, self.gossip, self.detector, coordinator)
         parts = self.detector, self.losses, self.room, self.termination.rule_met, self.census.require_fresh_counts
         self.operator = Operator(ctx, register, reconfigurer, coordinator, *parts)

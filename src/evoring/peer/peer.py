@@ -20,7 +20,6 @@ REBUILD_RETRY_S = 5.0
 HURRIED_RETRY_S = 0.5  # with notice
 LAST_TRY_S = 3.0
 SLOW_LAST_TRY_S = 8.0  # for a disk that has not failed
-VOTING_TIMES = 1.2  # the time to leave. That is 84% of the grace, and the rest is for exiting
 
 
 class Unsaved(PeerStopped, Unsure):
@@ -47,7 +46,7 @@ class Peer:
         self.node = Node(run, ANYONE if id is None else id, ports, join)
         self._ports = ports
         self._join = join
-        self._leave_until = self._vote_until = 0.0
+        self._leave_until = 0.0
         self._shut_down = asyncio.Event()
 
     def pause(self) -> None:
@@ -58,7 +57,6 @@ class Peer:
     def shut_down(self, leave_within_s: float = 0.0) -> None:
         """Given the time, and a ring to stay behind, the peer first hands everything over and leaves the ring."""
         self._leave_until = now() + leave_within_s if leave_within_s else 0.0
-        self._vote_until = now() + VOTING_TIMES * leave_within_s
         self._shut_down.set()
 
     async def run(self) -> None:
@@ -163,8 +161,6 @@ class Peer:
         elif duplicate is not None:
             message = f"a newer process runs as peer {ctx.me} at {duplicate.address}, so this one exits"
             raise Replaced(message, duplicate.address)
-        elif lifecycle.stays_a_member and not ctx.is_applicant:
-            await node.last_votes.see_through(self._vote_until)
 
     async def _rebuild(self) -> None:
         store = self.node.ctx.store

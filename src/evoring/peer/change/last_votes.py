@@ -1,17 +1,15 @@
 """A ring needs the votes of peers with notice once more, to agree that it no longer does.
 
 On a full core those rounds would queue behind every other message until the peers have gone, and with them perhaps the
-majority. So copies wait meanwhile, other than the changes of islands (P2), and the voters stay for the last round.
+majority. So copies wait meanwhile, other than the changes of islands (P2).
 """
 
-import asyncio
 import math
 
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.reconfigure import Reconfigurer
 from evoring.peer.quorum.register import Register
 from evoring.peer.waiting import now
 
@@ -21,10 +19,9 @@ LONGEST_HOLD_S = 15.0
 
 
 class LastVotes:
-    def __init__(self, ctx: Context, register: Register, reconfigurer: Reconfigurer) -> None:
+    def __init__(self, ctx: Context, register: Register) -> None:
         self._ctx = ctx
         self._register = register
-        self._reconfigurer = reconfigurer
         self._looked_at = -math.inf
         self._holding_since = math.inf
         ctx.rpc.holds_back_copies = self._holds_back_copies
@@ -33,14 +30,6 @@ class LastVotes:
         """The members that stay. A silent one may."""
         noticed = [row.peer for row in self._ctx.members.table() if row.wish >= Wish.LEAVE]
         return self._ctx.config.staying - peerset.of(noticed + [self._ctx.me] * self._register.exiting)
-
-    async def see_through(self, ends: float) -> None:
-        """Once all is saved, a peer waits rather than take the majority away during a change."""
-        members = self._ctx.members
-        while now() < ends and self._reconfigurer.is_under_way and members.margin >= 0:
-            if not (heirs := self.without_notice() & members.up) or members.is_majority(heirs):
-                return
-            await asyncio.sleep(LOOK_EVERY_S)
 
     def _holds_back_copies(self) -> bool:
         if now() > self._looked_at + LOOK_EVERY_S:
