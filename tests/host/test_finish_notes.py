@@ -48,3 +48,11 @@ async def test_a_note_ends_only_a_peer_of_the_ring_that_finished(tmp_path, since
     later = replace(FIRST, **since)
     await asyncio.wait_for(returns(tmp_path, later, FinishNotes.leave), 30)
     assert await returns(tmp_path, later, lambda notes: notes.until_found(0.001), margin=-1) == (not since)
+
+
+@pytest.mark.parametrize("since", [{"ring": 8}, {"continuation": 1}], ids=str)
+@on_uvloop
+async def test_nor_does_it_end_a_later_peer_whose_ring_could_not_withdraw_it(tmp_path, since):
+    await returns(tmp_path, FIRST, FinishNotes.leave, is_finished=True)
+    assert list(tmp_path.glob("finished-*"))
+    assert not await returns(tmp_path, replace(FIRST, **since), lambda notes: notes.until_found(0.001), margin=-1)

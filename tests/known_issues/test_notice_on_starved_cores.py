@@ -1,10 +1,19 @@
 """A wave of notice on a full core can take the majority with it: journal/bugs/wave-on-starved-cores.md."""
 
+from evoring.proving.history import Exit
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_notice_on_starved_cores import wave
+from tests.peer.test_notice_on_starved_cores import GRACE_S, STARVED, wave
 
 
 @known("the leavers exit before the epoch that takes their votes is complete")
 def test_a_ring_needs_no_recovery_though_one_epoch_takes_the_whole_notice(monkeypatch):
     _, recoveries = wave(monkeypatch, 20, must_pass=False)  # such a core may also refuse the audit's reads
     demand(not recoveries, recoveries)
+
+
+@known("the last saves and the exit slow down with the core, and their share of the grace does not grow")
+def test_peers_that_could_not_leave_exit_within_their_grace(monkeypatch):
+    run, _ = wave(monkeypatch, STARVED)
+    took_s = [each.time - each.asked_at for each in run.history.all(Exit) if each.peer < 9]
+    assert len(took_s) == 9
+    demand(max(took_s) < GRACE_S, took_s)

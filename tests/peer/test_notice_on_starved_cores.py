@@ -1,5 +1,6 @@
 """A wave of notice on a full core leaves a ring that can go on: journal/bugs/wave-on-starved-cores.md."""
 
+import pytest
 from msgspec.structs import replace
 
 from evoring.peer.change.next_config import Seen, next_config
@@ -13,18 +14,21 @@ from evoring.proving.sim import cpu, disk, network
 from tests.peer.watched import calm, events, watch
 
 STARVED = 14  # times the simulator's usual costs. At 4, all nine leave in time
+GRACE_S = 10  # which gives the 7 s to leave. A launcher kills its peers then
 
 
-def wave(monkeypatch, starved, must_pass=True):
+def wave(monkeypatch, starved, must_pass=True, notice_s=15):
     for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
         monkeypatch.setattr(module, cost, starved * getattr(module, cost))
-    scenario = calm(16, duration_s=30, settle_s=10, faults=(Preempt(at_s=10, victims=tuple(range(9))),))
+    notice = Preempt(at_s=10, victims=tuple(range(9)), notice_s=notice_s)
+    scenario = calm(16, duration_s=30, settle_s=10, faults=(notice,))
     run = watch(replace(scenario, machines=replace(scenario.machines, cores=1)), must_pass=must_pass)
     return run, [call for call in run.history.all(Call) if call.operation == "recover"]
 
 
-def test_a_ring_on_a_starved_core_needs_no_recovery_after_most_of_it_had_notice(monkeypatch):
-    run, recoveries = wave(monkeypatch, STARVED)
+@pytest.mark.parametrize("notice_s", [15, GRACE_S])
+def test_a_ring_on_a_starved_core_needs_no_recovery_after_most_of_it_had_notice(monkeypatch, notice_s):
+    run, recoveries = wave(monkeypatch, STARVED, notice_s=notice_s)
     assert not recoveries and events(run, "not_left") and events(run, "finished")
 
 

@@ -19,7 +19,7 @@ from evoring.proving.check.island_holders import STATE_COPIES
 from evoring.proving.check.leaders import absent
 from evoring.proving.check.lineage import broken_from
 from evoring.proving.check.machines import Process
-from evoring.proving.check.quorum import lost_disks
+from evoring.proving.check.quorum import lost_at_once, lost_disks
 from evoring.proving.check.repairs import REPAIR_S, repaired
 from evoring.proving.check.restarts import FRESH_S
 from evoring.proving.check.spread import has_room_outside, is_spread, only_zone
@@ -189,8 +189,9 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
             given_up[zone] = until = _replaced_at(facts, zone, before, time)
             for event in (event for event in orders if time <= event.time < until):
                 is_unaware = facts.known_at(event.peer, event.time).epoch < config.epoch
-                if is_unaware and facts.is_majority(facts.disks_lost(time, event.time), time, [config.voters]):
-                    continue  # most of those who had given up the first zone have lost their disks since
+                voters = facts.places(config.voters, time)
+                if is_unaware and 2 * lost_at_once(facts, voters, time, time, event.time) > len(voters):
+                    continue  # most of those who had given up the first zone have lost their disks at once
                 id, heard = event.fields["peer"], in_reach_of(facts, event.peer, event.time)
                 for other, members in _zones(facts, then := facts.epochs.at(event.time - 0.001), event.time).items():
                     if len(members) == len(then.members) and id not in then.staying | then.voters:
