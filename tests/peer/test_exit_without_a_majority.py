@@ -20,13 +20,10 @@ def test_it_does_not_wait_again_for_results_that_it_could_not_archive():
 
 
 def test_it_keeps_its_grace_though_the_ring_still_needs_its_vote(monkeypatch):
-    async def take_for_ever(reconfigurer, *_):
-        async with reconfigurer._turn:
-            await asyncio.sleep(3600)
-
     def look(stage, machines):
         if stage.now() > 4:
-            monkeypatch.setattr(Reconfigurer, "change", take_for_ever)
+            monkeypatch.setattr(Reconfigurer, "change", lambda *_: asyncio.sleep(3600))
+            monkeypatch.setattr(Reconfigurer, "is_under_way", True)
 
     notice = Terminate(at_s=5, victims=(0, 1, 2), leave_within_s=LEAVING_SHARE * 20)
     times = {"warm_up": 2, "duration_s": 32, "settle_s": 1, "finish_within_s": 1}

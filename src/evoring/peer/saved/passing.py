@@ -6,6 +6,7 @@ from evoring.peer.context import Context
 from evoring.peer.copies.keeper import Keeper
 from evoring.peer.copies.offers import Offers
 from evoring.peer.membership.holders import Rule
+from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.saved.manifest import Manifest, Session
 from evoring.peer.saved.messages import Whole
@@ -35,7 +36,8 @@ class PassedOn(Keeper[Copy, None]):
 
     def _enough(self, key: Copy, heirs: PeerSet) -> int:
         members = self._ctx.members
-        keeps_its_own = members.is_alive(key[0]) and members.stays(key[0])
+        has_notice = members.mine.wish in (Wish.LEAVE, Wish.RESIGN)  # a drain has the time for every holder
+        keeps_its_own = has_notice and members.is_alive(key[0]) and members.stays(key[0])
         return min(copies_to_leave(members, COPIES) - keeps_its_own, len(heirs) - (key[0] in heirs))
 
     def _is_handed_over(self, key: Copy, enough: int) -> bool:
