@@ -205,9 +205,9 @@ The strict forms that still fail are in `tests/known_issues/test_near_misses.py`
 | Test | Measured | Now |
 |---|---|---|
 | `test_notice.py` | | Its grace is 6 s again, and [the overrun is mended](bugs/failed-leaver-overruns-its-grace.md) |
-| `test_slow_drain.py` | 4 of 10 seeds take over 30 s, and up to 33.8 | **Looser:** one of six seeds must be in time. That all of 24 are is an expected failure |
+| `test_slow_drain.py` | 4 of 10 seeds take over 30 s, and up to 33.8 | One of six seeds had to be in time. **Since restored:** all of 24 must be |
 | `test_narrow_uplinks.py` | 3 of 11 seeds make under 8 records | The 15 s must hold on four seeds, and 8 results on each with bundles. For records their mean counts. That each of 24 makes 8 is an expected failure |
-| `test_outage.py` | 5 of 24 seeds miss a target: counts up to 5.8 s old, or a fall of up to 3.9 points | On three seeds, each of those targets may be missed once, and the others never. That no seed misses is an expected failure |
+| `test_outage.py` | 5 of 24 seeds miss a target: counts up to 5.8 s old, or a fall of up to 3.9 points | On three seeds, each of those targets could be missed once. **Since restored:** those three may miss none. That none of 24 does is an expected failure |
 | `test_zone_placement.py` | 20.7 holders change | The old limit of 15 is an expected failure. Another placement would move the copies of existing rings |
 | `test_claims_in_bulk.py` | | **Still looser.** Its range checks the size of a sample, which was made smaller on purpose. A new test bounds what that costs: under 1 evaluation in 2,000 is a repeat, at six rates of repeats. It fails if a find earns a tenth as many look-ups |
 | `test_large_repair.py`, `test_poor_links.py` | | Unchanged. The checker now demands repair at 40% loss in every scenario. The simulator cannot play the old form, since the transport now falls back on datagrams by itself. The outside check's `repair-without-tcp` plays that of the first on real peers: 40 entries of 3 MB, no TCP, 20% loss and 30 s. It passed its one run, and CI does not run it. The second, with small entries and two dead holders, has no such form |
@@ -257,8 +257,50 @@ Seven planted breaches passed before them, and are caught now. Six are in `test_
 
 | Test | Verdict |
 |---|---|
-| `test_slow_drain.py` | **Too loose:** five of six seeds could take any time. Their mean must now also be within one sync of 30 s. It hid no regression: the six take 27.4 to 31.7 s, and took 27.3 to 40.9 s at `f3fa059c`. It is still looser than it was for seed 0, which went from 29.6 to 30.8 s |
+| `test_slow_drain.py` | **Too loose:** five of six seeds could take any time. Their mean then also had to be within one sync of 30 s. It hid no regression: the six took 27.4 to 31.7 s, and took 27.3 to 40.9 s at `f3fa059c`. Each of 24 seeds must now take under 30 s |
 | `test_narrow_uplinks.py` | Stricter on P2's 15 s. The mean let one seed make nothing, so each must now make six results. The four make 8 to 12 |
-| `test_outage.py` | **Too loose:** a miss could be of any size. A fall must now be under 5 points and a count under 7 s old, on every seed. That is still looser than the targets of 3 and 5. The three seeds miss none |
+| `test_outage.py` | **Too loose:** a miss could be of any size. A fall must now be under 5 points and a count under 7 s old, on every seed. The three seeds of the ordinary test must now meet the targets of 3 and 5 |
 | `test_sharing.py` | About as strict, and no promise depends on it. The ring needs 1,452 evaluations on average, the limit is 1,680, and isolated peers need 2,311. A seed that never gets there fails it |
 | `ring/test_noisy_outputs.py`, a rare output | It can fail now. In a second case the fitness reads the file: `reevaluate` must refuse, and give the right means once the file is put back. With the evaluator's watch on the project taken out, it gave doubled scores, and the test failed |
+
+### A reading of the changes since `38be3ae7`
+
+A model that had made none of them read each changed or removed passage of the tests and of both checkers, and the changes to `docs/`. It read few of the new tests. Its own changes have had no second reader.
+It compared each test that left `known_issues` with its earlier text. All kept their trigger, limits and seed, but for the first two below. Changes that are not listed follow a new signature or format, or are stricter.
+
+| Test or rule | Verdict |
+|---|---|
+| The wave on starved cores | Its text was as strict, but **it passed only since the simulated machines outlive the grace.** It is [an expected failure again](bugs/wave-on-starved-cores.md#why-the-fifth-change-was-removed). The milder wave must now also pass with a kill at the end of the grace |
+| A `recover` before the upgrade | It has the same faults and assertion, and one more case. It plays 0.3.0 by passing generation 0, where it had patched `in_generation`. Neither runs that release's code |
+| `test_slow_drain.py`, `test_slow_finish.py`, and the link between zones in `test_narrow_links.py` | As strict, but **their margins are thin.** Other merges took three of the drain's seeds to 30.3, 30.3 and 32.1 s. The link's test passes by its seed: its author saw a third of seeds fail. A narrower link remains an expected failure |
+| The checker's second zone | **Too wide.** Disks that were lost one after another excused it, where the guarantees demand a majority at once. It now uses `lost_at_once`. Seed 830500503 passes with that, and fails without the excuse. No scripted test shows it |
+| The checker's refilled zone, in `departures.py` | Looser, and it follows [the manual](../docs/changing.md#retire). A majority of all voters is still due. It takes `replacements` from the ring, as it does `worn`, so it cannot catch a wrong count there. `test_lost_zones.py` checks that count |
+| Two holders of a large state; an elite's bundle on its way; no evaluation after notice | Looser, and within P2, the promise for elites and the manual. Each has a scripted case that must still breach |
+| `_has_too_few_holders` | It excuses more while fewer than three stay, as the ring now rightly acknowledges nothing then |
+| `test_bundles.py`, the migrant | Looser in time, with reason. Five earlier children of 2 s each are queued, so the weights come after 3.5 s, where 1 s was allowed. The 1 s now counts from the first new child, and the scenario's end bounds the wait |
+| `test_old_versions.py` | Its premise is a little looser: ten results must be stranded, where it was over half. The two cases strand 14 of 29 and 14 of 25. All must still come back |
+| `test_exact_ranks.py`, the short index | Stricter. Six seeds are judged by the fitness log, in both directions, and one must fill |
+| `test_many_restarts.py`; `stored/test_rings.py` | The first only makes its premise sure. The second allows one more row only for an id that is in a spool and had none |
+| `test_changed_project.py`, the table that the user reads; `test_what_an_update_takes.py` | They follow a more cautious product, and are exact about it. A `tail` costs one repeated evaluation, and harmless breeding that calls a library needs `--same-fitness` |
+| `host/test_activity.py` | It went with `may_be_a_clash`, which was all that it tested |
+
+These regression tests had never been seen to fail. Each fix was taken out for a moment.
+
+| Test | Without the fix |
+|---|---|
+| `test_history_from_the_spool.py` | It fails if no rows are added, and if existing rows are not looked for |
+| The nine new cases of `test_edits.py` | Six fail if every function passes for confined, and the other three if no use of `self` does |
+| `test_finish_notes.py` | One case fails if a running ring withdraws no other ring's note. **None failed if a note could end any ring,** so a second test now demands that |
+| `test_resolver.py`, all of a fleet's addresses | It fails. It covers only the resolver, so `test_joining_by_a_name.py` now demands that an applicant asks those addresses |
+| `host/test_bundles.py`, rejected TCP | It fails |
+
+The same model read three changes to agreement, and found each safe. That is by argument.
+
+| Change | Why |
+|---|---|
+| `due_without_scores` ignores a higher promise before *transferred* | The only step from such a state is *transferred*. The next round reads the promise, before any proposal. A proposal that was read is still written back |
+| `change` returns at *transferred* | Its config is decided, and a quorum has synced that the earlier voters are not needed. A proposal for the next epoch cannot undo that |
+| `recover` does without the sync of a minority whose disks fail | They must still answer, so what they know is read, and a majority of the others syncs. After a restart they can side with absent peers that were alive, which the guarantees already count as two rings |
+
+In `docs/`, one new sentence allowed a peer to outstay its grace, and went with that code. Two statements are weaker. P8 now allows fewer exact ranks once a peer has been restoring its state for 1.5 s, where a silent peer has 4 s. And in a partition each side may spend what is left of `stop.evaluations`, where the reference had allowed only its last work.
+The new limits of `inputs.md` and `python.md` on files that programs read are open bugs, and have expected failures.

@@ -17,6 +17,7 @@ It was staged with 24 simulated peers in two zones 2 ms apart, of which two are 
 
 - A leaver marks the copies that give a state two holders that stay, in two zones. An heir lets other new copies wait for those, up to 30 s each. Changes to a copy never wait (P2).
 - A leaver still waits for three copies until the last quarter of its time. From then on two in two zones are enough, so that any one disk or zone can be lost (P9). Archive entries always need all their copies (P1), and so does everything in a drain.
+- For a peer with notice, an owner that stays is one of those copies. That at first held in a drain too, which thus left two holders where it had left three. `tests/peer/test_holders_after_a_drain.py` demands the third.
 - Earlier holders that stay count, a leaver's passed-on copies go as first copies, and it does not adopt the state of a process that it saw leave.
 - A leaver offers its other copies only after the urgent ones, whose bundles also come from the owner and from other leavers. Without those two, a shift of timing failed two of the four tests.
 - Up to six small bundles of a state come at once.

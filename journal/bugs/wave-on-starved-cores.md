@@ -1,6 +1,6 @@
 # A wave of notice on starved cores takes the majority with it
 
-**Fixed wherever the ring can agree on one epoch before the leavers are killed.** With [48 real peers on 3 cores](../falcon.md#what-is-still-missed), 2 of 18 leavers left in time. Nothing acknowledged was lost, but the run could not finish without `recover`.
+**Fixed where the ring can agree on one epoch before the leavers are killed, and open otherwise.** With [48 real peers on 3 cores](../falcon.md#what-is-still-missed), 2 of 18 leavers left in time. Nothing acknowledged was lost, but the run could not finish without `recover`.
 
 ## In the simulator
 
@@ -55,23 +55,47 @@ The checker demanded a majority of all members for a retirement, and now allows 
 ## When one epoch takes the whole notice
 
 At 20 times, a round took 5 to 7 s even before the notice, since votes queued behind deliveries and repair. The epoch was decided 13.5 s after the notice, just as the leavers exited, and its joint round then had no majority.
-`peer/change/last_votes.py` replaces the third change with two others.
+`peer/change/last_votes.py` replaced the third change with two others. The second of those has since been removed.
 
 4. **On a full core, copies wait while the ring still needs a wave's votes,** for at most 15 s. Changes of islands go on (P2).
-5. **A peer that has saved everything stays for a change that is under way,** if the others would have no majority without those that have notice. That lasts for at most 8 s beyond its time to leave, so it may be killed.
+5. **A peer that has saved everything stays for a change that is under way,** if the others would have no majority without those that have notice. That lasted for at most 8 s beyond its time to leave.
 
-| Runs that needed `recover`, at 20 times | Of 8 |
+| Runs that needed `recover`, at 20 times, on machines that live for 15 s | Of 8 |
 |---|---|
 | Before | 8 |
 | 4, at the leavers only | 7 |
 | 5 alone | 7 |
 | Both of those | 3 |
-| **4 at every peer, and 5** | 0 |
+| 4 at every peer, and 5 | 0 |
 
 A shift of timing then failed one seed. Its leavers had slept through 4 s of their notice before they asked to leave, since their pause grew with the load. That first pause no longer does.
 
 At 4 times, all 36 leavers of four seeds leave, as before. At 6 times 9 of 36 do, where 10 did.
 
+## Why the fifth change was removed
+
+A second model checked that result. The 7 s to leave stand for a grace of 10 s, after which a launcher kills its peers, but the simulated machines lived for 15 s. The fifth change used those 5 s.
+With the kill at 10 s, all of six seeds need `recover` at 20 times, with changes 4 and 5 or without. At 14 times none does.
+The change also broke the default grace on an idle core: a simulated peer exited after 22 s of 20. A launcher then warns that results may be lost.
+
+`8393568c` ends the wait at 84% of the grace. It saved none of the six seeds, so the wait was removed. `tests/peer/test_exit_without_a_majority.py` fails with the unbounded one.
+
+Twelve real peers then shared one core with busy loops, on a machine that had other work. Seven got SIGTERM, and SIGKILL at the end of their grace. The cells count the runs in which the other five kept a majority.
+
+| Grace, busy loops | Changes 1 to 3 (`38be3ae7`) | With 4 and 5 | With 4, and 5 bounded | **With 4 alone** |
+|---|---|---|---|---|
+| 10 s, 12 to 35 | 6 of 6 | 6 of 6 | 6 of 6 | Not run |
+| 10 s, 45 and 60 | 0 of 2 | 2 of 2 | 0 of 2 | Not run |
+| 10 s, 150 | 0 of 1 | 0 of 1 | 0 of 1 | Not run |
+| 20 s, 25 and 50 | 2 of 2 | 2 of 2 | Not run | 2 of 2 |
+| 20 s, 70 and 90 | 0 of 2 | 1 of 2 | Not run | 2 of 2 |
+
+So the fourth change seems to help: at 45 to 90 loops, in the rows where the earlier code failed all four runs, the designs that have it kept five of eight. The runs are too few to tell those three apart.
+
 ## What is left
 
-No design can do without one round to a majority, so leavers that are killed before it still take the majority with them. The simulated machines go after 15 s, but a launcher kills its peers after `--grace-s`. The fix has not been run on real peers.
+Both have an expected failure in `tests/known_issues/test_notice_on_starved_cores.py`.
+
+- **Leavers that are killed before one epoch is agreed take the majority with them.** No design can do without one round to a majority.
+- **On a starved core, a peer that could not leave overruns its grace.** In every run of the table, all seven were still running at its end, on the earlier code too. The last copy may take 3 s, and on a core that was merely full, seven peers took 2 s to exit.
+  Cutting that copy to 1 s let 9 of 54 simulated leavers exit in time at 14 times, where none had, and none of seven real ones beside 12 loops. It was not kept, since it takes time from the last copy of a machine that is about to go.
