@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.candidate import structure_id
 from evoring.model.search import ArchiveSettings
@@ -66,3 +67,16 @@ def test_measuring_takes_little_of_a_link_that_stays_too_slow(monkeypatch, mb_s)
     monkeypatch.setattr(Rpc, "call", noting)
     assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=70), script)[1] == {None, False}
     assert 0 < sum(sent) < 0.15 * 60 * mb_s * 1e6
+
+
+def test_a_quick_link_with_long_round_trips_is_quick_enough():
+    async def script(stage, machines):
+        narrow(machines, 100)
+        link, loop, answers = evolving(machines)[0].writer.link, machines[0].processes[0].loop, set()
+        for _ in range(20):
+            stage.clock.post(stage.now(), loop, lambda: answers.add(link.sends_in_time(500_000_000)))
+            await asyncio.sleep(0.5)
+        return answers
+
+    scenario = calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=20)
+    assert follow(replace(scenario, machines=replace(scenario.machines, latency_s=0.1)), script)[1] == {None, True}

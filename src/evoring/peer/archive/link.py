@@ -6,6 +6,7 @@ that from a little, and stops at the first step that is late, so that it does no
 """
 
 import asyncio
+import itertools
 import math
 
 from evoring.peer.context import Context
@@ -17,6 +18,7 @@ UNMEASURED_BYTES = 1_000_000  # any link that can carry the ring's own messages 
 PROBE_S = 1.0
 PADDING_BYTES = 500_000  # in one message
 RECEIVERS = 3
+MOST_AT_ONCE = 64  # messages, so that a distant link is in use while the answers come back
 TRUSTED_S = 300.0
 AGAIN_S = (3.0, 24.0)  # after one measurement that was too low, and after many
 FIRST_STEP_BYTES = 16_000
@@ -50,9 +52,9 @@ class Link:
         return None
 
     async def _measure(self, size_bytes: int) -> None:
-        step_bytes = FIRST_STEP_BYTES
+        step_bytes, round_trips_s = FIRST_STEP_BYTES, min(max(self._ctx.health.prompt_s, ROUND_TRIP_S), PROBE_S)
         while step_bytes < size_bytes / 2:
-            in_time_s = PROBE_S * step_bytes / size_bytes + ROUND_TRIP_S
+            in_time_s = PROBE_S * step_bytes / size_bytes + round_trips_s
             if await self._speed_of(step_bytes) * in_time_s < step_bytes:
                 self._bytes_per_s = 0.0
                 break
@@ -66,7 +68,8 @@ class Link:
     async def _speed_of(self, size_bytes: int) -> float:
         """It ends once enough has arrived, so that a receiver which is slow or silent does not count."""
         ctx, began, arrived_bytes, bytes_per_s = self._ctx, now(), 0, 0.0
-        receivers = ctx.members.others(RECEIVERS) * 2  # so that the link is in use while an answer comes back
+        at_once = min(max(size_bytes // PADDING_BYTES + 1, 2 * RECEIVERS), MOST_AT_ONCE)
+        receivers = list(itertools.islice(itertools.cycle(ctx.members.others(RECEIVERS)), at_once))
         padding = Padding(ctx.rng.randbytes(min(size_bytes // max(len(receivers), 1) + 1, PADDING_BYTES)))
 
         async def send(peer: int) -> None:

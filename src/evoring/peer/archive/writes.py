@@ -205,7 +205,7 @@ class Writer:
         promoted = await archive.promote([each.id for each in held], request.retention)
         if self._ctx.members.stays(self._ctx.me):
             return promoted
-        self.kept_too_late.update((id, archive.checksums[id]) for id in promoted)  # a pin undoes a displacement
+        self.kept_too_late.update((id, archive.checksums.get(id, 0)) for id in promoted)  # a pin undoes a displacement
         return []
 
     def _call(self, peer: int, request: Keep | Coordinate) -> asyncio.Future[Any]:
