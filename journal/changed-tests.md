@@ -302,5 +302,5 @@ The same model read three changes to agreement, and found each safe. That is by 
 | `change` returns at *transferred* | Its config is decided, and a quorum has synced that the earlier voters are not needed. A proposal for the next epoch cannot undo that |
 | `recover` does without the sync of a minority whose disks fail | They must still answer, so what they know is read, and a majority of the others syncs. After a restart they can side with absent peers that were alive, which the guarantees already count as two rings |
 
-In `docs/`, one new sentence allowed a peer to outstay its grace, and went with that code. Two statements are weaker. P8 now allows fewer exact ranks once a peer has been restoring its state for 1.5 s, where a silent peer has 4 s. And in a partition each side may spend what is left of `stop.evaluations`, where the reference had allowed only its last work.
+In `docs/`, one new sentence allowed a peer to outstay its grace, and went with that code. P8's new case of fewer exact ranks, during a slow restore, is what keeps its 5 s. One statement is weaker: in a partition each side may spend what is left of `stop.evaluations`, where the reference had allowed only its last work.
 The new limits of `inputs.md` and `python.md` on files that programs read are open bugs, and have expected failures.
