@@ -119,6 +119,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
+- [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md) (open)
 - [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
 - [Damage to the very end of the write-ahead log went unseen](damaged-end-of-the-log-goes-unseen.md)
 - [An exact list lacked the results of a peer that was restoring its state](exact-list-lacks-a-restoring-peers-results.md)
@@ -341,6 +343,11 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A look at a shell script's log stops the run](tail-of-a-scripts-log-stops-the-run.md) (open)
+- [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (open)
+- [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md) (open)
+- [A file that a program writes once, after other evaluations have missed it, stops the run](file-that-a-program-writes-once-holds-the-run.md) (open)
+- [A problem that only reads a SQLite database in WAL mode cannot be run twice or updated](sqlite-index-joins-the-snapshot.md) (open)
 - [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
 - [Thirteen full neighbours blocked submits and the finish](full-neighbours-block-writes.md)
 - [No rank was exact just after a new best](new-best-voids-a-list.md)

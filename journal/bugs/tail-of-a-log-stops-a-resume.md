@@ -1,0 +1,11 @@
+# A look at the log of a problem that uses scikit-learn keeps its run from resuming
+
+**Found by** a model that worked in the project of a real `evoring run` as a user would.
+
+**How it showed.** The constructor called `logging.basicConfig(filename='train.log')`, and an older log was in the snapshot. With `tail train.log` every 2 s, the resume exited with status 2 and "cannot load the problem". `38be3ae7` resumes.
+
+**Cause.** A file is learnt as a log only if an evaluation opens it. Otherwise it passes for one only during a call in which it grows, and it does not grow during the loads. With scikit-learn loaded, anyone's read is put down to the problem.
+
+**Fix.** None has been tried.
+
+**Test.** `test_a_look_at_a_log_of_logging_holds_nothing` in `tests/known_issues/test_ordinary_projects.py`, which is expected to fail.

@@ -1,0 +1,98 @@
+"""Ordinary problems, and ordinary work in their folder, that the watch misjudges."""
+
+import asyncio
+import subprocess
+import sys
+
+from tests.host.support import on_uvloop, until
+from tests.host.test_evaluator import evaluate
+from tests.host.test_other_data import put
+from tests.host.test_working_folder import a_pool, home, outcome
+from tests.known_issues.verdict import demand, known
+
+__all__ = ["home"]
+
+ASK = "open('out/ask', 'w').close(), [time.sleep(0.01) for _ in iter(Path('out/ask').exists, False)]"
+
+
+async def with_a_user(pool, home, code, command):
+    """The user gives the command during each try of this evaluation."""
+    result, ask = asyncio.create_task(evaluate(pool, f"{ASK}, {code}")), home / "out/ask"
+    while not result.done():
+        if ask.exists():
+            subprocess.run(command, shell=True, cwd=home, check=True)
+            ask.unlink()
+        await asyncio.sleep(0.01)
+    (output,) = result.result()
+    return output.record.fitness if hasattr(output, "record") else output.error
+
+
+@known("what the problem's program reads between two calls is forgotten")
+@on_uvloop
+async def test_an_edit_that_a_solver_loads_between_calls_is_in_no_score(home):
+    put(home / "sim.sh", "until [ -e out/go ]; do sleep 0.01; done; cat a; touch out/ready")
+    with a_pool(home, "self.solver = os.popen('sh sim.sh')", outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == 1
+        put(home / "a", "2")
+        put(home / "out/go", "")
+        await until((home / "out/ready").exists)
+        demand((found := await outcome(pool, "self.solver.readline()")) != 2, found)
+
+
+@known("the snapshot holds SQLite's index of a log, which every reader writes")
+@on_uvloop
+async def test_a_database_can_be_read_after_an_earlier_run_has_left_its_index(home):
+    script = "pragma journal_mode=wal; create table t(v); insert into t values (1)"
+    connect, select = "__import__('sqlite3').connect('d.db')", "execute('select v from t').fetchone()[0]"
+    for code in f"{connect}.executescript({script!r}).connection.close()", f"(d := {connect}).{select}; os._exit(0)":
+        subprocess.run([sys.executable, "-c", f"import os; {code}"], cwd=home, check=True)
+    assert (home / "d.db-shm").exists()
+    with a_pool(home, f"self.db = {connect}") as pool:
+        demand((found := [await outcome(pool, f"self.db.{select}") for _ in range(3)]) == [1] * 3, found)
+
+
+@known("a search of the project passes for the script's read of a scratch file that it only mentions")
+@on_uvloop
+async def test_a_search_of_the_project_fails_no_evaluation(home):
+    put(home / "sim.sh", "if [ $1 = fine ]; then cat a > mesh; cat mesh; else cat a; fi")
+    with a_pool(home, outputs=("out/",)) as pool:
+        for _ in range(3):
+            assert await outcome(pool, "shell('sh sim.sh fine')") == 1
+        demand((found := await with_a_user(pool, home, "shell('sh sim.sh coarse')", "grep -r 1 .")) == 1, found)
+
+
+@known("the repeat finds the file, so it never writes it again")
+@on_uvloop
+async def test_a_program_may_write_once_a_file_that_earlier_evaluations_have_missed(home):
+    code = "not os.path.exists('good') and {} and shell('echo x > good'), 1"
+    with a_pool(home) as pool:
+        assert await outcome(pool, code.format(False)) == 1
+        demand((found := await outcome(pool, code.format(True))) == 1, found)
+
+
+@known("a log of the snapshot that a script names counts as its data once anyone reads it")
+@on_uvloop
+async def test_a_look_at_a_scripts_log_holds_nothing(home):
+    put(home / "sim.log", "old\n")
+    with a_pool(home, outputs=("out/",)) as pool:
+        code = "shell('echo ran >> sim.log; cat a')"
+        assert await outcome(pool, code) == 1
+        demand((found := await with_a_user(pool, home, code, "tail sim.log")) == 1, found)
+
+
+@known("after one search the programs are taken to read code, and no repeat can undo that")
+@on_uvloop
+async def test_code_can_be_edited_after_a_search_of_the_project(home):
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await with_a_user(pool, home, "shell('cat a')", "grep -r 1 .") == 1
+        found = await with_a_user(pool, home, "shell('cat a')", "wc made.py; echo '# note' >> made.py")
+        demand(found == 1, found)
+
+
+@known("a log that the constructor has opened is known as one only while it grows")
+@on_uvloop
+async def test_a_look_at_a_log_of_logging_holds_nothing(home):
+    put(home / "train.log", "old\n")
+    with a_pool(home, "logging.basicConfig(filename='train.log'); shell(':')", outputs=("out/",)) as pool:
+        assert await outcome(pool, "logging.warning('epoch'), 1") == 1
+        demand((found := await with_a_user(pool, home, "1", "tail train.log")) == 1, found)
