@@ -119,6 +119,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [The history of a restored folder counted as lost until its first start](restored-history-counts-as-lost.md)
 - [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
 - [Damage to the very end of the write-ahead log went unseen](damaged-end-of-the-log-goes-unseen.md)
 - [An exact list lacked the results of a peer that was restoring its state](exact-list-lacks-a-restoring-peers-results.md)
@@ -341,6 +342,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A fork of a finished ring waited for the folders of machines that had joined it](fork-ignores-the-gathered-result.md)
 - [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
 - [Thirteen full neighbours blocked submits and the finish](full-neighbours-block-writes.md)
 - [No rank was exact just after a new best](new-best-voids-a-list.md)

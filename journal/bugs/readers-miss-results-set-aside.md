@@ -8,6 +8,6 @@
 
 **Fix.** Inventories and lookups in stopped folders include those results. If the weights are gone, a backup is incomplete, and `export` and a fork take the worse result and say what they lack. Ties follow `elites.order_of`.
 
-**Test.** `tests/results/test_set_aside.py`.
+**Test.** `tests/results/test_set_aside.py`, and `tests/results/test_fork_twins.py` for a fork's ties and doubts.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Those segments are searched too, and the record supplies what the entry lacks.
 
-**Test.** `tests/stored/test_rings.py`.
+**Test.** `tests/stored/test_rings.py`, and `tests/host/test_history_from_the_spool.py` for the time and the metrics.
 
 **Cost.** None.

@@ -4,8 +4,9 @@ import random
 
 from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.replies import spooled
+from evoring.model.candidate import Origin, Result
 from evoring.model.gaps import Count
-from evoring.model.record import Subject
+from evoring.model.record import Subject, Traits, seal
 from evoring.peer.orders import Evaluate, Evaluated
 from tests.host.test_history import read, session
 
@@ -35,3 +36,13 @@ def test_only_the_lacking_rows_are_added_however_often_the_peer_starts(tmp_path)
     assert [(row.place, row.structure) for row in rows] == [(1, 1), (2, 2), (3, 4), (4, 3), (5, 5)]
     assert (rows[3].fitness, rows[3].parents, rows[3].lineage) == (3.0, (id_of(1).hex(),), "line")
     assert (rows[4].outcome, rows[4].error, rows[4].time) == ("failed", "ValueError", 6.0)
+
+
+def test_a_row_from_an_earlier_releases_spool_has_the_time_and_the_metrics_of_its_record(tmp_path):
+    result, origin = Result(2.0, metrics={"loss": 0.5}), Origin(0, 1000.25, "code")
+    record = seal(id_of(2), b"2", (id_of(1),), result, origin, Traits((2.0, 3.0), (4,)))
+    made = [spooled(Scored(2, record, 0.25))]
+    session(tmp_path, lambda log: log.add_unsaved(0, Count(0, SESSION, 0), made))
+    (row,), _ = read([tmp_path], {0: 1})
+    assert (row.time, row.cost_s, row.metrics) == (1000.0, 0.25, {"loss": 0.5})
+    assert (row.fitness, row.objectives, row.niche) == (2.0, (2.0, 3.0), (4,))

@@ -101,3 +101,16 @@ def test_a_copy_that_the_ring_has_gone_on_from_does_not_stand_for_deleted_disks(
     assert "--at" in evoring("backup", "--dir", folder.path, "--out", tmp_path / "safe", code=1).stderr
     said = ask("export", "--dir", folder.path, "--out", tmp_path / "out", "--partial", "--no-verify")
     assert (said["exact_to"], said["archive_entries"]) == (0, 4) and "may have gone on" in said["notes"][0]
+
+
+@pytest.mark.parametrize("fault", [None, "incomplete", "outdated", "damaged"])
+def test_only_a_whole_and_current_one_stands_for_absent_disks(tmp_path, gather, fault, monkeypatch):
+    monkeypatch.setattr(gathered, "id_in", lambda _: 0)  # the disk of this fixture has no label
+    folder = gather(unread=[1, 2, 3] * (fault == "incomplete"))
+    assert not gathered.stands_for_absent_disks(folder)
+    shutil.rmtree(tmp_path / "ring/peer-0")
+    if fault == "outdated":
+        gathered.outdate(folder)
+    if fault == "damaged":
+        next((folder.gathered / "packs").iterdir()).unlink()
+    assert gathered.stands_for_absent_disks(folder) == (fault is None)

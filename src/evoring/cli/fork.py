@@ -16,6 +16,7 @@ from evoring.launch.share import local_peers
 from evoring.model.errors import InvalidInput
 from evoring.model.files import is_run_file, load_run, load_search, refuse_existing
 from evoring.model.search import SLOW_REFERENCE_S, Fork, Run, Search
+from evoring.results import gathered
 from evoring.results.backup.folder import Backup
 from evoring.results.backup.mark import is_backup
 from evoring.results.fork import folders
@@ -95,15 +96,20 @@ def search_in(file: Path | None, old: Path | None, new: RingFolder) -> Search | 
     return None
 
 
-def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | None) -> Run:
+def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | None, listens: bool = False) -> Run:
     """From a search file, a fork's run file, or neither."""
+    is_shared = False  # other machines may be launched with the same run file, and import their own folders
     if file and is_run_file(file):
-        run = load_run(file)
+        run, is_shared = load_run(file), listens
         run = replace(run, peers=peers or run.peers or len(folders.data_folders(old)) or local_peers(run))
     else:
         before = Backup.open(old).load_run() if is_backup(old) else RingFolder(old).load_run()
         count = len(folders.data_folders(old)) or local_peers(before) if peers is None else peers
         run = _forked(before, load_search(file) if file else before, count, old, file)
+    is_of_gathered = not is_shared and gathered.stands_for_absent_disks(RingFolder(old))
+    if is_of_gathered and folders.data_folders(old):
+        folders.check(run, old, new.path)  # refuses an old ring that is up
+    run = replace(run, fork=replace(run.fork, is_of_gathered=is_of_gathered or run.fork.is_of_gathered))
     folders.check(run, old, new.path)
     say(describe(run, old))
     return run

@@ -104,7 +104,7 @@ def run(
     if resuming:
         the_run = _resume(folder, search, search_file, peers, evaluators)
     else:
-        forked = old and fork.for_local_ring(search_file, old, folder, peers)
+        forked = old and fork.for_local_ring(search_file, old, folder, peers, listens=bool(listen))
         the_run = _create(folder, forked or search, search_file, peers, evaluators)
     remember(the_run, old, folder)
     plan = _plan(folder, the_run, evaluators)

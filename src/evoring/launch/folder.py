@@ -96,6 +96,10 @@ class RingFolder:
         return self.path / "contacts.json"
 
     @property
+    def gathered(self) -> Path:
+        return self.path / "gathered"
+
+    @property
     def gathered_mark(self) -> Path:
         """It has the number of the finish that was gathered, and goes if the ring is known to have gone on."""
         return self.path / "gathered.ok"

@@ -196,6 +196,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     objectives: Objectives = {}  # these three are the old run's
     niches: Grid = ()
     steps: dict[str, float] = {}
+    is_of_gathered: bool = False  # it imports the old ring's gathered result, and none of its peers' folders
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):

@@ -39,7 +39,6 @@ from evoring.results.seal.seal import Seal, Sealed
 from evoring.results.seal.together import Together
 from evoring.system.bundles.unread import candidate_in
 
-BACKUP = "gathered"
 PATIENCE_S = 20.0
 ASKED, ANSWER_S = 8, 2.0  # of the members elsewhere, before a command trusts the gathered result
 
@@ -53,7 +52,7 @@ def outdate(folder: RingFolder) -> None:
 
 def is_needed(folder: RingFolder, client: Client) -> bool:
     """An earlier backup is added to even if the others have gone, as it may have all that is left of their results."""
-    if folder.contacts().peers or (folder.path / BACKUP).exists():
+    if folder.contacts().peers or folder.gathered.exists():
         return True
     return not set(map(id_in, folder.all_data())).issuperset(client.status().members)
 
@@ -64,7 +63,7 @@ def gather(
     """`call` reads the files that `minimize` keeps beside its ring."""
     from evoring.results.backup import taking, writer  # slow to import
 
-    with writer.writing(folder.path / BACKUP, updates.latest(folder.load_run())) as backup:
+    with writer.writing(folder.gathered, updates.latest(folder.load_run())) as backup:
         seal, lacks = taking.from_ring(client, backup, PATIENCE_S, report)
         backup.add_call(call())
         if seal.finish is None:  # a client has just continued the run
@@ -86,6 +85,15 @@ def is_current(folder: RingFolder) -> bool:
 def is_whole(folder: RingFolder) -> bool:
     backup = _gathered(folder)
     return backup is not None and not backup.notes and _is_current(folder, backup)
+
+
+def stands_for_absent_disks(folder: RingFolder) -> bool:
+    """Whether some members' disks are not here, and the gathered result is still all that the ring has."""
+    here = {id_in(data) for data in folder.all_data() if (data / DATABASE).is_file()}
+    with suppress(EvoringError):  # the members' folders are then owed, as if nothing had been gathered
+        if (backup := _gathered(folder)) and not here.issuperset(backup.seal.members):
+            return is_whole(folder) and not backup.damaged() and not has_gone_on(folder)
+    return False
 
 
 def lacks_a_leader(folder: RingFolder, client: Client) -> bool:
@@ -123,7 +131,7 @@ def has_disks(folder: RingFolder) -> bool:
 
 def backup_to_read(folder: RingFolder) -> Path | None:
     """The gathered one, or else the one that the ring was restored from."""
-    paths = (folder.path / name for name in (BACKUP, RESTORED))
+    paths = folder.gathered, folder.path / RESTORED
     return next((path for path in paths if any((path / seal).exists() for seal in SEALS)), None)
 
 
@@ -134,7 +142,7 @@ def source_of(run: Run, folder: RingFolder) -> Iterator[Sealed]:
     is_latest = backup is not None and _is_current(folder, backup)
     if path and (not has_disks(folder) or (backup and is_latest and not backup.notes)):
         backup = backup or Backup.open(path)
-        if not is_latest and (path.name == BACKUP or folder.launched.exists() or folder.all_whereabouts()):
+        if not is_latest and (path == folder.gathered or folder.launched.exists() or folder.all_whereabouts()):
             backup.notes.append(f"incomplete: no peer's disk is here, and the ring may have gone on since {path}")
             backup.seal = replace(backup.seal, unread=backup.seal.members, may_lack_leaders=True, may_lack_entries=True)
         yield backup
@@ -147,7 +155,7 @@ def source_of(run: Run, folder: RingFolder) -> Iterator[Sealed]:
 
 
 def _gathered(folder: RingFolder) -> Backup | None:
-    return Backup.open(path, latest=True) if (path := folder.path / BACKUP) == backup_to_read(folder) else None
+    return Backup.open(path, latest=True) if (path := folder.gathered) == backup_to_read(folder) else None
 
 
 def _is_current(folder: RingFolder, backup: Backup) -> bool:
@@ -202,7 +210,7 @@ def candidates_in(folder: RingFolder, results: Iterable[tuple[str, float]]) -> I
 class GatheredRing(FinishedRing):
     def __init__(self, run: Run, folder: RingFolder) -> None:
         """For a folder that `is_whole`. Raises NotFound if the ring has no result."""
-        self._backup = Backup.open(folder.path / BACKUP, latest=True)
+        self._backup = Backup.open(folder.gathered, latest=True)
         if not (listed := top_of(self._backup.seal).candidates):
             raise NotFound("no evaluation gave a fitness")
         self._archived = {each.id for each in listed if each.archived}

@@ -17,6 +17,7 @@ from evoring.model.rows import Evaluation
 from evoring.model.search import Run
 from evoring.model.syncing import whole_file
 from evoring.model.views import Failures
+from evoring.peer.membership.totals import Totals
 from evoring.results.seal.seal import Sealed
 
 COLUMNS = {
@@ -41,8 +42,10 @@ Writer = Callable[[History, Path], None]
 
 
 def history_of(run: Run, source: Sealed) -> History:
-    made = source.seal.progress
-    return History(source.history(), made.counts, made.totals.evaluations, run.format_at_init, run.fork.restores)
+    """Until a restored ring evaluates, any counts are its backup's, and those are of former members."""
+    made, restored = source.seal.progress, run.fork.restores
+    counts = {} if restored and made.totals.evaluations == Totals(*restored.totals).evaluations else made.counts
+    return History(source.history(), counts, made.totals.evaluations, run.format_at_init, restored)
 
 
 def failures_of(source: Sealed) -> Failures:

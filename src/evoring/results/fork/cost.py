@@ -7,7 +7,6 @@ from pathlib import Path
 from evoring.model.candidate import ID_BYTES
 from evoring.model.search import Run
 from evoring.results.backup.folder import Backup
-from evoring.results.backup.mark import is_backup
 from evoring.results.backup.restoring import require_whole
 from evoring.results.fork import folders
 from evoring.results.fork.part import MAY_PASS
@@ -22,10 +21,10 @@ def cost_of(run: Run, old: Path) -> tuple[int, int]:
     def count(source: Sealed) -> None:
         again.update(_verdicts(run, source, [ref for ref in source.seal.results if ref[:ID_BYTES] not in again]))
 
-    if is_backup(old):
-        require_whole(backup := Backup.of_run(old, run.fork.run_id))
+    if path := folders.backup_in(run, old):
+        require_whole(backup := Backup.of_run(path, run.fork.run_id))
         count(backup)
-    for id, paths in folders.of_the_old_run(run, old).items() if folders.data_folders(old) else ():
+    for id, paths in folders.of_the_old_run(run, old).items() if not path and folders.data_folders(old) else ():
         with suppress(*MAY_PASS), opened(run, id, paths) as part:  # the import waits for one that cannot be read
             count(part.source)
     return len(again), sum(again.values())

@@ -23,17 +23,32 @@ def data_folders(old: Path | None) -> list[Path]:
     return [folder for folder in folders if (folder / DATABASE).exists() and id_in(folder) is not None]
 
 
+def backup_in(run: Run, old: Path) -> Path | None:
+    """The backup to import, or None for the peers' folders. Raises InvalidInput.
+
+    The parts of a backup and the folders have the same numbers, so a folder must not be read in place of one.
+    """
+    if not run.fork.is_of_gathered or is_backup(old):
+        return old if is_backup(old) else None
+    if not is_backup(gathered := RingFolder(old).gathered):
+        raise InvalidInput(
+            f"this run imports the old ring's gathered result, and {gathered} is missing; a machine that had only "
+            "joined that ring needs no --from"
+        )
+    return gathered
+
+
 def check(run: Run, old: Path, new: Path) -> None:
     """Raises InvalidInput."""
     if not run.fork.run_id:
         raise InvalidInput("--from is for a run that `evoring fork` has made, and this one is no fork")
     if new.resolve().is_relative_to(old.resolve()):
         raise InvalidInput(f"{old} is to be left as it is; give the new run a folder outside it")
-    if is_backup(old):
+    if backup := backup_in(run, old):
         from evoring.results.backup.folder import Backup, warn_of_a_later_one  # slow, and a launcher should stay small
 
-        Backup.of_run(old, run.fork.run_id)
-        warn_of_a_later_one(old)
+        Backup.of_run(backup, run.fork.run_id)
+        warn_of_a_later_one(backup)
         return
     if not (folders := data_folders(old)):
         raise InvalidInput(f"{old} holds no peer's data; a peer that has nothing to import needs no --from")

@@ -248,9 +248,7 @@ class Intake:
         node, record = self._node, old
         await self.await_a_turn()
         found = await node.lookup.find_nearby(old.id) if not homes or rescore else None
-        is_as_good = found and (
-            rescore or (found.summary.precedence(self.ctx.sign), found.summary.checksum) >= order_of(old, self.ctx.sign)
-        )
+        is_as_good = found and (rescore or found.summary.order(self.ctx.sign) >= order_of(old, self.ctx.sign))
         if old.traits and not rescore and (label := label_of(old, self.ctx.sign)).traits:
             is_as_good = is_as_good and not node.index.lacks_the_elite(label)  # it may be due as a repeat
         if found and is_as_good and not homes and (found.archived or not archived):

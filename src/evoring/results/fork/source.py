@@ -14,7 +14,6 @@ from evoring.launch.folder import RingFolder
 from evoring.model.search import Run
 from evoring.peer.ports import Ports
 from evoring.results.backup.folder import Backup
-from evoring.results.backup.mark import is_backup
 from evoring.results.fork import folders, given
 from evoring.results.fork.importer import begin_importing
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
@@ -66,8 +65,8 @@ class _OldRun:
         self._backup = None
         if not self._old:
             return {}, []
-        if is_backup(self._old):
-            self._backup = Backup.of_run(self._old, self._run.fork.run_id)
+        if backup := folders.backup_in(self._run, self._old):
+            self._backup = Backup.of_run(backup, self._run.fork.run_id)
             return dict.fromkeys(range(PARTS_OF_A_BACKUP), self.where), []
         found, own = folders.of_the_old_run(self._run, self._old), set(folders.own(self._old, self._new))
         self._folders = found

@@ -1,0 +1,41 @@
+"""The folder of a finished ring is enough for a fork, though other machines had joined it."""
+
+import shutil
+
+import pytest
+
+from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput
+from evoring.results import gathered
+from evoring.results.fork import folders
+from tests.ring.harness import evoring, until, write_search
+from tests.ring.test_late_gathering import HERE
+
+
+def ids_in(path):
+    folder = RingFolder(path)
+    return {row.id for row in gathered.history_in(folder.load_run(), folder)}
+
+
+def test_a_fork_needs_no_folder_of_a_machine_that_had_joined(tmp_path, launch):
+    ring, joined, new = (tmp_path / name for name in ("ring", "joined", "new"))
+    launcher = launch("run", write_search(tmp_path / "search"), "--peers", 1, dir=ring)
+    until(lambda: launcher.ask(0, lambda client: client.top().candidates), "a leader")
+    evoring("invite", "--dir", ring, "--out", tmp_path / "invitation.toml")
+    joiner = launch("join", tmp_path / "invitation.toml", *HERE, "--exit-when-finished", dir=joined)
+    until(lambda: launcher.ask(0, lambda client: any(row.peer for row in client.history())), "the newcomer's work")
+    evoring("stop", "--dir", ring, "--wait", 60)
+    assert launcher.process.wait(90) == 0
+    joiner.process.terminate()
+    joiner.process.wait(90)
+
+    search = write_search(tmp_path / "search", stop="evaluations = 10")
+    for _ in range(2):
+        evoring("run", search, "--from", ring, "--dir", new)
+    assert ids_in(new) >= ids_in(ring) > set()
+    with pytest.raises(InvalidInput, match="needs no --from"):
+        folders.check(RingFolder(new).load_run(), joined, tmp_path / "elsewhere")
+
+    shutil.rmtree(ring / "peer-0")
+    evoring("run", search, "--from", ring, "--dir", tmp_path / "again", "--peers", 1)
+    assert ids_in(tmp_path / "again") >= ids_in(ring)
