@@ -121,6 +121,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
 - [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md) (open)
+- [The history of a restored folder counted as lost until its first start](restored-history-counts-as-lost.md)
 - [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
 - [Damage to the very end of the write-ahead log went unseen](damaged-end-of-the-log-goes-unseen.md)
 - [An exact list lacked the results of a peer that was restoring its state](exact-list-lacks-a-restoring-peers-results.md)
@@ -348,6 +349,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md) (open)
 - [A file that a program writes once, after other evaluations have missed it, stops the run](file-that-a-program-writes-once-holds-the-run.md) (open)
 - [A problem that only reads a SQLite database in WAL mode cannot be run twice or updated](sqlite-index-joins-the-snapshot.md) (open)
+- [A fork of a finished ring waited for the folders of machines that had joined it](fork-ignores-the-gathered-result.md)
 - [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
 - [Thirteen full neighbours blocked submits and the finish](full-neighbours-block-writes.md)
 - [No rank was exact just after a new best](new-best-voids-a-list.md)
