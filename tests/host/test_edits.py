@@ -4,6 +4,7 @@ import pytest
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.edits import may_change_scores
+from evoring.evaluate.protocol import Values
 from tests.host.test_other_data import put
 from tests.host.test_snapshot_selection import run_of
 
@@ -49,7 +50,7 @@ def needs_a_word(home, parts):
         for name, text in {"hill.py": HILL, "helpers.py": HELPERS}.items():
             put(home / name, text.format(**USUAL | parts).replace("EDIT", value))
         runs.append(snapshot.with_snapshot(run_of(home)))
-    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"]))
+    return bool(may_change_scores(*runs, ["helpers.py", "hill.py"], Values()))
 
 
 @pytest.mark.parametrize(

@@ -149,3 +149,21 @@ async def test_an_update_and_the_peers_need_not_share_a_cache(home, update, monk
     put(home / "a", grown := (home / "a").read_text() + "x")
     with a_machine(updates.latest(run), home) as evaluate:
         assert await evaluate() == 1 and (home / "a").read_text() == grown + "x"
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "step"),
+    [
+        ("widths: object = (1, 2)", "{widths = [1, 2]}", "rng.shuffle(self.widths)"),
+        ("step = property(lambda self: TABLE.append(1) or 1)", "{}", "rng.gauss(0, self.step)"),
+        ("rest = iter([1])", "{}", "math.fsum(self.rest)"),
+    ],
+)
+def test_a_member_counts_as_what_it_holds_in_the_loaded_problem(home, update, text, options, step):
+    start, methods = HILL[: HILL.index("class Hill")], HILL[HILL.index("    def random") :]
+    put(home / "hill.py", f"import math{start}@dataclasses.dataclass\nclass Hill:\n    {text}\n{methods}")
+    put(home / "search.toml", f"{SEARCH}options = {options}")
+    write_new_run(new_run(load_search(home / "search.toml"), None), home.parent / "run.toml")
+    breed_with(home, f"if parents[0].fitness > 1: {step}")
+    with pytest.raises(InvalidInput, match="give --same-fitness"):
+        update()

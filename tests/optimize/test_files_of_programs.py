@@ -1,6 +1,8 @@
 """What `minimize` learns of the files of programs must catch changed data, and leave sound functions alone."""
 
+import sqlite3
 import time
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import msgspec
@@ -84,3 +86,59 @@ def test_data_that_is_added_after_a_power_cut_in_the_first_call_is_a_doubt():
     shell("echo 1 > data/b.txt")
     with pytest.raises(InvalidInput, match=r"data/b\.txt has come"):
         gains(gain, 8)
+
+
+@pytest.mark.parametrize(
+    ("before", "step"),
+    [
+        (":", "test $n = 2 && echo 2 > gain0; cat gain0"),
+        (":", "test $n = 6 && echo 2 | tee gain? > /dev/null; cat gain$((n % 2))"),
+        (":", "test $n = 2 && touch gain0; test $n = 7 && echo 2 > gain0; cat gain0"),
+        ("mv gain0 ..; ln -s ../gain0", "test $n = 6 && echo 2 > ../new && mv ../new ../gain0; cat gain0"),
+    ],
+    ids=["early", "not always read", "touched before", "behind a link"],
+)
+def test_no_circumstance_excuses_an_edit_during_the_call(before, step, monkeypatch):
+    def gain(x):
+        return int(shell("echo >> calls; n=$(wc -l < calls); " + step.replace("gain", "gai''n")))
+
+    shell("mkdir project")
+    monkeypatch.chdir("project")
+    shell(f"echo 1 | tee gain0 gain1; {before}; sleep 0.02")
+    with pytest.raises(InvalidInput, match="gain0 changed during the search"):
+        gains(gain, 10)
+    assert shell("cat gain0") == "2\n"
+    with pytest.raises(InvalidInput, match="is not as it was"):
+        gains(gain, 10)
+    shell("echo 1 | tee gain0 gain1")
+    assert gains(gain, 10) == {1}
+
+
+def test_notes_that_are_edited_and_read_during_the_call_do_not_end_it():
+    def gain(x):
+        shell("echo >> calls; case $(wc -l < calls) in 2) cat note?;; 4|6) echo >> no''tes; cat note?;; esac")
+        return 1
+
+    shell("echo > notes; sleep 0.02")
+    assert gains(gain, 8) == {1}
+
+
+@pytest.mark.parametrize("is_edited_later", [False, True])
+def test_a_database_that_the_function_writes_until_a_kill_is_no_doubt(is_edited_later):
+    def gain(x):
+        """It keeps the folder's record as the third evaluation finds it."""
+        with closing(sqlite3.connect("log.db", isolation_level=None)) as log:
+            log.execute("create table if not exists t(x)")
+            time.sleep(0.02)
+            if log.execute("insert into t values(0)").lastrowid == 3:
+                shell(f"for _ in $(seq 200); do grep -q 'log[.]db.:.[0-9a-f]*:' ?/{FUNCTION} && break; sleep .05; done")
+                shell(f"cp ?/{FUNCTION} kept")
+        time.sleep(0.02)
+        return 1
+
+    assert gains(gain, 5) == {1}
+    Path("a", FUNCTION).write_bytes(Path("kept").read_bytes())
+    if is_edited_later:
+        shell("sleep 2.5; echo >> log.db")
+    with pytest.raises(InvalidInput, match=r"log\.db is not as it was") if is_edited_later else nullcontext():
+        assert gains(gain, 8) == {1}

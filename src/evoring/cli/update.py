@@ -88,8 +88,8 @@ def _leaders(run: Run, run_file: str | None, target: Target) -> Sequence[Candida
 
 def _check(present: Run, edited: Run, names: list[str], same_fitness: bool, leaders: Sequence[Candidate]) -> int:
     """Gives how many results it has repeated. Raises InvalidInput."""
-    repeated = 0 if edited.problem.noisy else refuse_other_scores(edited, leaders)
-    if not same_fitness and (doubted := may_change_scores(present, edited, names) if repeated else names):
+    repeated, values = (0, None) if edited.problem.noisy else refuse_other_scores(edited, leaders)
+    if not same_fitness and (doubted := may_change_scores(present, edited, names, values) if values else names):
         raise InvalidInput(
             f"no result of this run can show whether the edit of {some_of(doubted)} changes other scores. "
             "If it does not, give --same-fitness. Otherwise `evoring fork` the run"

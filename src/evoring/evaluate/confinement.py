@@ -8,6 +8,8 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 
+from evoring.evaluate.protocol import Values
+
 _MEASURES = {"bool", "float", "int", "len", "range", "round", "str"}  # their results hold no argument
 _BUILTINS = _MEASURES | {
     "abs", "all", "any", "dict", "divmod", "enumerate", "isinstance", "list", "map", "max", "min", "pow", "reversed",
@@ -22,10 +24,13 @@ _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 
 
 class Confinement:
-    """A name or an attribute may stand for whatever any of the modules binds to that word."""
+    """A name or an attribute may stand for whatever any of the modules binds to that word.
 
-    def __init__(self, trees: Iterable[ast.Module], modules: Collection[str]) -> None:
-        self._modules = modules
+    That bounds what it may come to hold. What it holds in the loaded problem, by `values`, must be harmless too.
+    """
+
+    def __init__(self, trees: Iterable[ast.Module], modules: Collection[str], values: Values) -> None:
+        self._modules, self._values = modules, values
         self._bound = defaultdict[str, list[ast.AST | str]](list)  # a statement, or a name in a library
         self._begun: set[ast.FunctionDef] = set()
         self._methods: set[ast.AST] = set()
@@ -76,6 +81,7 @@ class Confinement:
         parts = list(ast.iter_child_nodes(node))
         match node:
             case ast.Name(id=name, ctx=context) if name not in own:
+                is_measured &= name not in self._values.active
                 return isinstance(context, ast.Load) and (is_measured or self._is_harmless(name))
             case ast.Attribute(attr=name) if name.startswith("__"):
                 return False
@@ -110,12 +116,16 @@ class Confinement:
         if owner != "self":
             sources = self._bound.get(owner, [""])
             return all(isinstance(each, str) and f"{each}{name}.".startswith(_LIBRARY) for each in sources)
+        if f"self.{name}" in (self._values.active if is_measured else self._values.mutable):
+            return False
         members = [each for each in self._bound.get(name, ()) if not isinstance(each, str)]
         are_data = is_measured and not any(isinstance(each, ast.FunctionDef) for each in members)
         return bool(members) and (are_data or all(map(self._binds_nothing_mutable, members)))
 
     def _is_harmless(self, name: str) -> bool:
         bindings = self._bound.get(name)
+        if name in self._values.mutable and not (bindings and all(isinstance(each, str) for each in bindings)):
+            return False
         return all(map(self._binds_nothing_mutable, bindings)) if bindings else name in _BUILTINS
 
     def _binds_nothing_mutable(self, binding: ast.AST | str) -> bool:

@@ -13,23 +13,24 @@ from pathlib import Path
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.confinement import Confinement
+from evoring.evaluate.protocol import Values
 from evoring.model.search import ProblemSettings, Run
 
 METHODS = "random", "breed"
 _LOADERS = {"import_module", "__import__", "spec_from_file_location", "runpy", "pkgutil", "exec"}
-_REFLECTION = {"attrgetter", "methodcaller", "getmembers", "__getattribute__"}
+_REFLECTION = {"attrgetter", "methodcaller", "getmembers", "__getattribute__", "setattr", "__setattr__", "globals"}
 _PLAIN_BASES = {"object", "ABC", "Generic", "Protocol", "Problem", "FunctionProblem", "PitchProblem"}
 
 Trees = dict[str, ast.Module]
 
 
-def may_change_scores(present: Run, edited: Run, names: list[str]) -> list[str]:
+def may_change_scores(present: Run, edited: Run, names: list[str], values: Values) -> list[str]:
     """Those of the edited files that may."""
     projects = [_parsed(run) for run in (present, edited)]
     used = [_in_use(trees, edited.problem) for trees in projects]
     old, new = (dict(_breeding(trees, edited.problem)) for trees in used)
     keys = (key for key in old.keys() & new.keys() if ast.dump(old[key]) != ast.dump(new[key]))
-    before, after = (Confinement(trees.values(), set(map(_stem, trees))) for trees in used)
+    before, after = (Confinement(trees.values(), set(map(_stem, trees)), values) for trees in used)
     confined = [key for key in keys if before.holds_for(old[key]) and after.holds_for(new[key])]
     if not any(_may_call(tree, {*old.values(), *new.values()}) for trees in used for tree in trees.values()):
         for key in confined:

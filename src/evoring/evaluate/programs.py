@@ -6,16 +6,19 @@ It covers the working folder, and the files and folders that a command names. It
 import os
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import ClassVar
 
 from evoring.evaluate import audit
 from evoring.evaluate.audit import Unwatched, Use
-from evoring.evaluate.contents import file_clock_ns
+from evoring.evaluate.contents import State, file_clock_ns, state_of
 from evoring.evaluate.watch import CLOSED_AFTER_WRITING, IS_A_FOLDER, MODIFIED, MOVED_HERE, Watch
 from evoring.model.search import ProblemSettings
 
 MOST_FOLDERS = 200  # below each, nearest first
+MOST_LINKS = 1000
 _CLOSED_AFTER_READING = 0x10
+_KINDS = _CLOSED_AFTER_READING | CLOSED_AFTER_WRITING | MODIFIED | MOVED_HERE
 _MARKS = {"pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db"}  # of a folder that is a tool's
 
 
@@ -36,6 +39,7 @@ class Programs:
         self._declared = tuple(f"{settings.path_of(each)}/" for each in (*settings.inputs, *settings.outputs))
         self._watch: Watch | None = None
         self._watched: set[str] = set()
+        self._links: dict[str, State | None] = {}  # a folder has no events for the targets of its links
         self._began_ns = 0
         self._done: Done | None = None
         audit.listen(self._note)
@@ -60,12 +64,17 @@ class Programs:
                 (done.passed if path in done.writes else done.read_first).add(path)
             else:
                 done.writes[path] += bool(kinds & CLOSED_AFTER_WRITING)
+        # Nothing shows whether a new target was read.
+        done.read_first.update(link for link, state in self._links.items() if state != state_of(link))
         return done
 
     def _note(self, use: Use, path: str) -> None:
         if use is Use.RUN and self._began_ns and not self._done:
             self._watch = self._watch or Watch()
             self._add(self._watch, self._home)
+            for link in self._links:  # its target may have been replaced
+                self._links[link] = state_of(link)
+                self._watch.add(link, _KINDS)
             self._watch.changes()
             self._done = Done()
         if self._watch and use in (Use.RUN, Use.PASS, Use.MENTION) and not audit.is_installed(path):
@@ -80,6 +89,8 @@ class Programs:
             if not f"{path}/".startswith(self._declared) and (path == top or _MARKS.isdisjoint((*folders, *files))):
                 self._watched.add(path)
                 if "launcher.lock" not in files:
-                    watch.add(path, _CLOSED_AFTER_READING | CLOSED_AFTER_WRITING | MODIFIED | MOVED_HERE)
+                    watch.add(path, _KINDS)
+                    links = filter(os.path.islink, (os.path.join(path, each) for each in files[:MOST_LINKS]))
+                    self._links |= dict.fromkeys(islice(links, MOST_LINKS - len(self._links)))
                 below = [os.path.join(path, each) for each in sorted(folders) if not each.startswith((".", "__py"))]
                 paths += below[: MOST_FOLDERS - len(paths)]

@@ -149,6 +149,10 @@ class Invent(Message, frozen=True):
     seed: int
 
 
+class Inspect(Message, frozen=True):
+    """Asks for the `Values`."""
+
+
 class Hash(Message, frozen=True):
     data_files: tuple[str, ...] = ()
     others: tuple[str, ...] | None = None  # whose digests are wanted too; None: all that the worker has seen
@@ -234,6 +238,13 @@ class Hashed(Message, frozen=True):
     differing: tuple[str, ...] = ()  # from the run's; the peer fills it in
 
 
+class Values(Message, frozen=True):
+    """Variables of the user's modules, and members of the problem as in `self.step`."""
+
+    mutable: frozenset[str] = frozenset()  # or they lead to something that is
+    active: frozenset[str] = frozenset()  # a mere read may run code, or use them up
+
+
 class Wrote(Message, frozen=True):
     """A file that the run takes for an input. It is told at once, as others may meet the change before the job ends."""
 
@@ -256,8 +267,8 @@ class Raised(Message, frozen=True):
     subject: Subject | None = None  # only in a spool
 
 
-Request = Start | Amend | Leave | Reproduce | Invent | Hash | Resume
-Reply = Loaded | Leaving | GivenBack | RowsUpTo | Children | Scored | Raised | Doubted | Hashed | Wrote
+Request = Start | Amend | Leave | Reproduce | Invent | Inspect | Hash | Resume
+Reply = Loaded | Leaving | GivenBack | RowsUpTo | Children | Scored | Raised | Doubted | Hashed | Values | Wrote
 
 decode_request = msgspec.msgpack.Decoder[Request](Request).decode
 decode_reply = msgspec.msgpack.Decoder[Reply](Reply).decode

@@ -55,6 +55,10 @@ class Requests:
         self._repeats.add(sample, failure := answer if isinstance(answer, Failed) else failure_of(answer))
         return failure
 
+    async def values(self) -> protocol.Values | None:
+        answer = await self._ask(protocol.Inspect())
+        return answer if isinstance(answer, protocol.Values) else None
+
     async def new_one_works(self, check: Check) -> bool:
         new = await self._ask(protocol.Invent(random.getrandbits(63)))
         if not isinstance(new, protocol.Children):

@@ -287,6 +287,10 @@ def note_signal(*_: object) -> None:
         _worker.was_signalled = True
 
 
+def has_a_trial() -> bool:
+    return bool(_worker and _worker.is_in_use)
+
+
 def _ended_programs() -> resource.struct_rusage:
     return resource.getrusage(resource.RUSAGE_CHILDREN)
 

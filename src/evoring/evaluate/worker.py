@@ -38,6 +38,7 @@ from evoring.evaluate.scratch import NoisyScratch, Scratch
 from evoring.evaluate.spool import Spooler
 from evoring.evaluate.surroundings import Surroundings
 from evoring.evaluate.trial import Interrupted, Trials
+from evoring.evaluate.values import values_of
 from evoring.evaluate.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
 from evoring.model.record import Record, Subject, Traits
@@ -140,6 +141,8 @@ class Worker:
             channel.add(
                 protocol.Children(CHECK_JOB, [child[0]], [child[1]], 0.0) if isinstance(child, tuple) else child
             )
+        elif isinstance(request, protocol.Inspect):
+            channel.add(values_of(self._problem))
         elif isinstance(request, protocol.Amend):
             self._spool.append(protocol.encode(request.entry))
         elif isinstance(request, protocol.Leave):

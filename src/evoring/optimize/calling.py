@@ -5,13 +5,14 @@ from collections.abc import Sequence
 from random import Random
 
 from evoring.evaluate import generators
+from evoring.evaluate.trial import has_a_trial
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
 from evoring.optimize import absences, randomness, shipping, task
 from evoring.optimize.additions import Additions
 from evoring.optimize.doubts import Doubts
 from evoring.optimize.problem import FunctionProblem
-from evoring.optimize.reads import Reads
+from evoring.optimize.reads import TRIES, Reads
 
 
 class CallersProblem(FunctionProblem):
@@ -20,7 +21,8 @@ class CallersProblem(FunctionProblem):
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)
-        self._watches: list[Reads | Additions] = []
+        self._reads: Reads | None = None
+        self._additions: Additions | None = None
         self._children = given.children or self._children
         # A function that is not noisy may copy a seeded generator, as scikit-learn's `clone` does, and so depend on it.
         self._is_drawn_from = given.drawn_from or bytearray(len(given.generators))
@@ -39,18 +41,33 @@ class CallersProblem(FunctionProblem):
         if "version" not in self.identity and not self._task.has_joined:
             absences.announce()
             call = self._task.scratch, self._task.began_ns
-            self._watches = [Reads(*call, settings)]
+            self._reads = Reads(*call, settings)
             if settings.noisy:
-                self._watches.append(Additions(*call, (*settings.inputs, *settings.outputs)))
+                self._additions = Additions(*call, (*settings.inputs, *settings.outputs))
 
-    def _call(self, structure: Structure) -> Result:
-        for watch in self._watches:
-            watch.begin()
-        try:
+    def _call(self, structure: Structure, tries: int = 1) -> Result:
+        if not self._reads:
             return super()._call(structure)
-        finally:
-            for watch in self._watches:
-                watch.end()
+        self._reads.begin()
+        if self._additions:
+            self._additions.begin()
+        try:
+            result = super()._call(structure)
+        except BaseException:
+            if self._counts(self._reads, tries):
+                raise
+        else:
+            if self._counts(self._reads, tries):
+                return result
+        return self._call(structure, tries + 1)
+
+    def _counts(self, reads: Reads, tries: int) -> bool:
+        """Only a repeat shows whether it was the function that read changed data. A trial would resume instead."""
+        if (changed := reads.end()) and (tries == TRIES or self.is_spent or has_a_trial()):
+            reads.refuse(changed)
+        if self._additions:
+            self._additions.end()
+        return not changed
 
     def random(self, rng: Random) -> Structure:
         seed = None if self._task.has_joined else self.identity.get("seed")

@@ -101,9 +101,8 @@ def _kept(earlier: Earlier, count: int, sign: float) -> list[Given]:
 def _inherit_files(folder: RingFolder, earlier: RingFolder) -> None:
     """Kept scores depend on them, though this search may never read them."""
     ours, theirs = outcome.saved_function(folder), outcome.saved_function(earlier)
-    outcome.save_function(
-        folder, replace(ours, read=theirs.read | ours.read, stamps=reads.renewed(theirs.stamps) | ours.stamps)
-    )
+    stamps = reads.renewed(outcome.last_stamps(earlier, theirs))
+    outcome.save_function(folder, replace(ours, read=theirs.read | ours.read, stamps=stamps | ours.stamps))
 
 
 def _from_earlier(

@@ -25,7 +25,7 @@ from evoring.evaluate.clashes import CLASH, IF_NOISY, REMEDY
 from evoring.evaluate.contents import file_clock_ns, some_of
 from evoring.evaluate.probe import check_identity
 from evoring.evaluate.snapshot import with_snapshot
-from evoring.host.folder import EVENTS
+from evoring.host.folder import EVENTS, LAUNCHER_LOCK
 from evoring.launch import resume
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
@@ -149,7 +149,8 @@ def _open_and_search(request: Request) -> None:
                     with _giving(folder, run, request), _watching(record):
                         _search(folder, run, request)
                     audits.audit(folder, run, request, before, _note)
-                    _reevaluate(folder, run, request)
+                    with _watching(record):
+                        _reevaluate(folder, run, request)
                 return
             except _Changed as change:
                 reason, advice = change.args
@@ -296,11 +297,14 @@ def _recording_function(folder: RingFolder, request: Request) -> Iterator[Callab
     prints = request.prints.after(known.prints) if request.prints else None
     known = replace(known, listings=additions.after_a_kill(known.scratch, known.listings))
     begun = outcome.Function(request.outline, {}, known.read, os.getcwd(), prints=prints, listings=known.listings)
-    outcome.save_function(folder, replace(begun, stamps=reads.renewed(known.stamps), scratch=request.scratch))
-    stamper, kinds, due = reads.Stamper(scratch := Path(request.scratch), began_ns), additions.new_kinds(scratch), 0.0
+    stamper, kinds, due = reads.Stamper(scratch := Path(request.scratch)), additions.new_kinds(scratch), 0.0
+    stamper.add(stamps := reads.renewed(outcome.last_stamps(folder, known)))
+    outcome.save_function(folder, replace(begun, stamps=stamps, scratch=request.scratch))
 
     def record() -> None:
         nonlocal due
+        with suppress(OSError):
+            os.utime(folder.path / LAUNCHER_LOCK)  # a sign of life
         if (now := time.monotonic()) >= due and stamper.look() | bool(kinds.texts()):
             with suppress(OSError):
                 saved = outcome.saved_function(folder)
@@ -312,9 +316,9 @@ def _recording_function(folder: RingFolder, request: Request) -> Iterator[Callab
         yield record
     finally:
         with suppress(OSError):  # a full disk must not hide what the peers make of it
-            stamper.end()
+            stamper.look()
             function = outcome.saved_function(folder)
-            function.stamps |= stamper.stamps
+            function.stamps |= reads.as_left(stamper.stamps, file_clock_ns())
             read = inputs.without_passing_files(function.read, known.read, began_ns)
             listings = additions.listings(Path(request.scratch), known.listings)
             patterns = additions.patterns(Path(request.scratch), listings, known.listings, known.patterns)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
-from evoring.host.folder import FUNCTION
+from evoring.host.folder import FUNCTION, LAUNCHER_LOCK
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
 from evoring.model.candidate import WEIGHTS_NOT_KEPT, Candidate, Structure
@@ -22,9 +22,10 @@ from evoring.model.files import write_private
 from evoring.model.rows import Evaluation
 from evoring.model.search import Run, configured
 from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.inputs import with_noted
+from evoring.optimize.inputs import time_of, with_noted
 from evoring.optimize.prints import Prints
 from evoring.optimize.ranks import completed
+from evoring.optimize.reads import Stamps, as_left
 from evoring.results import gathered
 from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of
@@ -138,6 +139,11 @@ def saved_function(folder: RingFolder) -> Function:
         upgrade_function(document := msgspec.json.decode((folder.path / FUNCTION).read_bytes(), type=dict[str, Any]))
         known = msgspec.convert(document, Function)
     return msgspec.structs.replace(known, read=with_noted(known.read, folder.all_data()))
+
+
+def last_stamps(folder: RingFolder, known: Function) -> Stamps:
+    """A call that was killed could not bring them up to date."""
+    return as_left(known.stamps, time_of(folder.path / LAUNCHER_LOCK)) if known.scratch else known.stamps
 
 
 def mixture(folder: RingFolder) -> str | None:

@@ -1,7 +1,8 @@
 """Keeps track of the files that a function reads and that its peers cannot hold to a digest.
 
-A program or native code may have read such a file, or it may keep changing, or be missing. The forks log the state in
-which they left each. The search's folder keeps those as *stamps*, and one that no longer fits raises a doubt.
+A program or native code may have read such a file, or it may keep changing, or be missing. The forks log a *stamp* of
+each. The search's folder keeps the first, and one that no longer fits raises a doubt. Only the stamp of a *restless*
+file, which may be the function's own, follows its changes.
 """
 
 import os
@@ -9,12 +10,12 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import NoReturn
 
 from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import (
     CACHED_FROM_BYTES,
-    State,
     digest,
     file_clock_ns,
     file_digest,
@@ -31,8 +32,9 @@ from evoring.optimize import logs
 
 Stamps = dict[str, str]  # by a file's name. That of a missing file is empty
 ENVIRONMENT = "$"  # stands for all variables, in place of a name
-SURE_AFTER = 2  # further evaluations in a row that read a file. After fewer, the reader may have been the user
-_MAY_GO = "?"  # follows the stamp of a file that has changed during a call, and so may be the function's own
+TRIES = 3  # of one evaluation, which all read a changed file. After fewer, the reader may have been the user
+LAST_WRITE_NS = 2_000_000_000  # an evaluation may write for so long after the launcher's last sign of life
+_RESTLESS = "?"  # follows the stamp of such a file, which may also go
 _STATES, CHANGED = "states-of-files", "changed-files"  # logs
 _READS, _WRITES = (Use.READ, Use.UPDATE, Use.CONNECT), (Use.WRITE, Use.APPEND, Use.REPLACE, Use.REMOVE)
 
@@ -46,8 +48,7 @@ class Reads:
         self._began_ns = 0  # while an evaluation runs
         self._read: set[str] = set()  # by this evaluation, through Python
         self._written: set[str] = set()  # likewise
-        self._logged: dict[str, State | None] = {}
-        self._streaks: dict[str, int] = {}  # in how many evaluations in a row programs have read each, unchanged
+        self._shared = Stamper(scratch)
         self._has_copied = False
         audit.listen(self._note)
         self._notice_copies()
@@ -56,28 +57,51 @@ class Reads:
         self._began_ns, self._read, self._written, self._has_copied = file_clock_ns(), set(), set(), False
         self._programs.begin()
 
-    def end(self) -> None:
-        """Never returns if a noisy evaluation has read changed data, so that its score cannot count."""
+    def end(self) -> list[str]:
+        """Gives the changed data that the programs of a noisy evaluation may have read. Its score must not count."""
         self._began_ns, done = 0, self._programs.done()
-        if self._has_copied and not done and ENVIRONMENT not in self._logged:  # otherwise the copy was for a program
-            self._log(ENVIRONMENT, None)
-        by_programs = (
-            {*filter(self._is_old_data, done.read_first), *done.passed & self._logged.keys()} if done else set()
-        )
-        streaks = {path: self._streaks.get(path, 0) + 1 for path in by_programs - self._read - self._written}
-        for path in (self._read | by_programs) - self._written | self._written & self._logged.keys():
-            if self._logged.get(path, ()) != (state := state_of(path)):
-                was_old = (before := self._logged.get(path)) and before[2] < self._call_ns
-                if streaks.pop(path, 0) > SURE_AFTER and was_old and self._is_noisy:
-                    logs.hold(self._scratch / CHANGED, [path])
-                self._log(path, state)
-        self._streaks = streaks
+        if not (done or self._has_copied or self._read or self._written):
+            return []
+        self._shared.look()
+        if self._has_copied and not done and ENVIRONMENT not in self._shared.stamps:  # or the copy was for a program
+            self._shared.add({ENVIRONMENT: ""})
+        for path in self._read | self._written:
+            self._log_a_use(path)
+        by_programs = (done.read_first | done.passed) - self._read - self._written if done else ()
+        changed = [path for path in by_programs if self._has_changed(path)]
+        return changed if self._is_noisy else []
 
-    def _is_old_data(self, path: str) -> bool:
-        """A file that has changed during the call may be a log that the user reads."""
-        return path in self._logged or bool(
-            (state := state_of(path)) and state[2] < self._call_ns and self._is_data(path)
-        )
+    def refuse(self, changed: list[str]) -> NoReturn:
+        logs.hold(self._scratch / CHANGED, changed)
+
+    def _log_a_use(self, path: str) -> None:
+        """A file is restless if the function writes it, if it is new, or once it has changed twice."""
+        if not (name := self._names.name_of(path)):
+            return
+        first, latest = self._shared.stamps.get(name), self._shared.latest.get(name, "")
+        if first is None and path in self._written:
+            return
+        stamp = _stamp(path, latest)
+        is_restless = not (_are_same(first, latest) or _are_same(latest, stamp)) if first else self._is_new(path)
+        mark = _RESTLESS * (is_restless or path in self._written)
+        if first is None or stamp != latest or not first.endswith(mark):
+            self._shared.add({name: stamp + mark})
+
+    def _has_changed(self, path: str) -> bool:
+        """For a file that some process has read. One that is new when it is first read may be a log."""
+        if not (name := self._names.name_of(path)):
+            return False
+        if (first := self._shared.stamps.get(name)) is None:
+            if state_of(path) and not self._is_new(path) and self._is_data(path):
+                self._shared.add({name: _stamp(path)})
+        elif not _is_restless(first):
+            if (stamp := _stamp(path, latest := self._shared.latest[name])) != latest:
+                self._shared.add({name: stamp})
+            return not _are_same(first, stamp)
+        return False
+
+    def _is_new(self, path: str) -> bool:
+        return (state_of(path) or (0, 0, 0))[2] >= self._call_ns
 
     def _note(self, use: Use, path: str) -> None:
         """A file that is newer than the evaluation is its own work."""
@@ -91,11 +115,6 @@ class Reads:
         if audit.is_installed(path) or path.endswith((".py", ".ipynb")) or not (name := self._names.name_of(path)):
             return False
         return not (self._names.is_machines(path, is_chosen) or self._names.is_hidden(name)) or is_chosen(path)
-
-    def _log(self, path: str, state: State | None) -> None:
-        self._logged[path] = state
-        name = path if path == ENVIRONMENT else self._names.name_of(path)
-        logs.add_texts(self._scratch / _STATES, [f"{_brief(state)} {state[2] if state else 0} {name}"])
 
     def _notice_copies(self) -> None:
         """No read from a copy of `os.environ` can be seen."""
@@ -112,33 +131,38 @@ class Reads:
 
 
 class Stamper:
-    """The launcher's record of one call."""
+    """The log of one call, as the launcher or a fork has read it."""
 
-    def __init__(self, scratch: Path, began_ns: int) -> None:
-        self._log, self._began_ns = logs.Tail(scratch / _STATES), began_ns
+    def __init__(self, scratch: Path) -> None:
+        self._log, self._tail = scratch / _STATES, logs.Tail(scratch / _STATES)
         self.stamps: Stamps = {}
-        self._restless: set[str] = set()
+        self.latest: Stamps = {}
+
+    def add(self, stamps: Stamps) -> None:
+        logs.add_texts(self._log, (f"{stamp} {name}" for name, stamp in stamps.items()))
 
     def look(self) -> bool:
         """Whether there is news."""
-        texts = self._log.texts()
-        for brief, changed_ns, name in (each.split(" ", 2) for each in texts):
-            self.stamps[name] = (
-                _stamp(name) if name == ENVIRONMENT or brief == _brief(state_of(on_disk(name))) else brief
-            )
-            if int(changed_ns) >= self._began_ns or not brief:
-                self._restless.add(name)
+        texts = self._tail.texts()
+        for stamp, name in (each.split(" ", 1) for each in texts):
+            self.latest[name] = stamp.removesuffix(_RESTLESS)
+            first = self.stamps.setdefault(name, _stamp(name) if name == ENVIRONMENT else stamp)
+            if stamp != first and (_is_restless(first) or stamp.endswith(_RESTLESS)):
+                self.stamps[name] = self.latest[name] + _RESTLESS
         return bool(texts)
 
-    def end(self) -> None:
-        """An evaluation that was cut short may have written the function's own files once more, or made one."""
-        self.look()
-        self.stamps |= {name: _stamp(name) + _MAY_GO for name in self._restless if state_of(on_disk(name))}
+
+def as_left(stamps: Stamps, alive_ns: int) -> Stamps:
+    """An evaluation that was cut short at about that time may have written a restless file once more, or made one."""
+    states = {name: state_of(on_disk(name)) for name, stamp in stamps.items() if _is_restless(stamp)}
+    left = (name for name, state in states.items() if state and state[2] <= alive_ns + LAST_WRITE_NS)
+    return stamps | {name: _stamp(name) + _RESTLESS for name in left}
 
 
 def renewed(stamps: Stamps) -> Stamps:
     """Once any doubt about them has been settled."""
-    return {name: each if _fits(name, each) else _stamp(name) for name, each in stamps.items()}
+    marks = {name: _RESTLESS * each.endswith(_RESTLESS) for name, each in stamps.items() if not _fits(name, each)}
+    return stamps | {name: _stamp(name) + mark for name, mark in marks.items()}
 
 
 def doubts_about(stamps: Stamps, home: str, outputs: Iterable[str]) -> Iterator[str]:
@@ -151,22 +175,30 @@ def doubts_about(stamps: Stamps, home: str, outputs: Iterable[str]) -> Iterator[
             yield f"{what} is not as it was"
 
 
+def _is_restless(stamp: str) -> bool:
+    """A missing file may yet be made by the function."""
+    return not stamp or stamp.endswith(_RESTLESS)
+
+
 def _fits(name: str, stamp: str) -> bool:
-    if name == ENVIRONMENT:
-        return stamp == _stamp(name)
-    if not (state := state_of(on_disk(name))):
-        return not stamp or stamp.endswith(_MAY_GO)
-    brief, _, contents = stamp.removesuffix(_MAY_GO).partition(":")
-    return brief == _brief(state) or bool(contents and _stamp(name).endswith(f":{contents}"))
+    now = _stamp(name, plain := stamp.removesuffix(_RESTLESS))
+    return _are_same(plain, now) if now else _is_restless(stamp)
 
 
-def _stamp(name: str) -> str:
-    """A large file counts by its size and the time of its last write."""
+def _are_same(one: str, other: str) -> bool:
+    """By the file's state, or else by its contents."""
+    return any(map(str.__eq__, one.split(":"), other.split(":")))
+
+
+def _stamp(name: str, known: str = "") -> str:
+    """A large file counts by its size and the time of its last write. One whose state is `known` is not read."""
     if name == ENVIRONMENT:
         names = sorted(each for each in os.environ.keys() - VOLATILE if not each.startswith("EVORING_"))
         return variable_digest(name, ascii([(each, os.environ[each]) for each in names]))
     with suppress(OSError):
         if state := state_of(on_disk(name)):
+            if known.startswith(_brief(state)):
+                return known
             contents = file_digest(on_disk(name))[:16] if state[0] < CACHED_FROM_BYTES else _brief(state[:2])
             return f"{_brief(state)}:{contents}"
     return _brief(state_of(on_disk(name)))

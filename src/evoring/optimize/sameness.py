@@ -157,7 +157,8 @@ def compare(folder: RingFolder, request: Request, excused: Container[str] = ()) 
         f"{path} has come among its data"
         for path in additions.since(listings, known.patterns, request.search.problem.outputs)
     ]
-    stamps = {name: known.stamps[name] for name in sorted(known.stamps.keys() - comparable(known.read))}
+    left = outcome.last_stamps(folder, known)
+    stamps = {name: left[name] for name in sorted(left.keys() - comparable(known.read))}
     doubts += reads.doubts_about(stamps, known.home, request.search.problem.outputs)
     if request.voucher == voucher_for(run):
         changed, doubts = changed if known.prints else [], []

@@ -22,7 +22,7 @@ from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which
 from evoring.evaluate.memory import recall
 from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.probe import check_identity
-from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash
+from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Values
 from evoring.evaluate.samples import BEST
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.workspace import Workspace
@@ -125,7 +125,7 @@ def evaluators(
         yield evaluate
 
 
-def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
+def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Values | None]:
     """Repeats the reference, and the best leaders whose parents are at hand or not needed. Gives how many that were.
 
     The same evaluator breeds in between, so the later ones show what breeding leaves behind.
@@ -152,7 +152,7 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> int:
                 )
             for parents in [(), (sample[0], sample[0])] * BREEDING_TRIES:
                 runner.run(do(pool, Breed(job := next(numbers), job, [parents])))
-    return len(samples)
+        return len(samples), runner.run(worker.values()) if samples else None
 
 
 def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> dict[str, str]:
