@@ -94,9 +94,10 @@ def test_data_that_is_added_after_a_power_cut_in_the_first_call_is_a_doubt():
         (":", "test $n = 2 && echo 2 > gain0; cat gain0"),
         (":", "test $n = 6 && echo 2 | tee gain? > /dev/null; cat gain$((n % 2))"),
         (":", "test $n = 2 && touch gain0; test $n = 7 && echo 2 > gain0; cat gain0"),
+        (":", "test $n = 1 && touch gain0; test $n = 7 && echo 2 > gain0; cat gain0"),
         ("mv gain0 ..; ln -s ../gain0", "test $n = 6 && echo 2 > ../new && mv ../new ../gain0; cat gain0"),
     ],
-    ids=["early", "not always read", "touched before", "behind a link"],
+    ids=["early", "not always read", "touched before", "touched at once", "behind a link"],
 )
 def test_no_circumstance_excuses_an_edit_during_the_call(before, step, monkeypatch):
     def gain(x):

@@ -6,7 +6,6 @@ It covers the working folder, and the files and folders that a command names. It
 import os
 from collections import Counter
 from dataclasses import dataclass, field
-from itertools import islice
 from typing import ClassVar
 
 from evoring.evaluate import audit
@@ -16,7 +15,7 @@ from evoring.evaluate.watch import CLOSED_AFTER_WRITING, IS_A_FOLDER, MODIFIED, 
 from evoring.model.search import ProblemSettings
 
 MOST_FOLDERS = 200  # below each, nearest first
-MOST_LINKS = 1000
+MOST_FILES, MOST_LINKS = 20_000, 1000  # that are looked at one by one
 _CLOSED_AFTER_READING = 0x10
 _KINDS = _CLOSED_AFTER_READING | CLOSED_AFTER_WRITING | MODIFIED | MOVED_HERE
 _MARKS = {"pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db"}  # of a folder that is a tool's
@@ -39,6 +38,7 @@ class Programs:
         self._declared = tuple(f"{settings.path_of(each)}/" for each in (*settings.inputs, *settings.outputs))
         self._watch: Watch | None = None
         self._watched: set[str] = set()
+        self.found: dict[str, State | None] = {}  # each file, when its folder was first watched
         self._links: dict[str, State | None] = {}  # a folder has no events for the targets of its links
         self._began_ns = 0
         self._done: Done | None = None
@@ -90,7 +90,12 @@ class Programs:
                 self._watched.add(path)
                 if "launcher.lock" not in files:
                     watch.add(path, _KINDS)
-                    links = filter(os.path.islink, (os.path.join(path, each) for each in files[:MOST_LINKS]))
-                    self._links |= dict.fromkeys(islice(links, MOST_LINKS - len(self._links)))
+                    for name in files[: MOST_FILES - len(self.found)]:
+                        self._find(os.path.join(path, name))
                 below = [os.path.join(path, each) for each in sorted(folders) if not each.startswith((".", "__py"))]
                 paths += below[: MOST_FOLDERS - len(paths)]
+
+    def _find(self, path: str) -> None:
+        self.found[path] = state_of(path)
+        if len(self._links) < MOST_LINKS and os.path.islink(path):
+            self._links[path] = self.found[path]

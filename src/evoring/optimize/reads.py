@@ -7,6 +7,7 @@ file, which may be the function's own, follows its changes.
 
 import os
 import sys
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,7 @@ from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
 from evoring.evaluate.contents import (
     CACHED_FROM_BYTES,
+    State,
     digest,
     file_clock_ns,
     file_digest,
@@ -48,6 +50,7 @@ class Reads:
         self._began_ns = 0  # while an evaluation runs
         self._read: set[str] = set()  # by this evaluation, through Python
         self._written: set[str] = set()  # likewise
+        self._recent = deque[dict[str, State | None]](maxlen=TRIES)  # what programs have read
         self._shared = Stamper(scratch)
         self._has_copied = False
         audit.listen(self._note)
@@ -68,6 +71,7 @@ class Reads:
         for path in self._read | self._written:
             self._log_a_use(path)
         by_programs = (done.read_first | done.passed) - self._read - self._written if done else ()
+        self._recent.append({path: state_of(path) for path in by_programs})
         changed = [path for path in by_programs if self._has_changed(path)]
         return changed if self._is_noisy else []
 
@@ -82,17 +86,18 @@ class Reads:
         if first is None and path in self._written:
             return
         stamp = _stamp(path, latest)
-        is_restless = not (_are_same(first, latest) or _are_same(latest, stamp)) if first else self._is_new(path)
+        is_new = self._is_new(state_of(path))
+        is_restless = not (_are_same(first, latest) or _are_same(latest, stamp)) if first else is_new
         mark = _RESTLESS * (is_restless or path in self._written)
         if first is None or stamp != latest or not first.endswith(mark):
             self._shared.add({name: stamp + mark})
 
     def _has_changed(self, path: str) -> bool:
-        """For a file that some process has read. One that is new when it is first read may be a log."""
+        """For a file that some process has read."""
         if not (name := self._names.name_of(path)):
             return False
         if (first := self._shared.stamps.get(name)) is None:
-            if state_of(path) and not self._is_new(path) and self._is_data(path):
+            if state_of(path) and self._is_no_log(path) and self._is_data(path):
                 self._shared.add({name: _stamp(path)})
         elif not _is_restless(first):
             if (stamp := _stamp(path, latest := self._shared.latest[name])) != latest:
@@ -100,8 +105,14 @@ class Reads:
             return not _are_same(first, stamp)
         return False
 
-    def _is_new(self, path: str) -> bool:
-        return (state_of(path) or (0, 0, 0))[2] >= self._call_ns
+    def _is_no_log(self, path: str) -> bool:
+        """It is older than the call, or it was so and has come to rest while evaluations keep reading it."""
+        state = state_of(path)
+        is_at_rest = [each.get(path) for each in self._recent] == [state] * TRIES
+        return not self._is_new((is_at_rest and self._programs.found.get(path)) or state)
+
+    def _is_new(self, state: State | None) -> bool:
+        return bool(state and state[2] >= self._call_ns)
 
     def _note(self, use: Use, path: str) -> None:
         """A file that is newer than the evaluation is its own work."""
