@@ -116,6 +116,66 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer with many evaluators lost finished work on an intact disk](wide-peers-lose-finished-work.md)
 - [A wiped peer behind a poor link said `lost`, with all its holders up](wiped-peer-on-a-poor-link-says-lost.md)
 - [A damaged column type made a peer's copies unreadable](damaged-column-type-goes-unnoticed.md)
+- [A takeover that lost to the old process left a stale folder in charge](an-abandoned-takeover-stays-in-charge.md)
+- [Machines that waited to join a ring of full disks took no copies](applicants-ignore-full-disks.md)
+- [One failed `open` made `backup` delete its only copy](backup-deletes-what-it-cannot-read.md)
+- [A backup exited 0 without entries that the ring had lost](backup-hides-lost-entries.md)
+- [One bad byte cost a backup a whole file of the history](bad-byte-costs-a-whole-history-file.md)
+- [The bulletin starved the copies of the islands](bulletin-starves-the-copies.md)
+- [Bundles waited for each other's syncs, and entries were lost](bundles-wait-for-each-others-syncs.md)
+- [A file that was still being written was archived empty](changing-file-is-archived-torn.md)
+- [Working in a copy of an input changed the original](copy-of-an-input-destroys-the-original.md)
+- [A damaged disk's weights passed for copies for a minute](damaged-weights-are-found-too-slowly.md)
+- [Deleting an old folder let a process that had been taken over go on](deleted-folder-lifts-the-fence.md)
+- [A disk that 0.3.0 had given up undid later changes](disk-given-up-by-0.3.0-undoes-changes.md)
+- [An exit hid results that were lost behind a sync](exit-hides-a-sync-that-hangs.md)
+- [The first copy of large weights shared a narrow link with the others](first-copy-shares-a-narrow-link.md)
+- [The first machine gave up a silent member without being asked](first-machine-gives-up-unasked.md)
+- [Rows that a full disk refused had no copy](full-disk-keeps-rows-from-their-copies.md)
+- [Ignored files were sent to other machines](ignored-files-are-sent.md)
+- [Imported history had one copy when the peers said `imported`](imported-history-has-one-copy.md)
+- [A join deleted the intact copy of a file of the history](join-deletes-the-intact-history.md)
+- [Joined machines exited in the middle of the gathering](joiners-exit-during-the-gathering.md)
+- [Joined machines left before their results were gathered](joiners-leave-before-the-gathering.md)
+- [Keys entered snapshots and backups](keys-enter-the-snapshot.md)
+- [Submits got two copies while three of five members were away after a missed notice](leavers-lower-the-copies-of-submits.md)
+- [No disk kept an elite that was listed as a repeat](listed-repeat-is-on-no-disk.md)
+- [`minimize` ruined a stream that native code held open](minimize-ruins-a-native-stream.md)
+- [A copy of the environment was sent to machines that join](minimize-sends-a-copy-of-the-environment.md)
+- [`minimize` sent the caller's whole environment](minimize-ships-the-environment.md)
+- [One unreadable file ended a peer's history](one-unreadable-file-ends-the-history.md)
+- [An output that was kept open was never flushed](open-output-is-never-flushed.md)
+- [Declared outputs were lost behind their links](outputs-are-lost-behind-their-links.md)
+- [Outputs ruined what was at their path](outputs-are-written-in-place.md)
+- [evoring's own cache entered a snapshot](own-cache-enters-a-snapshot.md)
+- [Peers deleted intact weights after their volume had been away](passing-read-errors-delete-weights.md)
+- [A peer ran another user's `numpy.py`](pitch-imports-a-strangers-file.md)
+- [A power cut emptied the snapshot](power-cut-empties-the-snapshot.md)
+- [A power cut took the whole history of a single machine](power-cut-takes-the-history.md)
+- [One read error made a restore drop entries](read-error-makes-a-restore-drop-entries.md)
+- [Short read errors made a fork skip entries](read-errors-make-a-fork-skip-entries.md)
+- [Backups and forks missed results that were set aside, and broke ties their own way](readers-miss-results-set-aside.md)
+- [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
+- [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
+- [A restore dropped elites that were evaluated twice](restore-drops-elites-evaluated-twice.md)
+- [The restore of a ring that had shrunk dropped leaders](restore-of-a-shrunk-ring-drops-leaders.md)
+- [A restored `minimize` lacked its points and its record of the function](restored-minimize-lacks-its-files.md)
+- [Restoring a private file overwrote the user's data](restoring-overwrites-a-hard-linked-input.md)
+- [A short cut emptied the islands of a peer that was fetching their weights](short-cut-empties-islands.md)
+- [Thousands of small bundles were repaired too slowly](small-folders-repair-too-slowly.md)
+- [Small leaders fill the uplink, and the copies of the islands fall behind](small-leaders-fill-the-uplink.md)
+- [`evoring try` deleted a data set](tidying-deletes-data-behind-a-link.md)
+- [Tidying left, or took, the wrong files](tidying-leaves-or-takes-the-wrong-files.md)
+- [Tidying lost the lines of logs](tidying-loses-the-lines-of-logs.md)
+- [A tied result took an entry's row before its weights had come](tied-repeat-drops-an-entry.md)
+- [Two live runs replaced each other's files in one working copy](two-runs-in-one-working-copy.md)
+- [One failed read dropped a killed peer's last results](unread-spool-counts-as-empty.md)
+- [`update` shipped a file that a search file withheld](update-overlooks-a-search-file.md)
+- [An upgrade dropped the agreement of a ring that had removed a member](upgrade-drops-the-agreement.md)
+- [A file that the user had copied over evoring's was deleted](users-copy-passes-for-evorings.md)
+- [Weights that were written under a missing volume counted as copies](weights-land-in-a-bare-mount-point.md)
+- [A working copy took away a user's file, or the project's place](working-copy-takes-away-a-users-file.md)
+- [Root's writes reached the stored snapshot](writes-reach-the-stored-snapshot.md)
 
 ## Wrong answers
 
@@ -338,6 +398,130 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`status` called a ring healthy while its import hung](hung-import-is-called-healthy.md)
 - [A peer that waited to join said that no copy was missing](applicant-vouches-for-copies.md)
 - [No alert fired once discovery had dropped every peer](no-alert-without-targets.md)
+- [A click on a grey dot picked a member of the front](a-click-picks-a-member-beside-the-dot.md)
+- [A message that occurred 12 times was shown with a count of 19](a-count-of-failures-covers-other-messages.md)
+- [A lingering fork hid a write into a large array of the space](a-fork-hides-a-written-array.md)
+- [Side by side refused a leader's short id, and showed another candidate](a-leaders-short-id-is-refused.md)
+- [A training resumed from a stale checkpoint, and read-only checkpoints stayed](checkpoints-are-stale-or-stay.md)
+- [A slow function was not checked again](cma-es-is-taken-for-trial.md)
+- [A list was called complete after an elite had been lost](complete-list-after-a-lost-elite.md)
+- [A variable that was read from a copy was not compared](copied-variable-is-not-compared.md)
+- [A noisy `minimize` mixed scores if data was added beside its outputs](data-added-beside-outputs.md)
+- [Data behind a native handle was taken for unchanged](data-behind-a-native-handle.md)
+- [Data in a warm cache was taken for unchanged](data-in-a-warm-cache.md)
+- [Data was not watched because of how its path is spelt](data-unwatched-for-its-spelling.md)
+- [A decorated method hid its instance](decorated-method-hides-its-instance.md)
+- [An edited default of a settings class was no change](default-of-a-settings-class.md)
+- [`defaults` for one option dropped the others' results](defaults-drop-other-options.md)
+- [`defaults` kept noisy or slow scores after a second edit](defaults-excuse-an-unchecked-edit.md)
+- [`defaults` excused edits that had nothing to do with it](defaults-excuse-too-much.md)
+- [Each peer scored its own function](each-peer-scores-its-own-function.md)
+- [`top` called ranks exact whose weights were not kept](exact-ranks-without-weights.md)
+- [A file that the function had asked for could be added unseen](file-that-was-asked-for.md)
+- [A finished ring hid a disk that it could not read](finished-ring-hides-an-unread-disk.md)
+- [A finished search swallowed `points` and `start_from`](finished-search-swallows-points.md)
+- [A file that was first read along with a changed one was never noted](first-read-during-a-test-is-never-noted.md)
+- [A fork in another direction called a wrong front complete](fork-in-another-direction-keeps-scores.md)
+- [A fork called ranks exact below an entry that it could not read](fork-is-exact-below-an-unindexed-entry.md)
+- [A fork of a backup mixed old and new scores](fork-of-a-backup-mixes-scores.md)
+- [A peer that had left gave wrong counts](former-member-miscounts.md)
+- [A lost state that turned up was counted twice for a moment](found-state-counts-twice.md)
+- [Fresh processes ran other code than the caller](fresh-processes-run-other-code.md)
+- [A future hid its result](future-hides-its-result.md)
+- [A checkpoint was resumed after its data had grown](grown-data-passes-for-a-log.md)
+- [After a kill, infeasible structures were evaluated and counted twice](infeasible-is-counted-twice.md)
+- [An interrupted call hid the gathered result](interrupted-call-hides-the-gathered-result.md)
+- [`join` overlooked a package that one option imports](join-overlooks-a-late-import.md)
+- [`join` did not check the packages that an update adds](join-overlooks-the-packages-of-an-update.md)
+- [Joined machines scored without the program's settings of libraries](joiners-lack-library-settings.md)
+- [A kill soon after a drain forgot what the leaver had evaluated](kill-after-a-drain-forgets-known-ids.md)
+- [A killed call forgot which data there had been](killed-call-forgets-its-listings.md)
+- [A power cut in the first call hid data that was added afterwards](killed-first-call-forgets-its-listings.md)
+- [A killed ring's folders gave an old count, and lacked the last results](killed-folders-are-read-short.md)
+- [A larger budget abandoned the search that had the points](larger-budget-abandons-points.md)
+- [A gathered result hid one that came after the finish](late-result-hidden-by-gathered.md)
+- [A limit that ended the run at once needed no `--confirm`](limit-per-peer-needs-no-confirm.md)
+- [`status` counted a lineage twice](lineage-counted-twice.md)
+- [`lineages` left out leading lineages](lineages-are-left-out.md)
+- [`lineages` left out a restarting peer in silence](lineages-omit-a-restarting-peer.md)
+- [A ring of `run` went on by itself after most of its folders were lost](local-ring-accepts-a-lost-majority.md)
+- [Cores that lost rows were read as one flight](logs-cores-that-lose-rows-are-one-flight.md)
+- [A cut-off last row was read after a dropout](logs-cut-row-after-a-dropout-is-read.md)
+- [A header on the line of the last row was missed](logs-header-on-the-last-row-is-missed.md)
+- [A later header with a number for a name was ignored](logs-header-with-a-number-is-ignored.md)
+- [The jitter of a second clock dropped rows](logs-jitter-of-a-second-clock-drops-rows.md)
+- [A second clock made data of a row of totals](logs-second-clock-makes-totals-data.md)
+- [A spreadsheet's serial date parted a flight](logs-serial-date-parts-a-flight.md)
+- [A peer that lost its state gave its part of the budget back](lost-state-gives-its-budget-back.md)
+- [A class from `make_dataclass` was hashed only by its name](made-class-is-not-hashed.md)
+- [An edit from afar of a file that a lasting program had mapped went unseen](mapping-of-a-lasting-program-is-unwatched.md)
+- [`minimize` forgot a file that kept changing, and all but 64 missing files](minimize-forgets-files-that-it-gave-up.md)
+- [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md)
+- [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md)
+- [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md)
+- [Minimizing the pitch error found the worst network](minimizing-pitch-finds-the-worst-network.md)
+- [A new method or setting was no change](name-that-comes-or-goes.md)
+- [A replacement machine silenced the alerts](newcomer-silences-the-alerts.md)
+- [A new machine's edited run file ended the run](newcomers-file-ends-the-run.md)
+- [The same newcomers replaced two zones](newcomers-replace-two-zones.md)
+- [A noisy function's evaluations got each other's scores](noisy-function-shares-a-scratch-file.md)
+- [The winner of a noisy search could be one that is seldom feasible](noisy-winner-is-seldom-feasible.md)
+- [numba kept the snapshot's code for the edited module](numba-caches-the-snapshots-code.md)
+- [Backups and reevaluations used the code from before an update](old-code-beside-a-client-file.md)
+- [An old sample and an old front passed for current](old-samples-and-fronts-pass-for-current.md)
+- [One observation excuses, or blames, for good](one-observation-excuses-for-good.md)
+- [An option of another type, or an empty one, was no change](option-of-another-type.md)
+- [Two native writers that overlapped looked like one](overlapping-native-writers.md)
+- [The project's `statistics.py` was replaced by Python's](own-module-is-replaced-by-pythons.md)
+- [A partial restore called wrong ranks exact](partial-restore-calls-wrong-ranks-exact.md)
+- [A point gave a number with a step the wrong type](point-of-a-stepped-number.md)
+- [Points were skipped after the first machine was drained](points-skipped-after-a-drain.md)
+- [After a power cut, checkpoints of other data were resumed](power-cut-empties-a-checkpoints-inputs.md)
+- [Programs saw other files than they do by hand](programs-see-other-files-than-by-hand.md)
+- [Prose was taken for a formula](prose-is-taken-for-a-formula.md)
+- [Pruning kept a search from its feasible region](pruning-defeats-constraints.md)
+- [A read error took peers back to the code from before an update](read-error-undoes-an-update.md)
+- [The watch on the real folder misses some changes, and mistakes others](real-folder-misses-some-changes.md)
+- [After an upgrade, `recover` said that nothing would be lost](recover-after-an-upgrade-counts-no-loss.md)
+- [`reevaluate` ran the code from before an update](reevaluate-runs-the-code-from-before-an-update.md)
+- [The repeat of a check lost its files](repeat-of-a-check-loses-its-files.md)
+- [Reports that were made on an edited file pruned sound evaluations](reports-on-an-edited-file-prune.md)
+- [`rescore` excused a machine's other objectives](rescore-excuses-other-objectives.md)
+- [An old copy stood for a ring whose disks had been deleted](restored-copy-passes-for-the-present.md)
+- [A restored run's `top` lacked results that its history had](restored-top-lacks-counted-results.md)
+- [A run began though no repeat of its reference had a result](run-begins-with-no-reference.md)
+- [The same call ignored a ring that had been continued elsewhere](same-call-ignores-a-continued-ring.md)
+- [A checkpoint was not held to what a script had read just before the kill](script-read-just-before-a-kill.md)
+- [A lucky score was returned if the search ended before its check](search-ends-before-its-check.md)
+- [A seeded generator was reseeded in each evaluator](seeded-generator-is-reseeded.md)
+- [A slow peer answered `top` before it had heard of any poll](slow-peer-answers-top-before-any-poll.md)
+- [The snapshot left out ordinary files](snapshot-drops-ordinary-files.md)
+- [An object of the space kept state that no pickle holds](space-object-with-hidden-state.md)
+- [Streams from `rng.spawn` repeated in every worker](spawned-streams-repeat.md)
+- [The spool of an earlier release gave a row twice, or dated it 1970](spool-of-an-earlier-release-repeats-a-row.md)
+- [With 16 machines, `join` ignored a new invitation](stale-contacts-crowd-out-an-invitation.md)
+- [An old or partial gathered result hid later ones](stale-gathered-result-hides-later-ones.md)
+- [The files of deploy/ could lose a run, or keep it from going on](the-deployment-files-lose-or-stall-a-run.md)
+- [The map of niches had one side on both axes, and 28% for 29 cells of 100](the-map-of-niches-is-mislabelled.md)
+- [The page missed the last best if that took over 0.2 s to read](the-page-misses-a-slow-last-best.md)
+- [The threads of one evaluation got different folders](threads-get-different-trial-folders.md)
+- [Tied elites depended on their order of arrival](tied-elites-depend-on-their-order.md)
+- [A history that was restored twice counted rows as missing](twice-restored-history-misses-rows.md)
+- [Two results of one structure were ordered in two ways](two-results-had-two-orders.md)
+- [With two Prometheus servers, neither saw the finish](two-scrapers-miss-the-finish.md)
+- [An export passed over an unreadable disk, and exited with 0](unreadable-disk-exits-with-0.md)
+- [Checkpoints of unknown code or data were resumed](unrecorded-checkpoints-are-resumed.md)
+- [`update` misjudged some files and edits](update-misjudges-files-and-aliases.md)
+- [`join` did not compare a package that an update imports inside `evaluate`](update-omits-a-late-import.md)
+- [An update succeeded and reached no peer](update-reaches-no-peer.md)
+- [An update took any class's `random` for the problem's](update-takes-any-random-for-breeding.md)
+- [`update` took a `breed` that changed the problem through a call](update-takes-breeding-that-alters-by-a-call.md)
+- [Updated code resumed the checkpoints of the old code](updated-code-resumes-old-checkpoints.md)
+- [The user's uses of files were confused with the problem's](users-reads-pass-for-the-problems.md)
+- [A choice of 101 options was missing from the report](wide-choice-has-no-importance.md)
+- [A wild later objective was kept until the next check](wild-later-objective-is-kept.md)
+- [One lost message kept a lost entry from being counted](witnesses-were-told-once.md)
+- [An edit of a wrapper was no change](wrapper-object-is-not-hashed.md)
 
 ## Hangs, crashes and needless refusals
 
@@ -454,6 +638,60 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer that had joined again kept `top` inexact for good](ignored-result-is-expected-for-ever.md)
 - [A peer missed a Ctrl-C that came while it started](early-signal-is-dropped.md)
 - [A peer without a launcher gave up on an unreadable folder](bare-peer-gives-up-on-an-unreadable-folder.md)
+- [`--host NAME` was resolved once, to its first address](a-host-name-is-resolved-once.md)
+- [After a logout, `minimize` could not start a peer again](a-logout-hangs-minimize.md)
+- [The peers of a service could not read root's update](a-service-cannot-read-roots-update.md)
+- [A launcher could not stop a peer whose process id was never written down](an-unrecorded-peer-cannot-be-stopped.md)
+- [A function with a `ctypes` library never resumed](c-library-never-resumes.md)
+- [A cleaner of temporary files hung the run](cleaned-tmpdir-hangs-the-run.md)
+- [Commands lost the ring that an invitation or a folder named](commands-lose-the-ring.md)
+- [A console for printing could not be compared](console-cannot-be-compared.md)
+- [A run whose space had run out bred nothing after `continue`](continued-run-stays-stuck.md)
+- [A peer that was cut off while it fetched its islands idled for 25 s](cut-off-peer-waits-for-each-holder.md)
+- [A database that was not writable at the start never became so](database-stays-read-only.md)
+- [A drain that could not end said to wait](drain-does-not-say-what-it-waits-for.md)
+- [A machine that was replaced before it was retired made its zone count as lost](early-replacement-inflates-a-zone.md)
+- [An export filled the disk of the peer that it asked](export-fills-the-disk.md)
+- [A peer that could not leave overran a short grace](failed-leaver-overruns-its-grace.md)
+- [The first machine waited for vanished joiners without a word](first-machine-waits-for-ever.md)
+- [A run that stopped for a long hold left its peers running](held-run-leaves-its-peers-running.md)
+- [One hung disk held up submits, downloads and the finish](hung-disk-holds-up-the-ring.md)
+- [Ignored files made a run file too large to read](ignored-files-overfill-the-run-file.md)
+- [`run --keep-serving` exited if nothing was feasible](keep-serving-exits-without-a-result.md)
+- [A killed restore could not always be repeated](killed-restore-cannot-be-repeated.md)
+- [Leavers missed their notice while their heirs fetched third copies](leavers-wait-for-third-copies.md)
+- [A program that linked an input into the project held the run](linked-input-holds-the-run.md)
+- [Linked objects crashed `minimize`](linked-objects-crash-minimize.md)
+- [A fork of a log with several flights was refused](logs-fork-of-a-joined-log-is-refused.md)
+- [One torn row refused a log whose headers differ](logs-torn-row-refuses-a-joined-log.md)
+- [A quoted note of two lines was refused](logs-wrapped-note-is-refused.md)
+- [Measuring a slow link filled it](measuring-fills-a-slow-link.md)
+- [On Python 3.14, a function that used a `NamedTuple` could not be compared](named-tuple-cannot-be-compared.md)
+- [Newcomers behind one name found only each other](newcomers-find-only-each-other.md)
+- [Without `--machine`, nobody took the place of a node that died with its locks](nobody-takes-a-dead-nodes-place.md)
+- [`evoring.NotFound` did not exist](not-found-is-not-exported.md)
+- [An edit of a module with cached numba functions held the run](numbas-stamp-holds-the-run.md)
+- [An earlier finish made a peer of a running ring exit](old-finish-ends-a-running-peer.md)
+- [One frozen peer counted as three crashes](one-frozen-peer-counts-as-three.md)
+- [One long integer broke every dashboard](one-long-integer-breaks-the-dashboard.md)
+- [Parquet could not be written in a folder whose name is not UTF-8](parquet-in-a-folder-that-is-not-utf-8.md)
+- [Two refusals that pass were given as final](passing-refusals-look-final.md)
+- [A path below the home folder passed for a copy of the environment](path-below-home-is-refused.md)
+- [Reading a declared SQLite database stopped the run](reading-sqlite-stops-the-run.md)
+- [`recover` failed if one survivor's disk was full](recover-fails-on-one-full-disk.md)
+- [A large zone that was refilled early was never retired](refilled-zone-is-never-retired.md)
+- [A repeat made every backup incomplete](repeat-makes-every-backup-incomplete.md)
+- [A file of results counted as added data](results-file-counts-as-added-data.md)
+- [An array of no dimensions was refused as an objective](scalar-array-as-an-objective.md)
+- [A second death in a zone put off the first one's retirement](second-death-puts-off-a-retirement.md)
+- [A second restore could not back up to the same folder](second-restore-cannot-back-up.md)
+- [Eight slow downloads blocked every other download at a peer](slow-downloads-block-a-peer.md)
+- [A stopped evaluator blocked the turns of all others](stopped-evaluator-blocks-the-turns.md)
+- [`to_optuna()` raised TypeError below Optuna 5](to-optuna-before-5.md)
+- [`update` pinned the run's own files unless it shared the peers' cache](update-needs-the-peers-cache.md)
+- [A file named `cmaes.py` stalled `minimize`](users-cmaes-stalls-minimize.md)
+- [An earlier result with a violation cost all exact ranks](violation-costs-all-exact-ranks.md)
+- [A wave of notice on starved cores takes the majority with it](wave-on-starved-cores.md)
 
 ## Wasted time and room
 
@@ -477,6 +715,18 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A machine that had left a fork imported its old folder again at each return](returning-machine-imports-again.md)
 - [A parent's unpacked files could stay on the disk for ever](unpacked-folders-leak.md)
 - [A temporary trial folder with a read-only part was left behind](temporary-trial-folder-stays.md)
+- [Each fetch of weights waited for the same dead sources](each-fetch-waits-for-a-dead-source.md)
+- [An event log in the project counted as the problem's write](event-log-in-the-project-costs-evaluations.md)
+- [A large drain made the ring forget what it had evaluated](large-drain-forgets-known-ids.md)
+- [The last results of a run waited for a sync to share](last-result-waits-for-a-shared-sync.md)
+- [A leaver handed over entries and pins that nobody counted on](leaver-hands-over-what-it-refused.md)
+- [The write-ahead log kept a third of a small disk](log-takes-a-small-disk.md)
+- [After one burst of reads in the project, every report of a training walked all of it](lost-events-slow-every-report.md)
+- [On slow disks, a leave and a finish waited for syncs that they did not need](needless-syncs-of-a-leave-and-a-finish.md)
+- [One write in a new folder counted as two](one-write-in-a-new-folder-counts-twice.md)
+- [Every evaluator got all of Intel's GPUs if CUDA's variable was set too](only-one-makers-gpus-are-shared-out.md)
+- [Tiny bundles waited for each other's round trips](tiny-bundles-wait-for-round-trips.md)
+- [Writes of unrelated processes cost evaluations](unrelated-writes-cost-evaluations.md)
 
 ## Tests
 
@@ -489,3 +739,5 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Tests of real processes failed CI at random](twelve-peers-fail-ci.md)
 - [A test failed on a warning about an earlier test's garbage](warnings-of-an-earlier-test.md)
 - [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)
+- [The checker excused more than the guarantees do](checker-excused-too-much.md)
+- [Simulated loss outlasted its fault](simulated-loss-outlasts-its-fault.md)
