@@ -25,6 +25,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Ordering lives](ordering-lives.md) | By boot id and by time, heeding both; since replaced |
 | | [Three wrong answers](wrong-answers.md) | Lives are not ranked; every peer is heard twice; what no protocol can tell |
 | | [Bad disks](bad-disks.md) | A failed read raises; evaluate only while some disk saves |
+| | [A bundle is whole, lost or unsure](unreadable-is-not-lost.md) | A read error is no loss: the entry stays listed, and nothing is confirmed |
 | | [Lost disks](lost-disks.md) | A mark tells a copy from the original; with most disks lost, reads wait for `recover` |
 | | [What cannot be known](what-cannot-be-known.md) | Where a cautious answer is the true one |
 | | [Every limit, judged](limits.md) | Gone, unavoidable, or never promised |
@@ -37,6 +38,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Epochs](epochs.md) | Paxos inside the register; ids by agreement; leaving by ordinary repair |
 | | [Forks](forks.md) | Old results enter a running peer as its own do |
 | | [Seals, backups and restores](seals.md) | One merged list of what a run holds, which backups, exports, forks and restores all read |
+| | [Whether a copy is whole](whole-copies.md) | The seal holds every fact that the verdict needs |
 | | [What a fork owes](what-a-fork-owes.md) | Every old folder is read or given up before the finish |
 | | [One reliable transport](one-transport.md) | One queue and one acknowledgement, over TCP or datagrams; QUIC was too slow |
 | | [Bundles as files](bundle-files.md), [their transfer](bundle-transfer.md), [their readers](bundle-readers.md) | One salted file each, and a private copy for each child; TCP on threads, with a window set by delay; one chunk a request |
@@ -52,6 +54,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Confirmed updates](confirmed-updates.md) | Every member is asked; a flag for whatever edit is in doubt |
 | | [A clean folder for each evaluation](clean-folders.md) | Learn of changes from inotify, and undo only those |
 | | [Evaluating in the real folder](real-folder.md) | Delete the private folders; compare what is read, and take turns for what is written |
+| | [Who used a file](who-used-a-file.md) | fanotify beside inotify, in place of guesses |
 | | [When an update needs the user's word](rehearsed-updates.md) | Unless the text of `random` and `breed` proves that they change nothing |
 | | [Stamps of files](stamps-of-files.md) | A change to a file that `minimize` cannot watch is a doubt |
 | | [The budget](budget.md) | Shares from a hub that first freezes the peers; credits for former members |
@@ -79,7 +82,6 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Where the waste goes](where-the-waste-goes.md) | Parts taken out one by one; bytes hardly matter; two designs for claims that lost |
 | | [Disk and memory](disk-and-memory.md) | One thread, shared commits |
 | | [Full pages](full-pages.md) | Export asks one holder for a batch |
-| | [What the fixes cost](cost-of-the-fixes.md) | 0.6 points of goodput, and all are kept |
 | | [Soak and scale](soak-and-scale.md) | What levels off, and 2,000 peers |
 | | [Hours on real machines](long-run.md) | A search and a fleet, judged by the fitness function's own log |
 | | [Memory over weeks](memory-over-weeks.md) | What grows in a peer, and where it stops |
@@ -96,6 +98,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Open failures](open-failures.md) | What 30,000 random scenarios found, and what is not fixed |
 | | [What the fixes cost](cost-of-the-fixes.md) | Nothing that shows at 50 ms an evaluation |
 | | [The known faults of 0.4.0](known-faults.md) | What became of each, and where the documents disagree |
+| | [Leads](leads.md) | What came of the faults that were seen only once, or only read |
 | | [Scenarios that could not fail](harder-scenarios.md) | Wide peers, long evaluations, finite spaces and wrong machines, and what they found |
 | | [The simulator](simulator.md) | Our own event loop |
 | | [The checker](checker.md) | Excusing no more than the promises do |
@@ -131,7 +134,6 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Recovering a ring](recover.md), [starting once, and notice](start-and-notice.md) | Stand-ins that are only counted; numbered ticket files; SIGTERM as the one channel |
 | | [Generations](generations.md), [one migrator](migrator.md) | Follow only a majority, and overtake a dead disk; one transaction in place |
 | | [A peer's footprint](footprint.md) | One trial evaluation; refuse new peers only below the least |
-| | [The Python API](python-api.md), [the caller's function](the-callers-function.md), [its operators](operators.md) | A launcher process; fork first, ship if that fails; a surrogate that needs no state |
 | | [One search, however it is spread](one-search.md) | Results and rungs swapped along a tree; a shared folder alone did not help, fresh children did |
 | | [Breeding from fronts and niches](breeding-from-fronts.md) | One island in the order of NSGA-II; a model picks the trial that adds the most hypervolume |
 | | [The Python API](python-api.md), [the caller's function](the-callers-function.md), [its operators](operators.md), [CMA-ES](cma-es.md) | A launcher process; fork first, ship if that fails; a surrogate that needs no state |
@@ -140,6 +142,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The history](history.md), [a noisy winner](noisy-winner.md) | Plain files on two machines; successive halving, then a fresh measurement |
 | | [The history in blocks](history-in-blocks.md), [the speed of commands](speed-of-commands.md) | Columns in frames with checksums, for 100,000 rows a second; refs from an index, and packs written meanwhile |
 | | [Upgrades](upgrades.md), [true alarms](true-alarms.md) | Pin what is stored, not what is sent; a deadband in the gauge |
+| | [Format 5](format-5.md) | 0.4.0 must refuse it; format 4 is read as it is |
 | | [What `minimize` cannot see](what-minimize-cannot-see.md) | What was closed, and why the rest stays |
 | | [Same, different or unsure](same-different-unsure.md) | A doubt about a function is settled by scoring everything again, or by the user |
 | | [The manual](manual.md) | By task, with its examples run; the guarantees' exceptions, counted |

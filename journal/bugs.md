@@ -73,8 +73,7 @@ Numbers are seeds of `evoring simulate --random`, on the code of the time; most 
 | [The write-ahead log kept a third of a small disk](bugs/log-takes-a-small-disk.md) | The outside check | It shrinks with the free space |
 | [A slow newcomer called no rank exact](bugs/slow-peer-answers-top-before-any-poll.md) | The outside check | It waits for the next poll |
 | [Simulated loss outlasted its fault](bugs/simulated-loss-outlasts-its-fault.md) | 77420032 | The simulator's retransmissions end with the loss |
-| [A wave of notice on starved cores](bugs/wave-on-starved-cores.md) takes the majority with it | `falcon`, on 48 real peers | Open |
-| [A wave of notice on starved cores](bugs/wave-on-starved-cores.md) takes the majority with it | `falcon`, on 48 real peers | A leaver's vote goes in its first epoch, and the rest may then retire it |
+| [A wave of notice on starved cores](bugs/wave-on-starved-cores.md) takes the majority with it | `falcon`, on 48 real peers | A leaver's vote goes in its first epoch, and the rest may then retire it. Open if one epoch takes the whole notice |
 
 ## Waste
 

@@ -19,7 +19,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | History is lost if a zone is wiped just after zones are renamed | Open, not tried |
 | Two machines that vanish at once take rows of the history | No bug: the manual promises two copies |
 | Copies are old for a while after a partition heals | No bug: P2 says so, and the link sets the time |
-| A lost entry may return as the worse of two results | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)) |
+| A lost entry may return as the worse of two results | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
 | 14 s of notice are too few to hand over a full history | Open: the code was read, but nothing was run |
 | A kill loses a result that waits for changed data to be hashed | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_held_results.py)). That result has not been counted or acknowledged |
@@ -61,7 +61,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A list lacks a leader that only unreachable peers know | Open, not tried. The guarantees state it |
 | Counts are short just after the finish | Open: the code was read, but nothing was run |
 | Some evaluations of a group that is down go uncounted | Open: the code was read, but nothing was run |
-| `lost_entries` counts an entry that an absent stand-in holds | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)) |
+| `lost_entries` counts an entry that an absent stand-in holds | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)). A stand-in would have to report before it takes a copy |
 | A file that the function had asked for is added unseen | [Fixed](bugs/file-that-was-asked-for.md), [also beyond the first 64](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
@@ -82,7 +82,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |
 | A submit is acknowledged with the worse of two results | No bug: [P3 and P8 allow it](bugs/submit-during-a-restart-replaces-a-result.md) |
 | Counts lack a state that turns up after 16 restarts | Open, not tried |
-| Lost rows are called rotated | Fixed for rows between newer segments. The rest is open, with no test |
+| Lost rows are called rotated | [Fixed](bugs/rotated-history-is-blamed-on-a-crash.md) for rows between newer segments. The rest is open, with no test |
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
 | A day before a time is read as the hour | [Fixed](bugs/ambiguous-cells-are-guessed.md) |
@@ -93,9 +93,9 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| Missed notice on starved cores needs `recover` | [Fixed](bugs/wave-on-starved-cores.md) in simulation, if the leavers live for one change of the members |
+| Missed notice on starved cores needs `recover` | [Partly fixed](bugs/wave-on-starved-cores.md) in simulation. It is open if one change of the members takes the whole notice ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | A run on slow disks takes over 30 s to end | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) for syncs of up to about 3 s |
-| Copies of large weights lag after many disks were full | Open: seed 440700006 now finishes in time, but leaves unnamed bundles. It is not traced ([test](../tests/known_issues/test_lagging_weights.py)) |
+| Copies of large weights lag after many disks were full | Open: the finish is now in time, but 1 of 4 seeds of that scenario leaves unnamed bundles. It is not traced ([test](../tests/known_issues/test_lagging_weights.py)) |
 | A ring stays stuck if little of its full disks is freed | Not reproduced in a ring. Its likely cause is [fixed](bugs/log-cannot-be-written-back.md) |
 | A peer that starts after all others have exited waits for ever | No fix possible: a finish looks like a partition |
 | Native code cannot rename a draft into an output folder | Gone with [the private folders](real-folder.md) |
@@ -136,7 +136,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 |---|---|
 | An added file makes a noisy run refuse a sound machine | Open, not tried |
 | Most of 97 real peers missed 15 s of notice | [Fixed](bugs/leavers-wait-for-third-copies.md) in a simulation of 24 peers, and not run again on real ones |
-| A peer overruns a grace of 6 s | [Fixed](bugs/failed-leaver-overruns-its-grace.md) |
+| A peer overruns a grace of 6 s | [Fixed](bugs/failed-leaver-overruns-its-grace.md). On a starved core, a peer still overruns one of 10 s ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | Peers on slow disks miss their notice | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) |
 | So do peers with large weights while others join | [Fixed](bugs/leavers-wait-for-third-copies.md) |
 | So do distant peers with weights of 1.6 MB | [Fixed](bugs/leavers-wait-for-third-copies.md) |
@@ -150,7 +150,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | So does a peer whose copies were delayed | [Fixed](bugs/smaller-side-waits-for-its-copies.md) |
 | So does a peer that is cut off as it fetches its islands | [Fixed](bugs/cut-off-peer-waits-for-each-holder.md) |
 | Each new file of a program costs a new evaluator | Gone with [the private folders](real-folder.md) |
-| A measured peak of memory keeps `minimize` from resuming | Open ([test](../tests/known_issues/test_measured_memory.py)) |
+| A measured peak of memory keeps `minimize` from resuming | Open ([test](../tests/known_issues/test_measured_memory.py)). The `version` that the error names now lets it resume |
 | `front` and `niches` are incomplete after a burst | [Fixed](bugs/tiny-bundles-wait-for-round-trips.md) |
 | `status` misses a stuck import during the finish | [Fixed](bugs/hung-import-is-called-healthy.md) for an evaluator that hangs. A hang elsewhere is open, with no test |
 | A limit on a measured time gets a right machine refused | Open, not tried |
@@ -191,7 +191,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | The guarantees gained two exceptions after failing runs | Open. Both are still there |
 | Two fixes have no test that fails without them | Open, not tried |
 | The simulator takes no backups, and forks no bundles | Open, not tried |
-| Only 2,465 seeds ran on the release | Open. [3,799 more](open-failures.md#after-040) have run, of the 10,000 of each kind that were planned |
+| Only 2,465 seeds ran on the release | Open. [3,799 more](open-failures.md#after-040) and [then 880](open-failures.md#after-the-fixes-to-040) have run, of the 10,000 of each kind that were planned |
 | Clients' records left out many commands, and nothing ran for days or on NFS | Open for long runs and NFS. Models have since tested the operator's commands |
 | Some known issues have no test, or one that may pass | [Partly fixed](changed-tests.md): the seeded tests are strict |
 | A test of the dashboard failed once | Not reproduced. Its likely cause is [fixed](bugs/the-page-misses-a-slow-last-best.md) |
@@ -201,7 +201,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| An exact list lacked a result in three runs | [Partly fixed](bugs/exact-list-lacks-a-restoring-peers-results.md). It remains for the first 4 s of a peer's restore |
+| An exact list lacked a result in three runs | [Fixed](bugs/exact-list-lacks-a-restoring-peers-results.md) beyond the first 5 s of a peer's restore, which P8 allows. The outside check counts from the launch, so `all-full-then-killed` can still fail on busy cores |
 | An hour of churn had a growing disk, and lists with no exact rank | Open, not tried |
 | A drill dropped 2 of 1.3 million children | Open, not tried |
 | A ledger may forget an outranked life too early | Open, not tried |
@@ -237,9 +237,16 @@ The models that made and tested the fixes named these.
 | A running peer notices only at its next start that its machine has a new address | Open, not tried |
 | With no free inodes, `top` and `front` were once exact without a result whose weights the disk had refused | Open, not reproduced in one try with four real peers and `top`. The full peer counted none of its refused evaluations |
 | `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
-| In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | Open, with no test. The checker may ask too much |
+| In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | [Fixed](bugs/complete-list-after-a-lost-elite.md). No test covers a finder that leaves, or a read of stopped folders |
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Open, not tried |
 | `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | Open: reproduced, with no fix tried and no test |
+| The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
+| If the problem starts programs, some added files and edited modules reach its scores unnoticed | Open ([test](../tests/known_issues/test_project_folder.py)) |
+| Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: the code was read, but nothing was run |
+| `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless the evaluation also runs a program. The rest is open, with no test |
+| During slow evaluations, a program's read of a shared `*.log` passes for the user's | Open: the code was read, but nothing was run |
+| A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
+| `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | Open: 3 of 5 other seeds take 45.0 to 45.1 s |
 
 ## Where the documents disagree
 

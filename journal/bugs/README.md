@@ -1,11 +1,11 @@
 # Bugs
 
-One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open.
+One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open. "Partly open" marks a bug of which a part has an expected-to-fail test, or is open among the [known faults](../known-faults.md).
 
 ## Lost data and leaked secrets
 
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
-- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md)
+- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
 - [A candidate that waited for its weights was lost by a restart](set-aside-candidate-is-not-saved.md)
@@ -21,10 +21,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The backup of a ring with `--leave-on-exit` could not be restored](backup-of-a-ring-with-leave-on-exit-cannot-be-restored.md)
 - [The best fell under "healthy" after most disks were wiped](best-falls-after-wiped-majority.md)
 - [The best fell when most disks had lost their write-ahead logs](best-falls-when-most-logs-are-lost.md)
-- [While most of a ring with large weights is drained, new results have no copy](drain-leaves-copies-behind.md) (open)
+- [While most of a ring with large weights was drained, new results had no copy](drain-leaves-copies-behind.md) (partly open)
 - [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
 - [A peer that kept restarting outran its copies, and its holders then dropped them](restart-loop-outruns-its-copies.md)
-- [A congested link starved the other zone of islands](congested-link-starves-the-other-zone.md)
+- [A congested link starved the other zone of islands](congested-link-starves-the-other-zone.md) (partly open)
 - [A timeout that `configure` had changed kept the check from passing](changed-timeout-keeps-the-check-from-passing.md)
 - [A holder whose disk hung kept repair from using the healthy holder](hung-holder-blocks-repair.md)
 - [Two new holders copied a segment from the same end](two-new-holders-copy-from-the-same-end.md)
@@ -163,7 +163,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Restoring a private file overwrote the user's data](restoring-overwrites-a-hard-linked-input.md)
 - [A short cut emptied the islands of a peer that was fetching their weights](short-cut-empties-islands.md)
 - [Thousands of small bundles were repaired too slowly](small-folders-repair-too-slowly.md)
-- [Small leaders fill the uplink, and the copies of the islands fall behind](small-leaders-fill-the-uplink.md)
+- [Small leaders filled the uplink, and the copies of the islands fell behind](small-leaders-fill-the-uplink.md)
 - [`evoring try` deleted a data set](tidying-deletes-data-behind-a-link.md)
 - [Tidying left, or took, the wrong files](tidying-leaves-or-takes-the-wrong-files.md)
 - [Tidying lost the lines of logs](tidying-loses-the-lines-of-logs.md)
@@ -232,7 +232,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A fork called ranks exact that its old run had dropped](fork-forgets-the-old-floor.md)
 - [A fork took its own `steps` for those of the old run](fork-forgets-the-old-steps.md)
 - [Forks and resumed searches compared only the first objective](samples-compare-only-the-first-objective.md)
-- [Rechecks compared only the first objective, and nothing compared a noisy later one](rechecks-compare-only-the-first-objective.md)
+- [Rechecks compared only the first objective, and nothing compared a noisy later one](rechecks-compare-only-the-first-objective.md) (partly open)
 - [`init` advised declaring `site-packages` as an input](init-advises-declaring-site-packages.md)
 - [Submits, the stall rule and `start_from` overlooked violations](violations-are-overlooked.md)
 - [A result with a violation stood for an archived entry](violating-twin-stands-for-an-entry.md)
@@ -266,7 +266,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A walk of the project skips a declared folder](walk-skips-a-declared-folder.md)
 - [A path from `__file__` leads to another folder than the evaluator's own](loaded-paths-lead-to-another-folder.md)
 - [An evaluation scores the last one's output, an unseen edit, or too few files](stale-files-in-a-private-folder.md)
-- [Changes of undeclared data that 0.3.0 noticed went unnoticed](undeclared-data-goes-unnoticed.md)
+- [Changes of undeclared data that 0.3.0 noticed went unnoticed](undeclared-data-goes-unnoticed.md) (partly open)
 - [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
 - [`history` blamed a wiped disk for rows that 0.2.0 never kept](history-blames-a-disk-for-the-first-release.md)
 - [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)
@@ -325,7 +325,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A retired peer that returned said that the run took no more submits](retired-peer-says-that-the-run-takes-no-submits.md)
 - [EvoringRingDown stayed silent after a continue](ring-down-alert-silent-after-continue.md)
 - [A rolling restart made the client call a harmless submit deadly](rolling-restart-calls-a-harmless-submit-deadly.md)
-- [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md)
+- [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md) (partly open)
 - [Launchers ended a run that had been continued after `recover`](run-continued-after-recover-is-called-finished.md)
 - [A training script that was named by a joined path was in no hash](script-named-by-a-joined-path-is-not-hashed.md)
 - [A run could be founded twice](second-start-begins-again.md)
@@ -344,7 +344,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`start_from` dropped the elites of a narrower space](start-from-drops-the-elites-of-a-narrower-space.md)
 - [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
 - [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
-- [`status` said "healthy" after entries had lost every copy](status-calls-a-ring-with-lost-entries-healthy.md)
+- [`status` said "healthy" and "none is missing" after entries had lost every copy](status-calls-a-ring-with-lost-entries-healthy.md)
 - [`recover` gave a count as exact that was one short](recover-misses-an-entry-whose-witnesses-went-too.md)
 - [`status` passed off old counts as current, and was silent about a best that it held back](status-passes-off-old-news.md)
 - [The checker asked a stand-in for exact ranks](checker-asks-a-stand-in-for-exact-ranks.md)
@@ -378,7 +378,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A column named I or °C refused its log](current-is-taken-for-labels.md)
 - [Flights of three days were read as one](date-does-not-part-flights.md)
 - [Words in other columns cost rows](event-is-taken-for-a-header.md)
-- [A fork tested on cut training flights](fork-tests-on-cut-flights.md)
+- [A fork tested on cut training flights](fork-tests-on-cut-flights.md) (partly open)
 - [A network's error on a heading did not go round the circle](heading-errors-do-not-go-round.md)
 - [Joined spreadsheet files lost their later flights](joined-files-lose-flights.md)
 - [A file's second flight was read in the units of its first](later-flight-in-other-units.md)
@@ -395,7 +395,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`start_from` took one machine's share of the results in silence](start-from-takes-one-machines-share.md)
 - [A restart dated its state after results that it lacked](state-is-dated-after-refused-results.md)
 - [A command that the ring had forgotten was repeated](forgotten-command-is-repeated.md)
-- [`status` called a ring healthy while its import hung](hung-import-is-called-healthy.md)
+- [`status` called a ring healthy while its import hung](hung-import-is-called-healthy.md) (partly open)
 - [A peer that waited to join said that no copy was missing](applicant-vouches-for-copies.md)
 - [No alert fired once discovery had dropped every peer](no-alert-without-targets.md)
 - [A click on a grey dot picked a member of the front](a-click-picks-a-member-beside-the-dot.md)
@@ -406,7 +406,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A slow function was not checked again](cma-es-is-taken-for-trial.md)
 - [A list was called complete after an elite had been lost](complete-list-after-a-lost-elite.md)
 - [A variable that was read from a copy was not compared](copied-variable-is-not-compared.md)
-- [A noisy `minimize` mixed scores if data was added beside its outputs](data-added-beside-outputs.md)
+- [A noisy `minimize` mixed scores if data was added beside its outputs](data-added-beside-outputs.md) (partly open)
 - [Data behind a native handle was taken for unchanged](data-behind-a-native-handle.md)
 - [Data in a warm cache was taken for unchanged](data-in-a-warm-cache.md)
 - [Data was not watched because of how its path is spelt](data-unwatched-for-its-spelling.md)
@@ -428,12 +428,12 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A lost state that turned up was counted twice for a moment](found-state-counts-twice.md)
 - [Fresh processes ran other code than the caller](fresh-processes-run-other-code.md)
 - [A future hid its result](future-hides-its-result.md)
-- [A checkpoint was resumed after its data had grown](grown-data-passes-for-a-log.md)
+- [A checkpoint was resumed after its data had grown](grown-data-passes-for-a-log.md) (partly open)
 - [After a kill, infeasible structures were evaluated and counted twice](infeasible-is-counted-twice.md)
 - [An interrupted call hid the gathered result](interrupted-call-hides-the-gathered-result.md)
 - [`join` overlooked a package that one option imports](join-overlooks-a-late-import.md)
 - [`join` did not check the packages that an update adds](join-overlooks-the-packages-of-an-update.md)
-- [Joined machines scored without the program's settings of libraries](joiners-lack-library-settings.md)
+- [Joined machines scored without the program's settings of libraries](joiners-lack-library-settings.md) (partly open)
 - [A kill soon after a drain forgot what the leaver had evaluated](kill-after-a-drain-forgets-known-ids.md)
 - [A killed call forgot which data there had been](killed-call-forgets-its-listings.md)
 - [A power cut in the first call hid data that was added afterwards](killed-first-call-forgets-its-listings.md)
@@ -456,20 +456,20 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A class from `make_dataclass` was hashed only by its name](made-class-is-not-hashed.md)
 - [An edit from afar of a file that a lasting program had mapped went unseen](mapping-of-a-lasting-program-is-unwatched.md)
 - [`minimize` forgot a file that kept changing, and all but 64 missing files](minimize-forgets-files-that-it-gave-up.md)
-- [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md)
-- [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md)
-- [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md)
+- [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md) (partly open)
+- [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
+- [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md) (partly open)
 - [Minimizing the pitch error found the worst network](minimizing-pitch-finds-the-worst-network.md)
 - [A new method or setting was no change](name-that-comes-or-goes.md)
 - [A replacement machine silenced the alerts](newcomer-silences-the-alerts.md)
 - [A new machine's edited run file ended the run](newcomers-file-ends-the-run.md)
 - [The same newcomers replaced two zones](newcomers-replace-two-zones.md)
-- [A noisy function's evaluations got each other's scores](noisy-function-shares-a-scratch-file.md)
+- [A noisy function's evaluations got each other's scores](noisy-function-shares-a-scratch-file.md) (partly open)
 - [The winner of a noisy search could be one that is seldom feasible](noisy-winner-is-seldom-feasible.md)
 - [numba kept the snapshot's code for the edited module](numba-caches-the-snapshots-code.md)
 - [Backups and reevaluations used the code from before an update](old-code-beside-a-client-file.md)
 - [An old sample and an old front passed for current](old-samples-and-fronts-pass-for-current.md)
-- [One observation excuses, or blames, for good](one-observation-excuses-for-good.md)
+- [One observation excused or blamed a project's file for good](one-observation-excuses-for-good.md) (partly open)
 - [An option of another type, or an empty one, was no change](option-of-another-type.md)
 - [Two native writers that overlapped looked like one](overlapping-native-writers.md)
 - [The project's `statistics.py` was replaced by Python's](own-module-is-replaced-by-pythons.md)
@@ -481,11 +481,11 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Prose was taken for a formula](prose-is-taken-for-a-formula.md)
 - [Pruning kept a search from its feasible region](pruning-defeats-constraints.md)
 - [A read error took peers back to the code from before an update](read-error-undoes-an-update.md)
-- [The watch on the real folder misses some changes, and mistakes others](real-folder-misses-some-changes.md)
+- [The watch on the real folder missed some changes, and mistook others](real-folder-misses-some-changes.md)
 - [After an upgrade, `recover` said that nothing would be lost](recover-after-an-upgrade-counts-no-loss.md)
 - [`reevaluate` ran the code from before an update](reevaluate-runs-the-code-from-before-an-update.md)
 - [The repeat of a check lost its files](repeat-of-a-check-loses-its-files.md)
-- [Reports that were made on an edited file pruned sound evaluations](reports-on-an-edited-file-prune.md)
+- [Reports that were made on an edited file pruned sound evaluations](reports-on-an-edited-file-prune.md) (partly open)
 - [`rescore` excused a machine's other objectives](rescore-excuses-other-objectives.md)
 - [An old copy stood for a ring whose disks had been deleted](restored-copy-passes-for-the-present.md)
 - [A restored run's `top` lacked results that its history had](restored-top-lacks-counted-results.md)
@@ -538,7 +538,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer that the token passed by got no share of the budget](bridged-side-starves-of-quota.md)
 - [A budget as large as a finite space hung the run](budget-equal-to-the-space-never-finishes.md)
 - [One `configure` with a 20-digit number killed a majority](configure-with-a-huge-number-kills-every-peer.md)
-- [A machine that drained itself by its `--dir` was told that it had failed](drain-of-own-machine-fails.md)
+- [A machine that drained itself by its `--dir` was told that it had failed](drain-of-own-machine-fails.md) (partly open)
 - [After `recover` at a former member, its folder was taken for its former id's](stand-in-folder-has-the-wrong-id.md)
 - [`configure archive.disk_mb=1e-20` killed every peer, and again at each restart](configure-with-a-tiny-disk-budget-kills-the-ring-for-good.md)
 - [Results waited for their copies for seconds after an overload had ended](copies-wait-for-an-overload-that-is-over.md)
@@ -554,7 +554,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Folders of 0.2.0 were refused, and edits of a run file were ignored](folders-of-the-first-release-are-refused.md)
 - [A fork's peers cannot restart once the old path is emptied or reused](fork-cannot-restart-once-the-old-folders-are-gone.md)
 - [A fork waited for ever for folders that nobody was reading](fork-waits-for-a-folder-that-nobody-reads.md)
-- [A full core stayed full after its overload had ended](full-core-stays-full.md)
+- [A full core stayed full after its overload had ended](full-core-stays-full.md) (partly open)
 - [In a ring of three, a full disk kept another peer with notice from leaving](full-disk-keeps-a-peer-from-leaving.md)
 - [A database that its peer had written again counted as a copy](healed-folder-counts-as-a-copy-at-the-next-start.md)
 - [HTTP died in silence after one failed handshake](http-dies-in-silence-after-one-failed-handshake.md)
@@ -629,7 +629,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`status --watch --at` never ended if it missed the finish](watch-from-another-machine-never-ends.md)
 - [A write crashed its coordinator if the first holder had left meanwhile](write-crashes-when-its-first-holder-has-left.md)
 - [The 17th peer to join from one machine and folder got a member's id](seventeenth-peer-of-a-folder-gets-a-members-id.md)
-- [A noisy `minimize` is refused if its script removes a file that it has read](noisy-function-whose-script-removes-a-file-is-refused.md)
+- [A noisy `minimize` was refused if its script removed a file that it had read](noisy-function-whose-script-removes-a-file-is-refused.md)
 - [On a busy machine, `minimize` was still importing while its ring ran](caller-imports-while-its-ring-runs.md)
 - [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
 - [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
@@ -652,7 +652,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A drain that could not end said to wait](drain-does-not-say-what-it-waits-for.md)
 - [A machine that was replaced before it was retired made its zone count as lost](early-replacement-inflates-a-zone.md)
 - [An export filled the disk of the peer that it asked](export-fills-the-disk.md)
-- [A peer that could not leave overran a short grace](failed-leaver-overruns-its-grace.md)
+- [A peer that could not leave overran a short grace](failed-leaver-overruns-its-grace.md) (partly open)
 - [The first machine waited for vanished joiners without a word](first-machine-waits-for-ever.md)
 - [A run that stopped for a long hold left its peers running](held-run-leaves-its-peers-running.md)
 - [One hung disk held up submits, downloads and the finish](hung-disk-holds-up-the-ring.md)
@@ -691,11 +691,11 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`update` pinned the run's own files unless it shared the peers' cache](update-needs-the-peers-cache.md)
 - [A file named `cmaes.py` stalled `minimize`](users-cmaes-stalls-minimize.md)
 - [An earlier result with a violation cost all exact ranks](violation-costs-all-exact-ranks.md)
-- [A wave of notice on starved cores takes the majority with it](wave-on-starved-cores.md)
+- [A wave of notice on starved cores takes the majority with it](wave-on-starved-cores.md) (partly open)
 
 ## Wasted time and room
 
-- [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md)
+- [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md) (partly open)
 - [A smaller side held back work until it knew that it was one](smaller-side-waits-for-its-copies.md)
 - [A peer with empty islands and no new structure bred and claimed without a rest](a-stuck-peer-breeds-flat-out.md)
 - [The config and every status named each peer that was ever retired](config-names-every-peer-that-was-ever-retired.md)
@@ -733,11 +733,11 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
 - [The checker raised false alarms over bundles, zones and elites](false-alarms-with-bundles-zones-and-elites.md)
 - [Seventeen simulated scenarios failed through faults of the checker and the audit](false-alarms-after-lost-disks.md)
-- [Eleven simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
+- [Sixteen simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
 - [The checker demanded a result whose function had not yet returned](kill-finds-a-result-between-its-log-line-and-the-spool.md)
 - [The checker raised a false alarm when a kill took a decision from a peer's log](kill-takes-a-decision-from-the-drills-log.md)
 - [Tests of real processes failed CI at random](twelve-peers-fail-ci.md)
 - [A test failed on a warning about an earlier test's garbage](warnings-of-an-earlier-test.md)
 - [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)
-- [The checker excused more than the guarantees do](checker-excused-too-much.md)
+- [The checker excused more than the guarantees do](checker-excused-too-much.md) (partly open)
 - [Simulated loss outlasted its fault](simulated-loss-outlasts-its-fault.md)

@@ -1,4 +1,4 @@
-# While most of a ring with large weights is drained, new results have no copy
+# While most of a ring with large weights was drained, new results had no copy
 
 **Found by** a campaign of random scenarios (seed 441000656, `--elastic`, on `54b449c2`). The loss is fixed; that such a drain takes over a minute is open.
 

@@ -1,6 +1,4 @@
-# A noisy `minimize` is refused if its script removes a file that it has read
-
-This bug is open. A `version` avoids it.
+# A noisy `minimize` was refused if its script removed a file that it had read
 
 **Found by** the model that made the [fix for a function's own files](noisy-function-that-moves-its-work-folder-is-refused.md), as a case that it left.
 
@@ -15,4 +13,4 @@ Replacing the evaluator after such a loss might mend that, and was not tried.
 Rejected: excusing every file that goes while a program runs. A search that runs a simulator would keep scores of data that its user had removed.
 Also rejected: undoing the fix for removed data. That bug put 409 wrong scores in a `top` of 800, in silence.
 
-**Test.** `tests/optimize/test_hidden_changes.py`. It has [since been closed](../what-minimize-cannot-see.md).
+**Test.** `test_a_script_may_use_up_a_file` in `tests/optimize/test_hidden_changes.py`. It has [since been closed](../what-minimize-cannot-see.md).

@@ -1,4 +1,4 @@
-# One observation excuses, or blames, for good
+# One observation excused or blamed a project's file for good
 
 **Found by** a model that tested [the revised watch](../who-used-a-file.md) on the project's folder.
 

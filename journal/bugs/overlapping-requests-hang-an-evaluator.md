@@ -13,5 +13,5 @@ import asked at that moment whether evaluation works, one request took the other
 
 **Cost.** None.
 
-**Left open.** `status` called that ring healthy: it does not judge the progress of an import while the run is finishing. And the model that reviewed this fix found that a request
-is never answered if its worker dies, unless the check itself made it. So `reevaluate` waits for ever on an edited problem that crashes (`tests/known_issues/test_evaluations.py`).
+**Left open then.** `status` called that ring healthy: it does not judge the progress of an import while the run is finishing. And the model that reviewed this fix found that a request
+is never answered if its worker dies, unless the check itself made it. So `reevaluate` waits for ever on an edited problem that crashes. [That wait](reevaluate-waits-for-a-dead-worker.md) has since been fixed, and `status` [names a hung evaluator](hung-import-is-called-healthy.md).

@@ -1,4 +1,4 @@
-# The watch on the real folder misses some changes, and mistakes others
+# The watch on the real folder missed some changes, and mistook others
 
 **Found by** a model that tested the working folder after its first fixes.
 

@@ -16,6 +16,6 @@ Worse, the survivors could not know who had been drawn, so they could not tell a
 The usual holders are told as well, since one may have been too slow to get a copy. That is two more small messages for a submit or a batch of promotions.
 `recover` names the holders of each segment of which none of the five is present, and calls its count a least number. In a large ring that has lost half of its peers at random, that is the usual answer: 1 segment in 32 is such.
 
-**Left.** A witness that was cut off counts as having heard. `recover` says in words that it cannot count what was archived while cut off. A lost message is [now repeated](witnesses-were-told-once.md). `tests/known_issues/test_last_moments.py` has the case.
+**Left.** A witness that was cut off counted as having heard. `recover` says in words that it cannot count what was archived while cut off. A lost message is [now repeated](witnesses-were-told-once.md), and other peers are told in place of a silent witness. `tests/peer/test_witnesses_answer.py` has the case.
 
 **Tests.** `tests/peer/test_uncounted_losses.py`.

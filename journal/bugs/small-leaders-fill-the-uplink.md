@@ -1,4 +1,4 @@
-# Small leaders fill the uplink, and the copies of the islands fall behind
+# Small leaders filled the uplink, and the copies of the islands fell behind
 
 **Found by** a model that had not written the code, on real peers.
 

@@ -1,6 +1,6 @@
 # A wave of notice on starved cores takes the majority with it
 
-**Fixed wherever the ring can agree on one epoch before the leavers are killed.** With [48 real peers on 3 cores](../falcon.md#what-is-still-missed), 2 of 18 leavers left in time. Nothing acknowledged was lost, but the run could not finish without `recover`.
+**Fixed wherever the ring can agree on one epoch before the leavers exit, and open otherwise.** With [48 real peers on 3 cores](../falcon.md#what-is-still-missed), 2 of 18 leavers left in time. Nothing acknowledged was lost, but the run could not finish without `recover`.
 
 ## In the simulator
 
@@ -55,7 +55,7 @@ The checker demanded a majority of all members for a retirement, and now allows 
 ## When one epoch takes the whole notice
 
 At 20 times, a round took 5 to 7 s even before the notice, since votes queued behind deliveries and repair. The epoch was decided 13.5 s after the notice, just as the leavers exited, and its joint round then had no majority.
-`peer/change/last_votes.py` replaces the third change with two others.
+`peer/change/last_votes.py` replaced the third change with two others, of which only the first was kept.
 
 4. **On a full core, copies wait while the ring still needs a wave's votes,** for at most 15 s. Changes of islands go on (P2).
 5. **A peer that has saved everything stays for a change that is under way,** if the others would have no majority without those that have notice. That lasts for at most 8 s beyond its time to leave, so it may be killed.
@@ -66,12 +66,16 @@ At 20 times, a round took 5 to 7 s even before the notice, since votes queued be
 | 4, at the leavers only | 7 |
 | 5 alone | 7 |
 | Both of those | 3 |
-| **4 at every peer, and 5** | 0 |
+| 4 at every peer, and 5 | 0 |
 
 A shift of timing then failed one seed. Its leavers had slept through 4 s of their notice before they asked to leave, since their pause grew with the load. That first pause no longer does.
 
 At 4 times, all 36 leavers of four seeds leave, as before. At 6 times 9 of 36 do, where 10 did.
 
+The fifth change was then taken out. It relied on simulated machines that go after 15 s, but a launcher kills its peers after `--grace-s`, which would be 10 s here. Commit `8393568c` tried to bound the stay by the grace, and `1c201bab` removed it.
+
 ## What is left
 
-No design can do without one round to a majority, so leavers that are killed before it still take the majority with them. The simulated machines go after 15 s, but a launcher kills its peers after `--grace-s`. The fix has not been run on real peers.
+At 20 times the ring still needs `recover`. At 14 times it does not, but peers that could not leave overrun their grace. `tests/known_issues/test_notice_on_starved_cores.py` shows both.
+
+No design can do without one round to a majority, so leavers that are killed before it still take the majority with them. The fix has not been run on real peers.
