@@ -1,11 +1,11 @@
 # Bugs
 
-One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open.
+One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open. "Partly open" marks a bug of which a part has an expected-to-fail test, or is open among the [known faults](../known-faults.md).
 
 ## Lost data and leaked secrets
 
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
-- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md)
+- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
 - [A candidate that waited for its weights was lost by a restart](set-aside-candidate-is-not-saved.md)
@@ -21,10 +21,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The backup of a ring with `--leave-on-exit` could not be restored](backup-of-a-ring-with-leave-on-exit-cannot-be-restored.md)
 - [The best fell under "healthy" after most disks were wiped](best-falls-after-wiped-majority.md)
 - [The best fell when most disks had lost their write-ahead logs](best-falls-when-most-logs-are-lost.md)
-- [While most of a ring with large weights is drained, new results have no copy](drain-leaves-copies-behind.md) (open)
+- [While most of a ring with large weights was drained, new results had no copy](drain-leaves-copies-behind.md) (partly open)
 - [A busy peer outran the copies of its islands](busy-peer-outruns-the-copies-of-its-islands.md)
 - [A peer that kept restarting outran its copies, and its holders then dropped them](restart-loop-outruns-its-copies.md)
-- [A congested link starved the other zone of islands](congested-link-starves-the-other-zone.md)
+- [A congested link starved the other zone of islands](congested-link-starves-the-other-zone.md) (partly open)
 - [A timeout that `configure` had changed kept the check from passing](changed-timeout-keeps-the-check-from-passing.md)
 - [A holder whose disk hung kept repair from using the healthy holder](hung-holder-blocks-repair.md)
 - [Two new holders copied a segment from the same end](two-new-holders-copy-from-the-same-end.md)
@@ -116,6 +116,66 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer with many evaluators lost finished work on an intact disk](wide-peers-lose-finished-work.md)
 - [A wiped peer behind a poor link said `lost`, with all its holders up](wiped-peer-on-a-poor-link-says-lost.md)
 - [A damaged column type made a peer's copies unreadable](damaged-column-type-goes-unnoticed.md)
+- [A takeover that lost to the old process left a stale folder in charge](an-abandoned-takeover-stays-in-charge.md)
+- [Machines that waited to join a ring of full disks took no copies](applicants-ignore-full-disks.md)
+- [One failed `open` made `backup` delete its only copy](backup-deletes-what-it-cannot-read.md)
+- [A backup exited 0 without entries that the ring had lost](backup-hides-lost-entries.md)
+- [One bad byte cost a backup a whole file of the history](bad-byte-costs-a-whole-history-file.md)
+- [The bulletin starved the copies of the islands](bulletin-starves-the-copies.md)
+- [Bundles waited for each other's syncs, and entries were lost](bundles-wait-for-each-others-syncs.md)
+- [A file that was still being written was archived empty](changing-file-is-archived-torn.md)
+- [Working in a copy of an input changed the original](copy-of-an-input-destroys-the-original.md)
+- [A damaged disk's weights passed for copies for a minute](damaged-weights-are-found-too-slowly.md)
+- [Deleting an old folder let a process that had been taken over go on](deleted-folder-lifts-the-fence.md)
+- [A disk that 0.3.0 had given up undid later changes](disk-given-up-by-0.3.0-undoes-changes.md)
+- [An exit hid results that were lost behind a sync](exit-hides-a-sync-that-hangs.md)
+- [The first copy of large weights shared a narrow link with the others](first-copy-shares-a-narrow-link.md)
+- [The first machine gave up a silent member without being asked](first-machine-gives-up-unasked.md)
+- [Rows that a full disk refused had no copy](full-disk-keeps-rows-from-their-copies.md)
+- [Ignored files were sent to other machines](ignored-files-are-sent.md)
+- [Imported history had one copy when the peers said `imported`](imported-history-has-one-copy.md)
+- [A join deleted the intact copy of a file of the history](join-deletes-the-intact-history.md)
+- [Joined machines exited in the middle of the gathering](joiners-exit-during-the-gathering.md)
+- [Joined machines left before their results were gathered](joiners-leave-before-the-gathering.md)
+- [Keys entered snapshots and backups](keys-enter-the-snapshot.md)
+- [Submits got two copies while three of five members were away after a missed notice](leavers-lower-the-copies-of-submits.md)
+- [No disk kept an elite that was listed as a repeat](listed-repeat-is-on-no-disk.md)
+- [`minimize` ruined a stream that native code held open](minimize-ruins-a-native-stream.md)
+- [A copy of the environment was sent to machines that join](minimize-sends-a-copy-of-the-environment.md)
+- [`minimize` sent the caller's whole environment](minimize-ships-the-environment.md)
+- [One unreadable file ended a peer's history](one-unreadable-file-ends-the-history.md)
+- [An output that was kept open was never flushed](open-output-is-never-flushed.md)
+- [Declared outputs were lost behind their links](outputs-are-lost-behind-their-links.md)
+- [Outputs ruined what was at their path](outputs-are-written-in-place.md)
+- [evoring's own cache entered a snapshot](own-cache-enters-a-snapshot.md)
+- [Peers deleted intact weights after their volume had been away](passing-read-errors-delete-weights.md)
+- [A peer ran another user's `numpy.py`](pitch-imports-a-strangers-file.md)
+- [A power cut emptied the snapshot](power-cut-empties-the-snapshot.md)
+- [A power cut took the whole history of a single machine](power-cut-takes-the-history.md)
+- [One read error made a restore drop entries](read-error-makes-a-restore-drop-entries.md)
+- [Short read errors made a fork skip entries](read-errors-make-a-fork-skip-entries.md)
+- [Backups and forks missed results that were set aside, and broke ties their own way](readers-miss-results-set-aside.md)
+- [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
+- [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
+- [A restore dropped elites that were evaluated twice](restore-drops-elites-evaluated-twice.md)
+- [The restore of a ring that had shrunk dropped leaders](restore-of-a-shrunk-ring-drops-leaders.md)
+- [A restored `minimize` lacked its points and its record of the function](restored-minimize-lacks-its-files.md)
+- [Restoring a private file overwrote the user's data](restoring-overwrites-a-hard-linked-input.md)
+- [A short cut emptied the islands of a peer that was fetching their weights](short-cut-empties-islands.md)
+- [Thousands of small bundles were repaired too slowly](small-folders-repair-too-slowly.md)
+- [Small leaders filled the uplink, and the copies of the islands fell behind](small-leaders-fill-the-uplink.md)
+- [`evoring try` deleted a data set](tidying-deletes-data-behind-a-link.md)
+- [Tidying left, or took, the wrong files](tidying-leaves-or-takes-the-wrong-files.md)
+- [Tidying lost the lines of logs](tidying-loses-the-lines-of-logs.md)
+- [A tied result took an entry's row before its weights had come](tied-repeat-drops-an-entry.md)
+- [Two live runs replaced each other's files in one working copy](two-runs-in-one-working-copy.md)
+- [One failed read dropped a killed peer's last results](unread-spool-counts-as-empty.md)
+- [`update` shipped a file that a search file withheld](update-overlooks-a-search-file.md)
+- [An upgrade dropped the agreement of a ring that had removed a member](upgrade-drops-the-agreement.md)
+- [A file that the user had copied over evoring's was deleted](users-copy-passes-for-evorings.md)
+- [Weights that were written under a missing volume counted as copies](weights-land-in-a-bare-mount-point.md)
+- [A working copy took away a user's file, or the project's place](working-copy-takes-away-a-users-file.md)
+- [Root's writes reached the stored snapshot](writes-reach-the-stored-snapshot.md)
 
 ## Wrong answers
 
@@ -175,7 +235,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A fork called ranks exact that its old run had dropped](fork-forgets-the-old-floor.md)
 - [A fork took its own `steps` for those of the old run](fork-forgets-the-old-steps.md)
 - [Forks and resumed searches compared only the first objective](samples-compare-only-the-first-objective.md)
-- [Rechecks compared only the first objective, and nothing compared a noisy later one](rechecks-compare-only-the-first-objective.md)
+- [Rechecks compared only the first objective, and nothing compared a noisy later one](rechecks-compare-only-the-first-objective.md) (partly open)
 - [`init` advised declaring `site-packages` as an input](init-advises-declaring-site-packages.md)
 - [Submits, the stall rule and `start_from` overlooked violations](violations-are-overlooked.md)
 - [A result with a violation stood for an archived entry](violating-twin-stands-for-an-entry.md)
@@ -209,7 +269,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A walk of the project skips a declared folder](walk-skips-a-declared-folder.md)
 - [A path from `__file__` leads to another folder than the evaluator's own](loaded-paths-lead-to-another-folder.md)
 - [An evaluation scores the last one's output, an unseen edit, or too few files](stale-files-in-a-private-folder.md)
-- [Changes of undeclared data that 0.3.0 noticed went unnoticed](undeclared-data-goes-unnoticed.md)
+- [Changes of undeclared data that 0.3.0 noticed went unnoticed](undeclared-data-goes-unnoticed.md) (partly open)
 - [`get` showed the worse of two results, beside the better one's weights](get-shows-the-worse-of-two-results.md)
 - [`history` blamed a wiped disk for rows that 0.2.0 never kept](history-blames-a-disk-for-the-first-release.md)
 - [After a replaced peer's hand-over, `history` called rows lost that it had written](history-calls-handed-over-rows-lost.md)
@@ -268,7 +328,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A retired peer that returned said that the run took no more submits](retired-peer-says-that-the-run-takes-no-submits.md)
 - [EvoringRingDown stayed silent after a continue](ring-down-alert-silent-after-continue.md)
 - [A rolling restart made the client call a harmless submit deadly](rolling-restart-calls-a-harmless-submit-deadly.md)
-- [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md)
+- [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md) (partly open)
 - [Launchers ended a run that had been continued after `recover`](run-continued-after-recover-is-called-finished.md)
 - [A training script that was named by a joined path was in no hash](script-named-by-a-joined-path-is-not-hashed.md)
 - [A run could be founded twice](second-start-begins-again.md)
@@ -287,7 +347,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`start_from` dropped the elites of a narrower space](start-from-drops-the-elites-of-a-narrower-space.md)
 - [`start_from` and `load` gave the scores of a search whose data had changed](start-from-keeps-the-scores-of-a-mixed-search.md)
 - [With `defaults`, `start_from` kept old scores after any edit](start-from-with-defaults-keeps-scores-of-edited-code.md)
-- [`status` said "healthy" after entries had lost every copy](status-calls-a-ring-with-lost-entries-healthy.md)
+- [`status` said "healthy" and "none is missing" after entries had lost every copy](status-calls-a-ring-with-lost-entries-healthy.md)
 - [`recover` gave a count as exact that was one short](recover-misses-an-entry-whose-witnesses-went-too.md)
 - [`status` passed off old counts as current, and was silent about a best that it held back](status-passes-off-old-news.md)
 - [The checker asked a stand-in for exact ranks](checker-asks-a-stand-in-for-exact-ranks.md)
@@ -321,7 +381,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A column named I or °C refused its log](current-is-taken-for-labels.md)
 - [Flights of three days were read as one](date-does-not-part-flights.md)
 - [Words in other columns cost rows](event-is-taken-for-a-header.md)
-- [A fork tested on cut training flights](fork-tests-on-cut-flights.md)
+- [A fork tested on cut training flights](fork-tests-on-cut-flights.md) (partly open)
 - [A network's error on a heading did not go round the circle](heading-errors-do-not-go-round.md)
 - [Joined spreadsheet files lost their later flights](joined-files-lose-flights.md)
 - [A file's second flight was read in the units of its first](later-flight-in-other-units.md)
@@ -338,9 +398,133 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`start_from` took one machine's share of the results in silence](start-from-takes-one-machines-share.md)
 - [A restart dated its state after results that it lacked](state-is-dated-after-refused-results.md)
 - [A command that the ring had forgotten was repeated](forgotten-command-is-repeated.md)
-- [`status` called a ring healthy while its import hung](hung-import-is-called-healthy.md)
+- [`status` called a ring healthy while its import hung](hung-import-is-called-healthy.md) (partly open)
 - [A peer that waited to join said that no copy was missing](applicant-vouches-for-copies.md)
 - [No alert fired once discovery had dropped every peer](no-alert-without-targets.md)
+- [A click on a grey dot picked a member of the front](a-click-picks-a-member-beside-the-dot.md)
+- [A message that occurred 12 times was shown with a count of 19](a-count-of-failures-covers-other-messages.md)
+- [A lingering fork hid a write into a large array of the space](a-fork-hides-a-written-array.md)
+- [Side by side refused a leader's short id, and showed another candidate](a-leaders-short-id-is-refused.md)
+- [A training resumed from a stale checkpoint, and read-only checkpoints stayed](checkpoints-are-stale-or-stay.md)
+- [A slow function was not checked again](cma-es-is-taken-for-trial.md)
+- [A list was called complete after an elite had been lost](complete-list-after-a-lost-elite.md)
+- [A variable that was read from a copy was not compared](copied-variable-is-not-compared.md)
+- [A noisy `minimize` mixed scores if data was added beside its outputs](data-added-beside-outputs.md) (partly open)
+- [Data behind a native handle was taken for unchanged](data-behind-a-native-handle.md)
+- [Data in a warm cache was taken for unchanged](data-in-a-warm-cache.md)
+- [Data was not watched because of how its path is spelt](data-unwatched-for-its-spelling.md)
+- [A decorated method hid its instance](decorated-method-hides-its-instance.md)
+- [An edited default of a settings class was no change](default-of-a-settings-class.md)
+- [`defaults` for one option dropped the others' results](defaults-drop-other-options.md)
+- [`defaults` kept noisy or slow scores after a second edit](defaults-excuse-an-unchecked-edit.md)
+- [`defaults` excused edits that had nothing to do with it](defaults-excuse-too-much.md)
+- [Each peer scored its own function](each-peer-scores-its-own-function.md)
+- [`top` called ranks exact whose weights were not kept](exact-ranks-without-weights.md)
+- [A file that the function had asked for could be added unseen](file-that-was-asked-for.md)
+- [A finished ring hid a disk that it could not read](finished-ring-hides-an-unread-disk.md)
+- [A finished search swallowed `points` and `start_from`](finished-search-swallows-points.md)
+- [A file that was first read along with a changed one was never noted](first-read-during-a-test-is-never-noted.md)
+- [A fork in another direction called a wrong front complete](fork-in-another-direction-keeps-scores.md)
+- [A fork called ranks exact below an entry that it could not read](fork-is-exact-below-an-unindexed-entry.md)
+- [A fork of a backup mixed old and new scores](fork-of-a-backup-mixes-scores.md)
+- [A peer that had left gave wrong counts](former-member-miscounts.md)
+- [A lost state that turned up was counted twice for a moment](found-state-counts-twice.md)
+- [Fresh processes ran other code than the caller](fresh-processes-run-other-code.md)
+- [A future hid its result](future-hides-its-result.md)
+- [A checkpoint was resumed after its data had grown](grown-data-passes-for-a-log.md) (partly open)
+- [After a kill, infeasible structures were evaluated and counted twice](infeasible-is-counted-twice.md)
+- [An interrupted call hid the gathered result](interrupted-call-hides-the-gathered-result.md)
+- [`join` overlooked a package that one option imports](join-overlooks-a-late-import.md)
+- [`join` did not check the packages that an update adds](join-overlooks-the-packages-of-an-update.md)
+- [Joined machines scored without the program's settings of libraries](joiners-lack-library-settings.md) (partly open)
+- [A kill soon after a drain forgot what the leaver had evaluated](kill-after-a-drain-forgets-known-ids.md)
+- [A killed call forgot which data there had been](killed-call-forgets-its-listings.md)
+- [A power cut in the first call hid data that was added afterwards](killed-first-call-forgets-its-listings.md)
+- [A killed ring's folders gave an old count, and lacked the last results](killed-folders-are-read-short.md)
+- [A larger budget abandoned the search that had the points](larger-budget-abandons-points.md)
+- [A gathered result hid one that came after the finish](late-result-hidden-by-gathered.md)
+- [A limit that ended the run at once needed no `--confirm`](limit-per-peer-needs-no-confirm.md)
+- [`status` counted a lineage twice](lineage-counted-twice.md)
+- [`lineages` left out leading lineages](lineages-are-left-out.md)
+- [`lineages` left out a restarting peer in silence](lineages-omit-a-restarting-peer.md)
+- [A ring of `run` went on by itself after most of its folders were lost](local-ring-accepts-a-lost-majority.md)
+- [Cores that lost rows were read as one flight](logs-cores-that-lose-rows-are-one-flight.md)
+- [A cut-off last row was read after a dropout](logs-cut-row-after-a-dropout-is-read.md)
+- [A header on the line of the last row was missed](logs-header-on-the-last-row-is-missed.md)
+- [A later header with a number for a name was ignored](logs-header-with-a-number-is-ignored.md)
+- [The jitter of a second clock dropped rows](logs-jitter-of-a-second-clock-drops-rows.md)
+- [A second clock made data of a row of totals](logs-second-clock-makes-totals-data.md)
+- [A spreadsheet's serial date parted a flight](logs-serial-date-parts-a-flight.md)
+- [A peer that lost its state gave its part of the budget back](lost-state-gives-its-budget-back.md)
+- [A class from `make_dataclass` was hashed only by its name](made-class-is-not-hashed.md)
+- [An edit from afar of a file that a lasting program had mapped went unseen](mapping-of-a-lasting-program-is-unwatched.md)
+- [`minimize` forgot a file that kept changing, and all but 64 missing files](minimize-forgets-files-that-it-gave-up.md)
+- [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md) (partly open)
+- [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
+- [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md) (partly open)
+- [Minimizing the pitch error found the worst network](minimizing-pitch-finds-the-worst-network.md)
+- [A new method or setting was no change](name-that-comes-or-goes.md)
+- [A replacement machine silenced the alerts](newcomer-silences-the-alerts.md)
+- [A new machine's edited run file ended the run](newcomers-file-ends-the-run.md)
+- [The same newcomers replaced two zones](newcomers-replace-two-zones.md)
+- [A noisy function's evaluations got each other's scores](noisy-function-shares-a-scratch-file.md) (partly open)
+- [The winner of a noisy search could be one that is seldom feasible](noisy-winner-is-seldom-feasible.md)
+- [numba kept the snapshot's code for the edited module](numba-caches-the-snapshots-code.md)
+- [Backups and reevaluations used the code from before an update](old-code-beside-a-client-file.md)
+- [An old sample and an old front passed for current](old-samples-and-fronts-pass-for-current.md)
+- [One observation excused or blamed a project's file for good](one-observation-excuses-for-good.md) (partly open)
+- [An option of another type, or an empty one, was no change](option-of-another-type.md)
+- [Two native writers that overlapped looked like one](overlapping-native-writers.md)
+- [The project's `statistics.py` was replaced by Python's](own-module-is-replaced-by-pythons.md)
+- [A partial restore called wrong ranks exact](partial-restore-calls-wrong-ranks-exact.md)
+- [A point gave a number with a step the wrong type](point-of-a-stepped-number.md)
+- [Points were skipped after the first machine was drained](points-skipped-after-a-drain.md)
+- [After a power cut, checkpoints of other data were resumed](power-cut-empties-a-checkpoints-inputs.md)
+- [Programs saw other files than they do by hand](programs-see-other-files-than-by-hand.md)
+- [Prose was taken for a formula](prose-is-taken-for-a-formula.md)
+- [Pruning kept a search from its feasible region](pruning-defeats-constraints.md)
+- [A read error took peers back to the code from before an update](read-error-undoes-an-update.md)
+- [The watch on the real folder missed some changes, and mistook others](real-folder-misses-some-changes.md)
+- [After an upgrade, `recover` said that nothing would be lost](recover-after-an-upgrade-counts-no-loss.md)
+- [`reevaluate` ran the code from before an update](reevaluate-runs-the-code-from-before-an-update.md)
+- [The repeat of a check lost its files](repeat-of-a-check-loses-its-files.md)
+- [Reports that were made on an edited file pruned sound evaluations](reports-on-an-edited-file-prune.md) (partly open)
+- [`rescore` excused a machine's other objectives](rescore-excuses-other-objectives.md)
+- [An old copy stood for a ring whose disks had been deleted](restored-copy-passes-for-the-present.md)
+- [A restored run's `top` lacked results that its history had](restored-top-lacks-counted-results.md)
+- [A run began though no repeat of its reference had a result](run-begins-with-no-reference.md)
+- [The same call ignored a ring that had been continued elsewhere](same-call-ignores-a-continued-ring.md)
+- [A checkpoint was not held to what a script had read just before the kill](script-read-just-before-a-kill.md)
+- [A lucky score was returned if the search ended before its check](search-ends-before-its-check.md)
+- [A seeded generator was reseeded in each evaluator](seeded-generator-is-reseeded.md)
+- [A slow peer answered `top` before it had heard of any poll](slow-peer-answers-top-before-any-poll.md)
+- [The snapshot left out ordinary files](snapshot-drops-ordinary-files.md)
+- [An object of the space kept state that no pickle holds](space-object-with-hidden-state.md)
+- [Streams from `rng.spawn` repeated in every worker](spawned-streams-repeat.md)
+- [The spool of an earlier release gave a row twice, or dated it 1970](spool-of-an-earlier-release-repeats-a-row.md)
+- [With 16 machines, `join` ignored a new invitation](stale-contacts-crowd-out-an-invitation.md)
+- [An old or partial gathered result hid later ones](stale-gathered-result-hides-later-ones.md)
+- [The files of deploy/ could lose a run, or keep it from going on](the-deployment-files-lose-or-stall-a-run.md)
+- [The map of niches had one side on both axes, and 28% for 29 cells of 100](the-map-of-niches-is-mislabelled.md)
+- [The page missed the last best if that took over 0.2 s to read](the-page-misses-a-slow-last-best.md)
+- [The threads of one evaluation got different folders](threads-get-different-trial-folders.md)
+- [Tied elites depended on their order of arrival](tied-elites-depend-on-their-order.md)
+- [A history that was restored twice counted rows as missing](twice-restored-history-misses-rows.md)
+- [Two results of one structure were ordered in two ways](two-results-had-two-orders.md)
+- [With two Prometheus servers, neither saw the finish](two-scrapers-miss-the-finish.md)
+- [An export passed over an unreadable disk, and exited with 0](unreadable-disk-exits-with-0.md)
+- [Checkpoints of unknown code or data were resumed](unrecorded-checkpoints-are-resumed.md)
+- [`update` misjudged some files and edits](update-misjudges-files-and-aliases.md)
+- [`join` did not compare a package that an update imports inside `evaluate`](update-omits-a-late-import.md)
+- [An update succeeded and reached no peer](update-reaches-no-peer.md)
+- [An update took any class's `random` for the problem's](update-takes-any-random-for-breeding.md)
+- [`update` took a `breed` that changed the problem through a call](update-takes-breeding-that-alters-by-a-call.md)
+- [Updated code resumed the checkpoints of the old code](updated-code-resumes-old-checkpoints.md)
+- [The user's uses of files were confused with the problem's](users-reads-pass-for-the-problems.md)
+- [A choice of 101 options was missing from the report](wide-choice-has-no-importance.md)
+- [A wild later objective was kept until the next check](wild-later-objective-is-kept.md)
+- [One lost message kept a lost entry from being counted](witnesses-were-told-once.md)
+- [An edit of a wrapper was no change](wrapper-object-is-not-hashed.md)
 
 ## Hangs, crashes and needless refusals
 
@@ -363,7 +547,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer that the token passed by got no share of the budget](bridged-side-starves-of-quota.md)
 - [A budget as large as a finite space hung the run](budget-equal-to-the-space-never-finishes.md)
 - [One `configure` with a 20-digit number killed a majority](configure-with-a-huge-number-kills-every-peer.md)
-- [A machine that drained itself by its `--dir` was told that it had failed](drain-of-own-machine-fails.md)
+- [A machine that drained itself by its `--dir` was told that it had failed](drain-of-own-machine-fails.md) (partly open)
 - [After `recover` at a former member, its folder was taken for its former id's](stand-in-folder-has-the-wrong-id.md)
 - [`configure archive.disk_mb=1e-20` killed every peer, and again at each restart](configure-with-a-tiny-disk-budget-kills-the-ring-for-good.md)
 - [Results waited for their copies for seconds after an overload had ended](copies-wait-for-an-overload-that-is-over.md)
@@ -379,7 +563,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Folders of 0.2.0 were refused, and edits of a run file were ignored](folders-of-the-first-release-are-refused.md)
 - [A fork's peers cannot restart once the old path is emptied or reused](fork-cannot-restart-once-the-old-folders-are-gone.md)
 - [A fork waited for ever for folders that nobody was reading](fork-waits-for-a-folder-that-nobody-reads.md)
-- [A full core stayed full after its overload had ended](full-core-stays-full.md)
+- [A full core stayed full after its overload had ended](full-core-stays-full.md) (partly open)
 - [In a ring of three, a full disk kept another peer with notice from leaving](full-disk-keeps-a-peer-from-leaving.md)
 - [A database that its peer had written again counted as a copy](healed-folder-counts-as-a-copy-at-the-next-start.md)
 - [HTTP died in silence after one failed handshake](http-dies-in-silence-after-one-failed-handshake.md)
@@ -454,7 +638,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`status --watch --at` never ended if it missed the finish](watch-from-another-machine-never-ends.md)
 - [A write crashed its coordinator if the first holder had left meanwhile](write-crashes-when-its-first-holder-has-left.md)
 - [The 17th peer to join from one machine and folder got a member's id](seventeenth-peer-of-a-folder-gets-a-members-id.md)
-- [A noisy `minimize` is refused if its script removes a file that it has read](noisy-function-whose-script-removes-a-file-is-refused.md)
+- [A noisy `minimize` was refused if its script removed a file that it had read](noisy-function-whose-script-removes-a-file-is-refused.md)
 - [On a busy machine, `minimize` was still importing while its ring ran](caller-imports-while-its-ring-runs.md)
 - [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
 - [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
@@ -463,10 +647,64 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A peer that had joined again kept `top` inexact for good](ignored-result-is-expected-for-ever.md)
 - [A peer missed a Ctrl-C that came while it started](early-signal-is-dropped.md)
 - [A peer without a launcher gave up on an unreadable folder](bare-peer-gives-up-on-an-unreadable-folder.md)
+- [`--host NAME` was resolved once, to its first address](a-host-name-is-resolved-once.md)
+- [After a logout, `minimize` could not start a peer again](a-logout-hangs-minimize.md)
+- [The peers of a service could not read root's update](a-service-cannot-read-roots-update.md)
+- [A launcher could not stop a peer whose process id was never written down](an-unrecorded-peer-cannot-be-stopped.md)
+- [A function with a `ctypes` library never resumed](c-library-never-resumes.md)
+- [A cleaner of temporary files hung the run](cleaned-tmpdir-hangs-the-run.md)
+- [Commands lost the ring that an invitation or a folder named](commands-lose-the-ring.md)
+- [A console for printing could not be compared](console-cannot-be-compared.md)
+- [A run whose space had run out bred nothing after `continue`](continued-run-stays-stuck.md)
+- [A peer that was cut off while it fetched its islands idled for 25 s](cut-off-peer-waits-for-each-holder.md)
+- [A database that was not writable at the start never became so](database-stays-read-only.md)
+- [A drain that could not end said to wait](drain-does-not-say-what-it-waits-for.md)
+- [A machine that was replaced before it was retired made its zone count as lost](early-replacement-inflates-a-zone.md)
+- [An export filled the disk of the peer that it asked](export-fills-the-disk.md)
+- [A peer that could not leave overran a short grace](failed-leaver-overruns-its-grace.md) (partly open)
+- [The first machine waited for vanished joiners without a word](first-machine-waits-for-ever.md)
+- [A run that stopped for a long hold left its peers running](held-run-leaves-its-peers-running.md)
+- [One hung disk held up submits, downloads and the finish](hung-disk-holds-up-the-ring.md)
+- [Ignored files made a run file too large to read](ignored-files-overfill-the-run-file.md)
+- [`run --keep-serving` exited if nothing was feasible](keep-serving-exits-without-a-result.md)
+- [A killed restore could not always be repeated](killed-restore-cannot-be-repeated.md)
+- [Leavers missed their notice while their heirs fetched third copies](leavers-wait-for-third-copies.md)
+- [A program that linked an input into the project held the run](linked-input-holds-the-run.md)
+- [Linked objects crashed `minimize`](linked-objects-crash-minimize.md)
+- [A fork of a log with several flights was refused](logs-fork-of-a-joined-log-is-refused.md)
+- [One torn row refused a log whose headers differ](logs-torn-row-refuses-a-joined-log.md)
+- [A quoted note of two lines was refused](logs-wrapped-note-is-refused.md)
+- [Measuring a slow link filled it](measuring-fills-a-slow-link.md)
+- [On Python 3.14, a function that used a `NamedTuple` could not be compared](named-tuple-cannot-be-compared.md)
+- [Newcomers behind one name found only each other](newcomers-find-only-each-other.md)
+- [Without `--machine`, nobody took the place of a node that died with its locks](nobody-takes-a-dead-nodes-place.md)
+- [`evoring.NotFound` did not exist](not-found-is-not-exported.md)
+- [An edit of a module with cached numba functions held the run](numbas-stamp-holds-the-run.md)
+- [An earlier finish made a peer of a running ring exit](old-finish-ends-a-running-peer.md)
+- [One frozen peer counted as three crashes](one-frozen-peer-counts-as-three.md)
+- [One long integer broke every dashboard](one-long-integer-breaks-the-dashboard.md)
+- [Parquet could not be written in a folder whose name is not UTF-8](parquet-in-a-folder-that-is-not-utf-8.md)
+- [Two refusals that pass were given as final](passing-refusals-look-final.md)
+- [A path below the home folder passed for a copy of the environment](path-below-home-is-refused.md)
+- [Reading a declared SQLite database stopped the run](reading-sqlite-stops-the-run.md)
+- [`recover` failed if one survivor's disk was full](recover-fails-on-one-full-disk.md)
+- [A large zone that was refilled early was never retired](refilled-zone-is-never-retired.md)
+- [A repeat made every backup incomplete](repeat-makes-every-backup-incomplete.md)
+- [A file of results counted as added data](results-file-counts-as-added-data.md)
+- [An array of no dimensions was refused as an objective](scalar-array-as-an-objective.md)
+- [A second death in a zone put off the first one's retirement](second-death-puts-off-a-retirement.md)
+- [A second restore could not back up to the same folder](second-restore-cannot-back-up.md)
+- [Eight slow downloads blocked every other download at a peer](slow-downloads-block-a-peer.md)
+- [A stopped evaluator blocked the turns of all others](stopped-evaluator-blocks-the-turns.md)
+- [`to_optuna()` raised TypeError below Optuna 5](to-optuna-before-5.md)
+- [`update` pinned the run's own files unless it shared the peers' cache](update-needs-the-peers-cache.md)
+- [A file named `cmaes.py` stalled `minimize`](users-cmaes-stalls-minimize.md)
+- [An earlier result with a violation cost all exact ranks](violation-costs-all-exact-ranks.md)
+- [A wave of notice on starved cores takes the majority with it](wave-on-starved-cores.md) (partly open)
 
 ## Wasted time and room
 
-- [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md)
+- [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md) (partly open)
 - [A smaller side held back work until it knew that it was one](smaller-side-waits-for-its-copies.md)
 - [A peer with empty islands and no new structure bred and claimed without a rest](a-stuck-peer-breeds-flat-out.md)
 - [The config and every status named each peer that was ever retired](config-names-every-peer-that-was-ever-retired.md)
@@ -486,15 +724,29 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A machine that had left a fork imported its old folder again at each return](returning-machine-imports-again.md)
 - [A parent's unpacked files could stay on the disk for ever](unpacked-folders-leak.md)
 - [A temporary trial folder with a read-only part was left behind](temporary-trial-folder-stays.md)
+- [Each fetch of weights waited for the same dead sources](each-fetch-waits-for-a-dead-source.md)
+- [An event log in the project counted as the problem's write](event-log-in-the-project-costs-evaluations.md)
+- [A large drain made the ring forget what it had evaluated](large-drain-forgets-known-ids.md)
+- [The last results of a run waited for a sync to share](last-result-waits-for-a-shared-sync.md)
+- [A leaver handed over entries and pins that nobody counted on](leaver-hands-over-what-it-refused.md)
+- [The write-ahead log kept a third of a small disk](log-takes-a-small-disk.md)
+- [After one burst of reads in the project, every report of a training walked all of it](lost-events-slow-every-report.md)
+- [On slow disks, a leave and a finish waited for syncs that they did not need](needless-syncs-of-a-leave-and-a-finish.md)
+- [One write in a new folder counted as two](one-write-in-a-new-folder-counts-twice.md)
+- [Every evaluator got all of Intel's GPUs if CUDA's variable was set too](only-one-makers-gpus-are-shared-out.md)
+- [Tiny bundles waited for each other's round trips](tiny-bundles-wait-for-round-trips.md)
+- [Writes of unrelated processes cost evaluations](unrelated-writes-cost-evaluations.md)
 
 ## Tests
 
 - [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
 - [The checker raised false alarms over bundles, zones and elites](false-alarms-with-bundles-zones-and-elites.md)
 - [Seventeen simulated scenarios failed through faults of the checker and the audit](false-alarms-after-lost-disks.md)
-- [Eleven simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
+- [Sixteen simulated scenarios failed through faults of the checker and the simulated operator](false-alarms-of-the-simulator.md)
 - [The checker demanded a result whose function had not yet returned](kill-finds-a-result-between-its-log-line-and-the-spool.md)
 - [The checker raised a false alarm when a kill took a decision from a peer's log](kill-takes-a-decision-from-the-drills-log.md)
 - [Tests of real processes failed CI at random](twelve-peers-fail-ci.md)
 - [A test failed on a warning about an earlier test's garbage](warnings-of-an-earlier-test.md)
 - [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)
+- [The checker excused more than the guarantees do](checker-excused-too-much.md) (partly open)
+- [Simulated loss outlasted its fault](simulated-loss-outlasts-its-fault.md)
