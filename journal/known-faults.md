@@ -93,7 +93,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| Missed notice on starved cores needs `recover` | [Partly fixed](bugs/wave-on-starved-cores.md) in simulation. It is open if one change of the members takes the whole notice ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
+| Missed notice on starved cores needs `recover` | Open if the leavers are killed before one change of the members is agreed, [despite several attempts](bugs/wave-on-starved-cores.md) ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | A run on slow disks takes over 30 s to end | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) for syncs of up to about 3 s |
 | Copies of large weights lag after many disks were full | Open: the finish is now in time, but 1 of 4 seeds of that scenario leaves unnamed bundles. It is not traced ([test](../tests/known_issues/test_lagging_weights.py)) |
 | A ring stays stuck if little of its full disks is freed | Not reproduced in a ring. Its likely cause is [fixed](bugs/log-cannot-be-written-back.md) |
@@ -246,6 +246,10 @@ The models that made and tested the fixes named these.
 | `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless the evaluation also runs a program. The rest is open, with no test |
 | During slow evaluations, a program's read of a shared `*.log` passes for the user's | Open: the code was read, but nothing was run |
 | A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
+| A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md). By reading, it is open for an edit before the first evaluation that reads the file has ended, for a database, and for a file that was made during the call |
+| A fork of a finished ring waits for the folders of machines that had joined it | [Fixed](bugs/fork-ignores-the-gathered-result.md) for `run --from`. `launch --from`, and a fork's run file with `--listen`, still need those folders |
+| A part of an import counts as read if one machine names a backup and another names old folders | Open: the code was read, but nothing was run |
+| The only joiner of a ring of two seemed to exit about 60 s after the finish | Open, not tried |
 | `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | Open: 3 of 5 other seeds take 45.0 to 45.1 s |
 
 ## Where the documents disagree

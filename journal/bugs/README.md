@@ -525,6 +525,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A wild later objective was kept until the next check](wild-later-objective-is-kept.md)
 - [One lost message kept a lost entry from being counted](witnesses-were-told-once.md)
 - [An edit of a wrapper was no change](wrapper-object-is-not-hashed.md)
+- [A noisy `minimize` went on after an edit of a program's data](minimize-excuses-an-edit-during-the-call.md) (partly open)
+- [`update` took a member's default for its value](update-takes-a-default-for-the-value.md)
 
 ## Hangs, crashes and needless refusals
 
@@ -701,6 +703,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A file named `cmaes.py` stalled `minimize`](users-cmaes-stalls-minimize.md)
 - [An earlier result with a violation cost all exact ranks](violation-costs-all-exact-ranks.md)
 - [A wave of notice on starved cores takes the majority with it](wave-on-starved-cores.md) (partly open)
+- [A killed noisy `minimize` doubted the database to which it logs](killed-minimize-doubts-its-own-log.md)
 
 ## Wasted time and room
 
