@@ -121,4 +121,4 @@ A trace showed that a first copy carried about twice the peer's own new results.
 | Entries with two copies wait too. Not kept, since that spends half of P1's 30 s | 12.8 s | 0 |
 
 On seeds 8 to 19, which had no part in the choice, the mean was 13.1 s, and 4 of 12 reached 15 to 18 s. Without the dropping of migrants it was 14.4 s, with 6 of 12.
-So the breach is smaller, but open. The earlier test passes, and is in `tests/peer/test_narrow_links.py`. The known issue's test now has 0.2 MB/s, a fifth of the new results.
+So the breach is smaller, but open. The earlier test passed for a while by its seed, and failed again after an unrelated change. It is a known issue once more, on up to 12 seeds. A second test has 0.2 MB/s, a fifth of the new results.

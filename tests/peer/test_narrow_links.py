@@ -1,4 +1,4 @@
-"""Copies stay current on links that are narrow from the start, or that narrow without warning (P2, P9)."""
+"""Copies stay current on links that are narrow from the start, or that narrow without warning (P2)."""
 
 import asyncio
 
@@ -10,7 +10,6 @@ from evoring.peer.saved.replica import SavedStateReplica
 from evoring.proving.workload import Shape
 from tests.peer.test_founding import play
 from tests.peer.test_narrow_uplinks import ages_and_activity, both_ways, greatest_age_and_evaluations
-from tests.peer.test_shared_link import ages_and_evaluations
 from tests.peer.watched import calm, evolving
 
 
@@ -19,11 +18,6 @@ from tests.peer.watched import calm, evolving
 def test_the_newest_copy_stays_current_though_the_first_results_fill_the_link_for_two_seconds_each(work, seed):
     age_s, _ = greatest_age_and_evaluations(mb_s=0.2, evaluators=3, cost_s=1, duration_s=52, work=work, seed=seed)
     assert age_s < 15
-
-
-def test_the_other_zone_stays_current_though_the_link_narrows_to_a_third_of_the_new_results(monkeypatch):
-    ages, _ = ages_and_evaluations(monkeypatch, 0.35, 100_000)
-    assert max(ages) < 15
 
 
 def test_the_newest_copy_stays_current_though_the_lists_of_leaders_fill_the_link():

@@ -36,7 +36,8 @@ def state_of(life):
         me=0,
         history=History(),
     )
-    return State(ctx, Outbox(ctx, SimpleNamespace(run_state=RunState()), SimpleNamespace(has=lambda rank: False)))
+    index = SimpleNamespace(has=lambda rank: False, lacks_the_elite=lambda label: False)
+    return State(ctx, Outbox(ctx, SimpleNamespace(run_state=RunState()), index))
 
 
 @pytest.mark.parametrize(

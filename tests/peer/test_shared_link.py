@@ -12,7 +12,7 @@ from tests.peer.watched import calm, evolving, watch
 NARROW_FROM_S, DURATION_S = 8, 55
 
 
-def ages_and_evaluations(monkeypatch, mb_s, weights_bytes):
+def ages_and_evaluations(monkeypatch, mb_s, weights_bytes, seed=0):
     """For each second, the age of the oldest result that the other zone lacks. Then each peer's late evaluations."""
     ages, made = [], []
 
@@ -30,7 +30,7 @@ def ages_and_evaluations(monkeypatch, mb_s, weights_bytes):
     narrow_the_link(monkeypatch, mb_s, NARROW_FROM_S)
     shape = Shape(cost_s=0.4, fill_cost_s=0.4, weights_bytes=weights_bytes, enter_share=1, trend=50, rediscover_share=0)
     islands, archive = IslandSettings(count=1, population=8, founders=8), ArchiveSettings(disk_mb=1000)
-    scenario = calm(7, islands, archive, workload=shape, warm_up=0, duration_s=DURATION_S, settle_s=1)
+    scenario = calm(7, islands, archive, workload=shape, warm_up=0, duration_s=DURATION_S, settle_s=1, seed=seed)
     run = watch(replace(scenario, ring=replace(scenario.ring, sites=(3, 4), zones=True)), look, must_pass=False)
     late = [each.peer for each in run.history.all(Evaluation) if DURATION_S - 30 < each.end < DURATION_S]
     return ages, [late.count(peer) for peer in range(7)]
