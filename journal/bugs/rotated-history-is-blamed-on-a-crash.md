@@ -12,4 +12,4 @@ That alone made a lost segment of such a peer pass for rotated. So a disk also l
 
 **Test.** `test_an_old_segment_that_outlives_a_later_one_is_no_sign_of_a_crash` in `tests/host/test_history_by_session.py`. `test_a_lost_segment_of_a_peer_that_has_rotated_is_not_called_rotated` in `tests/host/test_history.py`.
 
-**Cost.** One more empty file for each peer, which is copied after each rotation. A lost segment still passes for rotated if it is older than a rotated one, or follows one directly. Telling those apart needs the rows' numbers in the mark.
+**Cost.** One more empty file for each peer, which is copied after each rotation. A lost segment still passes for rotated if it is older than a rotated one, or follows one directly (`tests/known_issues/test_rotation.py`). Telling those apart needs the rows' numbers in the mark.

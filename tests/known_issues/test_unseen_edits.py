@@ -1,9 +1,13 @@
 """Edits of a function that change only a few scores, and that `minimize` does not see."""
 
 import csv
+import os
+from contextlib import suppress
 
+from evoring.model.errors import InvalidInput
 from evoring.optimize.fingerprint import Fingerprint
 from tests.known_issues.verdict import demand, known
+from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
 @known("only a few settings of libraries are in a hash")
@@ -16,3 +20,16 @@ def test_a_new_setting_of_any_library_is_at_least_a_doubt():
             csv.field_size_limit(usual)
 
     demand(any(prints(9).since(prints(99))), "it is taken for the same")
+
+
+@known("a copy of the environment is taken to be for the program")
+def test_a_variable_in_a_copy_of_the_environment_is_compared_although_a_program_runs(monkeypatch):
+    def gain(x):
+        shell("true")
+        return int(os.environ.copy()[f"gain_{x >= 0}".upper()])
+
+    monkeypatch.setenv("GAIN_TRUE", "1")
+    assert gains(gain, 4) == {1}
+    monkeypatch.setenv("GAIN_TRUE", "2")
+    with suppress(InvalidInput):
+        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
