@@ -59,7 +59,7 @@ def fork(
     drop_code
         Leave out the results of this version of the problem's code, the `code` of their origin. Repeat it for more.
     folders_in
-        The old run's folder or backup, to count the evaluations that the fork will spend.
+        The backup to import, or the old run's folder, to count the evaluations that the fork will spend.
     """
     old = Backup.open(run_file).load_run() if is_backup(run_file) else load_run(run_file)
     settings = load_search(search) if search else old
@@ -110,6 +110,8 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
     if is_of_gathered and folders.data_folders(old):
         folders.check(run, old, new.path)  # refuses an old ring that is up
     run = replace(run, fork=replace(run.fork, is_of_gathered=is_of_gathered or run.fork.is_of_gathered))
+    if is_backup(old) and not is_shared:
+        run = replace(run, fork=replace(run.fork, is_of_backup=True))
     folders.check(run, old, new.path)
     say(describe(run, old))
     return run
@@ -138,6 +140,7 @@ def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
     )
     fork = replace(fork, objectives=old.problem.objectives, niches=old.problem.niches, steps=old.problem.steps)
+    fork = replace(fork, is_of_backup=is_backup(folders_in))
     return replace(run, fork=replace(fork, earlier_run_id=old.fork.run_id, earlier_without=old.fork.without))
 
 

@@ -197,6 +197,7 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     niches: Grid = ()
     steps: dict[str, float] = {}
     is_of_gathered: bool = False  # it imports the old ring's gathered result, and none of its peers' folders
+    is_of_backup: bool = False  # likewise, it imports a backup that `--from` names
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):

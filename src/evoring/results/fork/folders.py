@@ -28,8 +28,14 @@ def backup_in(run: Run, old: Path) -> Path | None:
 
     The parts of a backup and the folders have the same numbers, so a folder must not be read in place of one.
     """
-    if not run.fork.is_of_gathered or is_backup(old):
-        return old if is_backup(old) else None
+    if is_backup(old):
+        return old
+    if run.fork.is_of_backup or run.fork.restores:
+        raise InvalidInput(
+            f"this run imports a backup, and {old} is none; a machine that lacks the backup needs no --from"
+        )
+    if not run.fork.is_of_gathered:
+        return None
     if not is_backup(gathered := RingFolder(old).gathered):
         raise InvalidInput(
             f"this run imports the old ring's gathered result, and {gathered} is missing; a machine that had only "
@@ -48,6 +54,11 @@ def check(run: Run, old: Path, new: Path) -> None:
         from evoring.results.backup.folder import Backup, warn_of_a_later_one  # slow, and a launcher should stay small
 
         Backup.of_run(backup, run.fork.run_id)
+        if not (run.fork.is_of_backup or run.fork.is_of_gathered or run.fork.restores):
+            raise InvalidInput(
+                f"this run imports the old peers' folders, and {old} is a backup. To import that instead, write a new "
+                f"run file with `evoring fork --from {old}`, and launch every machine with it"
+            )
         warn_of_a_later_one(backup)
         return
     if not (folders := data_folders(old)):
