@@ -180,7 +180,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Wrong answers
 
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
-- [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md) (open)
+- [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md)
 - [The history of a restored folder counted as lost until its first start](restored-history-counts-as-lost.md)
 - [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
 - [Damage to the very end of the write-ahead log went unseen](damaged-end-of-the-log-goes-unseen.md)

@@ -6,6 +6,8 @@
 
 **Cause.** `Activity.begin` drops the reads that came since the last call ended. The solver loads after the constructor has returned, and before the next call begins.
 
-**Fix.** None has been tried.
+**Fix.** `Activity` keeps what happens to the snapshot's data after a call has ended, and the next call answers for it. If a program or a thread may have read an edit, that call is made again in a new process. Evaluators that were idle together count one read once.
 
-**Test.** `test_an_edit_that_a_solver_loads_between_calls_is_in_no_score` in `tests/known_issues/test_ordinary_projects.py`, which is expected to fail.
+**Test.** `test_an_edit_that_a_solver_loads_between_calls_is_in_no_score` in `tests/host/test_one_observation.py`.
+
+**Cost.** If the problem starts programs, opening an edited file between two evaluations can repeat the next one. A read is still missed if inotify loses events between two calls.

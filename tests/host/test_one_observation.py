@@ -158,3 +158,27 @@ async def test_a_cache_that_a_program_builds_late_counts_once_it_is_built_again(
         assert "wait, since the problem reads table," in await outcome(pool, code)
         (home / "table").unlink()
         assert await scores(pool, *[code] * 3) == [1] * 3
+
+
+@on_uvloop
+async def test_an_edit_that_a_solver_loads_between_calls_is_in_no_score(home):
+    put(home / "sim.sh", "until [ -e out/go ]; do sleep 0.01; done; cat a; touch out/ready")
+    with a_pool(home, "self.solver = os.popen('sh sim.sh')", outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == 1
+        put(home / "a", "2")
+        put(home / "out/go", "")
+        await until((home / "out/ready").exists)
+        assert await outcome(pool, "self.solver.readline()") != 2
+
+
+@on_uvloop
+async def test_an_edit_that_a_thread_loads_between_calls_is_in_no_score(home):
+    wait = "[time.sleep(0.01) for _ in iter(Path('out/go').exists, True)]"
+    fetch = f"lambda: ({wait}, Path('a').read_text(), Path('out/ready').touch())[1]"
+    with a_pool(home, f"self.next = ThreadPoolExecutor().submit({fetch})", outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == 1
+        put(home / "a", "2")
+        put(home / "out/go", "")
+        await until((home / "out/ready").exists)
+        put(home / "a", "1")
+        assert await outcome(pool, "self.next.result()") == 1

@@ -4,7 +4,7 @@ import asyncio
 import subprocess
 import sys
 
-from tests.host.support import on_uvloop, until
+from tests.host.support import on_uvloop
 from tests.host.test_evaluator import evaluate
 from tests.host.test_other_data import put
 from tests.host.test_working_folder import a_pool, home, outcome
@@ -25,18 +25,6 @@ async def with_a_user(pool, home, code, command):
         await asyncio.sleep(0.01)
     (output,) = result.result()
     return output.record.fitness if hasattr(output, "record") else output.error
-
-
-@known("what the problem's program reads between two calls is forgotten")
-@on_uvloop
-async def test_an_edit_that_a_solver_loads_between_calls_is_in_no_score(home):
-    put(home / "sim.sh", "until [ -e out/go ]; do sleep 0.01; done; cat a; touch out/ready")
-    with a_pool(home, "self.solver = os.popen('sh sim.sh')", outputs=("out/",)) as pool:
-        assert await outcome(pool, "1") == 1
-        put(home / "a", "2")
-        put(home / "out/go", "")
-        await until((home / "out/ready").exists)
-        demand((found := await outcome(pool, "self.solver.readline()")) != 2, found)
 
 
 @known("the snapshot holds SQLite's index of a log, which every reader writes")

@@ -48,6 +48,10 @@ class Activity:
         self.own = Openings()
         self.listed: set[str] = set()  # folders
         self._traffic: dict[str, Traffic] = {}
+        self.between: dict[str, Traffic] = {}  # that of the snapshot's data, from the last call's end to this one
+        self._since_the_end: dict[str, Traffic] = {}
+        self.read_between: set[str] = set()  # by a thread of this process
+        self.ended_ns = time.time_ns()
         self._names: dict[str, str | None] = {}  # by path; None if it is not watched
         self._began_ns, self._has_gaps = 0, False
         self._before: Listing = {}  # only without inotify
@@ -74,9 +78,17 @@ class Activity:
         self._traffic, self._began_ns, self._has_gaps = {}, time.time_ns(), False
         if self._watch.is_blind:
             self._before = self._listing()
+        self.between, self._since_the_end = self._since_the_end, {}
+        self.read_between = set(filter(self.own.has_read, self.between))
         self.own.forget()
         self.listed.clear()
         return {name for name, each in before.items() if each.is_written}
+
+    def end(self) -> dict[str, Traffic]:
+        """A program or a thread may go on reading, and the next call answers for that."""
+        traffic = self.so_far()
+        self._since_the_end, self.ended_ns = {}, time.time_ns()
+        return traffic
 
     def so_far(self) -> dict[str, Traffic]:
         traffic = self._take()
@@ -107,6 +119,8 @@ class Activity:
                 self.listed.add(self._tree.name_of(path))
             elif name := self._name_of(path):
                 self._note(name, kinds)
+                if name in self._tree.entries and not name.endswith(".py"):  # Pythons report what they read
+                    self._note_for_the_next_call(name, kinds)
         self.own.take()
         return self._traffic
 
@@ -118,11 +132,23 @@ class Activity:
             self._names[path] = name if self._tree.is_watched(name) else None
         return self._names[path]
 
+    def _note_for_the_next_call(self, name: str, kinds: int) -> None:
+        file = self._since_the_end.setdefault(name, Traffic())
+        if kinds & OPENED:
+            file.is_opened = True
+        elif kinds & READ:
+            file.is_read_after |= file.is_changed
+            file.is_read_first |= not file.is_changed
+        else:
+            file.is_changed |= kinds != CLOSED_AFTER_WRITING
+            file.is_written |= file.is_changed and kinds != MODIFIED
+
     def _note(self, name: str, kinds: int) -> None:
         file = self._traffic.get(name) or self._traffic.setdefault(name, Traffic())
         if kinds & OPENED:
             file.is_opened = True
         elif kinds & READ:
+            file.is_opened |= name in self.between and self.between[name].is_opened
             file.is_read_after |= file.is_opened and file.is_changed
             file.is_read_first |= file.is_opened and not file.is_changed
         else:

@@ -6,6 +6,7 @@ import time
 from fnmatch import fnmatchcase
 
 from evoring.evaluate import audit
+from evoring.evaluate.activity import Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.openings import Openings
 from evoring.model.search import SLOW_REFERENCE_S
@@ -36,6 +37,9 @@ class Call:
         self.reads_code = ""  # see `ledger.READS_CODE`
         self.uses: dict[str, list[Use]] = {}  # in the order of their first times
         self.changed_before: set[str] = set()  # since the last call began
+        self.between: dict[str, Traffic] = {}  # see `Activity`
+        self.read_between: set[str] = set()
+        self.idle_since_ns = self.began_ns
         self.looked_at: set[str] = set()  # those that Python has given to `os.stat`, which makes no event
         self.missed: set[str] = set()  # Python has looked for them in vain
         self.listed: set[str] = set()  # the folders that any process has opened

@@ -10,6 +10,7 @@ served as an input, and is written again when the call is repeated alone.
 import os
 import time
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import PurePath
 
@@ -75,6 +76,8 @@ class Pins:
         found, entries = Findings(), self._tree.entries
         self._calls += is_an_evaluation
         self._is_swept = call.reads_code != "yes" and bool(self._modules & (traffic.keys() - call.uses.keys()))
+        for name in self._edits_read_before(call, traffic):
+            self._strike(name, call, found, is_sure=False, since_ns=call.idle_since_ns)
         for name in (*call.changed_before, *(name for name, file in traffic.items() if file.is_changed)):
             if name in self._tree.folders:
                 self._missing |= {each for each in entries if each.startswith(f"{name}/")}
@@ -148,7 +151,23 @@ class Pins:
                 state = state_of(self._tree.path_of(name))
                 if not (state and self._is_sound(name, state)) and self._ledger.note_on(name).role != Role.OWN:
                     return True
-        return False
+        return any(self._edits_read_before(call, traffic))
+
+    def _edits_read_before(self, call: Call, traffic: dict[str, Traffic]) -> Iterator[str]:
+        """Since the last call ended, perhaps by a program or a thread that has kept them."""
+        for name, file in call.between.items():
+            is_a_log = name in call.logs or (file.is_changed and not file.is_written and not self._reads[name])
+            if file.is_read and not is_a_log and (name in call.read_between or call.may_have_used(name)):
+                state = state_of(self._tree.path_of(name))
+                is_changed = file.is_changed or traffic.get(name, _UNTOUCHED).is_changed
+                is_as_before = not is_changed and state == self._sound.get(name)
+                if is_as_before or self._ledger.note_on(name).role >= Role.SUSPECT:
+                    continue
+                if is_changed:
+                    if file.is_read_after or name in self._touched:
+                        yield name
+                elif state and not self._is_sound(name, state):
+                    yield name
 
     def _links_may_differ(self, call: Call, traffic: dict[str, Traffic]) -> bool:
         return self._is_remote or any(name in self._tree.links for name in (*traffic, *call.changed_before))
@@ -279,9 +298,9 @@ class Pins:
         self._ledger.keep(name, _as_written(call, state) if is_own else Note(Role.SUSPECT, struck_ns=time.time_ns()))
         return is_own
 
-    def _strike(self, name: str, call: Call, found: Findings, is_sure: bool | None = None) -> None:
+    def _strike(self, name: str, call: Call, found: Findings, is_sure: bool | None = None, since_ns: int = 0) -> None:
         note = self._ledger.note_on(name)
-        if call.began_ns > note.struck_ns:  # the calls that were under way together have met the same reader
+        if (since_ns or call.began_ns) > note.struck_ns:  # calls that were under way together have met the same reader
             note.strikes = 1 + note.strikes * (call.began_ns - note.struck_ns < STRIKE_LASTS_NS)
             note.struck_ns = time.time_ns()
             self._ledger.keep(name, note)

@@ -120,6 +120,8 @@ class Project:
                 self._call.changed_before, self._call.reads_code = changed, self._reads_code
                 self._call.logs, self._call.is_first = self._logs, self._may_be_first and self._call.is_alone
                 self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
+                self._call.between, self._call.read_between = self._activity.between, self._activity.read_between
+                self._call.idle_since_ns = self._activity.ended_ns
                 audit.removals.clear()
                 audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
                 return
@@ -186,7 +188,7 @@ class Project:
         with self._activity.lock:
             call, self._call, self.on_edit = self._call, None, None
             try:
-                return self._judge(call, self._activity.so_far(), has_failed)
+                return self._judge(call, self._activity.end(), has_failed)
             finally:
                 self._turns.leave()
 
@@ -334,7 +336,8 @@ class Project:
 
     def _find_held(self, call: Call, traffic: dict[str, Traffic]) -> None:
         """A file that stays open is read with no event that tells by whom. The search is dear, so it grows rarer."""
-        opened = [name for name, file in traffic.items() if file.is_opened and os.path.isfile(self._tree.path_of(name))]
+        files = (*traffic.items(), *call.between.items())
+        opened = {name for name, file in files if file.is_opened and os.path.isfile(self._tree.path_of(name))}
         if len(self._openings) > len(self._tree.entries) + 1000:
             self._openings.clear()
         self._openings.update(opened)
