@@ -6,6 +6,8 @@
 
 **Cause.** The snapshot takes `*-shm`, which every reader writes. `Tree` skips that name only if it is not in the snapshot.
 
-**Fix.** None has been tried.
+**Fix.** The snapshot leaves out a database's `-shm` file and an empty `-wal` file, as the hash of a declared input does. They are not recorded as ignored, since a log that gains entries is an edit. Evaluators pass over both files in an older snapshot.
 
-**Test.** `test_a_database_can_be_read_after_an_earlier_run_has_left_its_index` in `tests/known_issues/test_ordinary_projects.py`, which is expected to fail.
+**Test.** `test_a_database_can_be_read_after_an_earlier_run_has_left_its_index` in `tests/host/test_one_observation.py`.
+
+**Cost.** The first update of a run whose snapshot holds such a file sees it as removed.

@@ -1,8 +1,10 @@
 """What one call has shown excuses no later one, and what the user has looked at holds none."""
 
 import asyncio
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
@@ -182,3 +184,28 @@ async def test_an_edit_that_a_thread_loads_between_calls_is_in_no_score(home):
         await until((home / "out/ready").exists)
         put(home / "a", "1")
         assert await outcome(pool, "self.next.result()") == 1
+
+
+@on_uvloop
+async def test_a_database_can_be_read_after_an_earlier_run_has_left_its_index(home):
+    script = "pragma journal_mode=wal; create table t(v); insert into t values (1)"
+    connect, select = "__import__('sqlite3').connect('d.db')", "execute('select v from t').fetchone()[0]"
+    for code in f"{connect}.executescript({script!r}).connection.close()", f"(d := {connect}).{select}; os._exit(0)":
+        subprocess.run([sys.executable, "-c", f"import os; {code}"], cwd=home, check=True)
+    assert (home / "d.db-shm").exists()
+    with a_pool(home, f"self.db = {connect}") as pool:
+        assert [await outcome(pool, f"self.db.{select}") for _ in range(3)] == [1] * 3
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+@on_uvloop
+async def test_a_database_that_was_open_for_the_snapshot_holds_only_after_an_edit(home, monkeypatch, is_older):
+    if is_older:
+        monkeypatch.setattr("evoring.evaluate.selection.is_an_idle_journal", lambda path: False, raising=False)
+    with closing(sqlite3.connect(home / "d.db")) as db:
+        db.executescript("pragma journal_mode=wal; create table t as select 1 v; pragma wal_checkpoint(truncate)")
+        code = "self.db.execute('select v from t').fetchone()[0]"
+        with a_pool(home, "self.db = __import__('sqlite3').connect('d.db')") as pool:
+            assert [await outcome(pool, code) for _ in range(3)] == [1] * 3
+            db.executescript("update t set v = 2")
+            assert is_held_for("d.db-wal", await outcome(pool, code))

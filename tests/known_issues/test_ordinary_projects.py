@@ -2,7 +2,6 @@
 
 import asyncio
 import subprocess
-import sys
 
 from tests.host.support import on_uvloop
 from tests.host.test_evaluator import evaluate
@@ -25,18 +24,6 @@ async def with_a_user(pool, home, code, command):
         await asyncio.sleep(0.01)
     (output,) = result.result()
     return output.record.fitness if hasattr(output, "record") else output.error
-
-
-@known("the snapshot holds SQLite's index of a log, which every reader writes")
-@on_uvloop
-async def test_a_database_can_be_read_after_an_earlier_run_has_left_its_index(home):
-    script = "pragma journal_mode=wal; create table t(v); insert into t values (1)"
-    connect, select = "__import__('sqlite3').connect('d.db')", "execute('select v from t').fetchone()[0]"
-    for code in f"{connect}.executescript({script!r}).connection.close()", f"(d := {connect}).{select}; os._exit(0)":
-        subprocess.run([sys.executable, "-c", f"import os; {code}"], cwd=home, check=True)
-    assert (home / "d.db-shm").exists()
-    with a_pool(home, f"self.db = {connect}") as pool:
-        demand((found := [await outcome(pool, f"self.db.{select}") for _ in range(3)]) == [1] * 3, found)
 
 
 @known("a search of the project passes for the script's read of a scratch file that it only mentions")

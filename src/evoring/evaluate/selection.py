@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.evaluate.contents import own_cache, some_of, walk
+from evoring.evaluate.contents import is_an_idle_journal, own_cache, some_of, walk
 from evoring.model.errors import InvalidInput
 from evoring.model.files import STORE
 from evoring.model.search import ProblemSettings, stays_inside
@@ -102,6 +102,8 @@ class Selection:
         name = os.path.relpath(path, self._home)
         top, printable = name.partition("/")[0], name.encode(errors="replace").decode()
         if path in self._withheld.declared or path.endswith("/__pycache__") or self._walked[top] > MOST_FILES:
+            return True
+        if is_an_idle_journal(path):  # it is not recorded as left out, since a log that gains entries is an edit
             return True
         pattern = self._withheld.pattern_for(path) or _first_match(os.path.basename(name), _CLUTTER)
         if pattern or not self._belongs(name, path):

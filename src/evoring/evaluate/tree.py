@@ -1,6 +1,7 @@
 """The part of the project's folder that evaluators watch: all but what is declared, and what tools keep there."""
 
 import fnmatch
+import hashlib
 import os
 import re
 import tempfile
@@ -22,6 +23,7 @@ _OF_TOOLS = (
     "evoring-snapshots", ".evoring-*", "peer-[0-9m]*.l*", "*.ticket", "*-shm",
 )  # fmt: skip
 _is_a_tools = re.compile("|".join(map(fnmatch.translate, _OF_TOOLS))).match
+_EMPTY = hashlib.sha256().hexdigest()
 
 Listing = dict[str, State | None]
 
@@ -36,6 +38,8 @@ class Tree:
         self.links: dict[str, str] = {}  # those on the way to them, and where each leads
         folders = {name: os.path.realpath(self._prefix + name) for name in set(map(os.path.dirname, plan.files))}
         for name, entry in plan.files.items():
+            if name[:-4] in plan.files and (name.endswith("-shm") or (name.endswith("-wal") and entry == _EMPTY)):
+                continue  # an older snapshot may hold these, which every reader of a SQLite database makes
             path = os.path.join(folders[os.path.dirname(name)], os.path.basename(name))
             real = self.name_of(os.path.realpath(path) if os.path.islink(path) else path)
             self.entries[real] = plan.files.get(real, entry)
