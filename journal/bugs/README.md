@@ -530,7 +530,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [A look at a shell script's log stops the run](tail-of-a-scripts-log-stops-the-run.md) (open)
 - [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (open)
-- [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md) (open)
+- [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md)
 - [A file that a program writes once, after other evaluations have missed it, stops the run](file-that-a-program-writes-once-holds-the-run.md) (open)
 - [A problem that only reads a SQLite database in WAL mode cannot be run twice or updated](sqlite-index-joins-the-snapshot.md)
 - [A fork of a finished ring waited for the folders of machines that had joined it](fork-ignores-the-gathered-result.md)

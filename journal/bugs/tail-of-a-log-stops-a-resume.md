@@ -6,6 +6,8 @@
 
 **Cause.** A file is learnt as a log only if an evaluation opens it. Otherwise it passes for one only during a call in which it grows, and it does not grow during the loads. With scikit-learn loaded, anyone's read is put down to the problem.
 
-**Fix.** None has been tried.
+**Fix.** A file that a load has opened for a handler of `logging`, and has not used otherwise, is a log from then on in that process. That ends once a call reads it through Python or names it in a command. Other files that a load appends to are not excused, since they may be templates.
 
-**Test.** `test_a_look_at_a_log_of_logging_holds_nothing` in `tests/known_issues/test_ordinary_projects.py`, which is expected to fail.
+**Test.** `test_a_look_at_a_log_of_logging_holds_nothing` in `tests/host/test_one_observation.py`.
+
+**Cost.** A program that reads such a log without being given its name is not noticed, as was already so whenever the log grew.

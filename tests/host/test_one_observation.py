@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 
+from evoring.evaluate.child import start_workers
 from tests.host.support import on_uvloop, until
 from tests.host.test_changed_project import LIBC, require_fanotify, user
 from tests.host.test_evaluator import evaluate
@@ -36,6 +37,19 @@ CLIENTS = {
     "ctypes": (SERVER, r"c.connect(d := c.socket(1, 1, 0), b'\1\0../door', 9), t := os.read(d, 9), os.close(d), t"),
     "pipe": (PIPE, "open('../door', 'w').close(), open('../answer').read()"),
 }
+ASK = "open('out/ask', 'w').close(), [time.sleep(0.01) for _ in iter(Path('out/ask').exists, False)]"
+
+
+async def with_a_user(pool, home, code, command):
+    """The user gives the command during each try of this evaluation."""
+    result, ask = asyncio.create_task(evaluate(pool, f"{ASK}, {code}")), home / "out/ask"
+    while not result.done():
+        if ask.exists():
+            subprocess.run(command, shell=True, cwd=home, check=True)
+            ask.unlink()
+        await asyncio.sleep(0.01)
+    (output,) = result.result()
+    return output.record.fitness if hasattr(output, "record") else output.error
 
 
 @pytest.mark.parametrize("client", CLIENTS)
@@ -209,3 +223,25 @@ async def test_a_database_that_was_open_for_the_snapshot_holds_only_after_an_edi
             assert [await outcome(pool, code) for _ in range(3)] == [1] * 3
             db.executescript("update t set v = 2")
             assert is_held_for("d.db-wal", await outcome(pool, code))
+
+
+@on_uvloop
+async def test_a_look_at_a_log_of_logging_holds_nothing(home):
+    put(home / "train.log", "old\n")
+    with a_pool(home, "logging.basicConfig(filename='train.log'); shell(':')", outputs=("out/",)) as pool:
+        assert await outcome(pool, "logging.warning('epoch'), 1") == 1
+        assert await with_a_user(pool, home, "1", "tail train.log") == 1
+
+
+@pytest.mark.parametrize("read", ["open('train.log').read()", "shell('cat train.log')"])
+@on_uvloop
+async def test_a_grown_log_may_be_looked_at_during_a_load_but_is_no_data(home, monkeypatch, read):
+    def resume(*arguments):
+        put(home / "train.log", "old\nnew\n")
+        return start_workers(*arguments)
+
+    put(home / "train.log", "old\n")
+    monkeypatch.setattr("tests.host.test_working_folder.start_workers", resume)
+    with a_pool(home, "logging.basicConfig(filename='train.log'); shell('tail t*g')") as pool:
+        assert await outcome(pool, "1") == 1
+        assert is_held_for("train.log", await outcome(pool, f"len({read})"))

@@ -1,29 +1,12 @@
 """Ordinary problems, and ordinary work in their folder, that the watch misjudges."""
 
-import asyncio
-import subprocess
-
 from tests.host.support import on_uvloop
-from tests.host.test_evaluator import evaluate
+from tests.host.test_one_observation import with_a_user
 from tests.host.test_other_data import put
 from tests.host.test_working_folder import a_pool, home, outcome
 from tests.known_issues.verdict import demand, known
 
 __all__ = ["home"]
-
-ASK = "open('out/ask', 'w').close(), [time.sleep(0.01) for _ in iter(Path('out/ask').exists, False)]"
-
-
-async def with_a_user(pool, home, code, command):
-    """The user gives the command during each try of this evaluation."""
-    result, ask = asyncio.create_task(evaluate(pool, f"{ASK}, {code}")), home / "out/ask"
-    while not result.done():
-        if ask.exists():
-            subprocess.run(command, shell=True, cwd=home, check=True)
-            ask.unlink()
-        await asyncio.sleep(0.01)
-    (output,) = result.result()
-    return output.record.fitness if hasattr(output, "record") else output.error
 
 
 @known("a search of the project passes for the script's read of a scratch file that it only mentions")
@@ -62,12 +45,3 @@ async def test_code_can_be_edited_after_a_search_of_the_project(home):
         assert await with_a_user(pool, home, "shell('cat a')", "grep -r 1 .") == 1
         found = await with_a_user(pool, home, "shell('cat a')", "wc made.py; echo '# note' >> made.py")
         demand(found == 1, found)
-
-
-@known("a log that the constructor has opened is known as one only while it grows")
-@on_uvloop
-async def test_a_look_at_a_log_of_logging_holds_nothing(home):
-    put(home / "train.log", "old\n")
-    with a_pool(home, "logging.basicConfig(filename='train.log'); shell(':')", outputs=("out/",)) as pool:
-        assert await outcome(pool, "logging.warning('epoch'), 1") == 1
-        demand((found := await with_a_user(pool, home, "1", "tail train.log")) == 1, found)

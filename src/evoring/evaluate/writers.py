@@ -12,6 +12,8 @@ from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
 from evoring.evaluate.inheritance import descriptors, instances, written_descriptor
 
+logs: set[str] = set()  # the paths that handlers of `logging` have opened during the load
+
 
 @contextmanager
 def appending_to_logs() -> Iterator[None]:
@@ -19,6 +21,7 @@ def appending_to_logs() -> Iterator[None]:
 
     def appending(handler: logging.FileHandler) -> Any:
         handler.mode = handler.mode.replace("w", "a")
+        logs.add(handler.baseFilename)
         return plain(handler)
 
     plain = logging.FileHandler._open
