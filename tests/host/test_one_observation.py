@@ -161,14 +161,14 @@ async def test_a_removed_file_is_missed_only_by_a_pattern_that_it_matches(home, 
 
 @on_uvloop
 async def test_the_first_evaluations_may_build_what_the_load_has_looked_for(home):
-    code = "os.path.exists('table') or shell('echo 1 > table'), open('table').read()"
+    code = "os.path.exists('table') or shell('cp a table'), open('table').read()"
     with a_pool(home, "os.path.exists('table')", slots=3) as pool:
         assert await scores(pool, *[code] * 6) == [1] * 6
 
 
 @on_uvloop
 async def test_a_cache_that_a_program_builds_late_counts_once_it_is_built_again(home):
-    code = "os.path.exists('table') or shell('echo 1 > table'), open('table').read()"
+    code = "os.path.exists('table') or shell('cp a table'), open('table').read()"
     with a_pool(home, "os.path.exists('table')") as pool:
         assert await outcome(pool, "0") == 0
         assert "wait, since the problem reads table," in await outcome(pool, code)
@@ -245,3 +245,21 @@ async def test_a_grown_log_may_be_looked_at_during_a_load_but_is_no_data(home, m
     with a_pool(home, "logging.basicConfig(filename='train.log'); shell('tail t*g')") as pool:
         assert await outcome(pool, "1") == 1
         assert is_held_for("train.log", await outcome(pool, f"len({read})"))
+
+
+@pytest.mark.parametrize("command", ["echo x > good", 'echo "a; b" | sort >>./good 2>&1'])
+@on_uvloop
+async def test_a_command_may_send_its_output_once_to_a_file_that_earlier_evaluations_have_missed(home, command):
+    code = "not os.path.exists('good') and {} and shell({!r}), 1"
+    with a_pool(home) as pool:
+        assert [await outcome(pool, code.format(each, command)) for each in (False, True, True)] == [1] * 3
+
+
+@pytest.mark.parametrize("command", ["false && echo 1 > gain", "true || echo > gain", ': "x > gain"', ": # > gain"])
+@on_uvloop
+async def test_a_redirection_that_may_not_happen_excuses_no_added_file(home, command):
+    code = f"v := open('gain').read() if os.path.exists('gain') else 1, shell({command!r}), v"
+    with a_pool(home) as pool:
+        assert await outcome(pool, code) == await outcome(pool, code) == 1
+        put(home / "gain", "2")
+        assert is_held_for("gain", await outcome(pool, code))

@@ -22,7 +22,7 @@ async def test_a_search_of_the_project_fails_no_evaluation(home):
 @known("the repeat finds the file, so it never writes it again")
 @on_uvloop
 async def test_a_program_may_write_once_a_file_that_earlier_evaluations_have_missed(home):
-    code = "not os.path.exists('good') and {} and shell('echo x > good'), 1"
+    code = "not os.path.exists('good') and {} and shell('cp a good'), 1"
     with a_pool(home) as pool:
         assert await outcome(pool, code.format(False)) == 1
         demand((found := await outcome(pool, code.format(True))) == 1, found)

@@ -26,6 +26,7 @@ _COMMANDS = {"subprocess.Popen": 1, "os.system": 0, "os.posix_spawn": 1}  # the 
 _WORDS = re.compile(r"""[^\s=<>;|&()'"]+""")
 _SHELL = re.compile(rb"#!.*[/ ](ba|da|k|z)?sh\b")
 _REMARKS = re.compile(r"(?<!\S)#.*|\becho\s[^\n;|&`$]*")
+_OUTPUT = re.compile(r"""(?:[^\n;&|#\\`()<>'"]|<(?!<)|\|(?!\|)|'[^']*'|"[^"\\`(]*")*>>? *([\w./-]+)(?: 2>&1)?\s*""")
 _REMOVALS = re.compile(r"(?<![^\s;&|(/])rm\s([^\n;|&`)<>]*)")
 _CONNECTIONS = "socket.connect", "socket.bind", "socket.sendto"
 _GLOBS = {"glob.glob": 0, "pathlib.Path.glob": 1, "pathlib.Path.rglob": 1}  # the argument that holds the pattern
@@ -41,7 +42,7 @@ class Use(enum.Enum):
     APPEND = enum.auto()
     REPLACE = enum.auto()  # another file is renamed to it
     REMOVE = enum.auto()  # a file or a folder; it may be renamed instead
-    MAKE = enum.auto()  # a folder or a symbolic link
+    MAKE = enum.auto()  # a folder, a symbolic link, or the file to which a shell is sure to send its output
     LIST = enum.auto()
     ENTER = enum.auto()
     RUN = enum.auto()  # a program starts in this folder
@@ -199,6 +200,8 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         words = dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS])
         paths = [os.path.join(os.fsdecode(folder), word) for word in words]
         _note_removals(" ".join(parts), folder)
+        if (event == "os.system" or parts[:-1] == ["/bin/sh", "-c"]) and (output := _OUTPUT.fullmatch(parts[-1])):
+            yield Use.MAKE, os.path.join(os.fsdecode(folder), output[1])
         for index, path in enumerate(paths):  # the list grows
             yield Use.PASS if index < len(words) else Use.MENTION, path
             _note_removals(script := _REMARKS.sub("", _script_at(path)), folder)
