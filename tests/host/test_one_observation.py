@@ -1,11 +1,14 @@
 """What one call has shown excuses no later one, and what the user has looked at holds none."""
 
 import asyncio
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
+from evoring.evaluate.child import start_workers
 from tests.host.support import on_uvloop, until
 from tests.host.test_changed_project import LIBC, require_fanotify, user
 from tests.host.test_evaluator import evaluate
@@ -34,6 +37,19 @@ CLIENTS = {
     "ctypes": (SERVER, r"c.connect(d := c.socket(1, 1, 0), b'\1\0../door', 9), t := os.read(d, 9), os.close(d), t"),
     "pipe": (PIPE, "open('../door', 'w').close(), open('../answer').read()"),
 }
+ASK = "open('out/ask', 'w').close(), [time.sleep(0.01) for _ in iter(Path('out/ask').exists, False)]"
+
+
+async def with_a_user(pool, home, code, command):
+    """The user gives the command during each try of this evaluation."""
+    result, ask = asyncio.create_task(evaluate(pool, f"{ASK}, {code}")), home / "out/ask"
+    while not result.done():
+        if ask.exists():
+            subprocess.run(command, shell=True, cwd=home, check=True)
+            ask.unlink()
+        await asyncio.sleep(0.01)
+    (output,) = result.result()
+    return output.record.fitness if hasattr(output, "record") else output.error
 
 
 @pytest.mark.parametrize("client", CLIENTS)
@@ -145,16 +161,105 @@ async def test_a_removed_file_is_missed_only_by_a_pattern_that_it_matches(home, 
 
 @on_uvloop
 async def test_the_first_evaluations_may_build_what_the_load_has_looked_for(home):
-    code = "os.path.exists('table') or shell('echo 1 > table'), open('table').read()"
+    code = "os.path.exists('table') or shell('cp a table'), open('table').read()"
     with a_pool(home, "os.path.exists('table')", slots=3) as pool:
         assert await scores(pool, *[code] * 6) == [1] * 6
 
 
 @on_uvloop
 async def test_a_cache_that_a_program_builds_late_counts_once_it_is_built_again(home):
-    code = "os.path.exists('table') or shell('echo 1 > table'), open('table').read()"
+    code = "os.path.exists('table') or shell('cp a table'), open('table').read()"
     with a_pool(home, "os.path.exists('table')") as pool:
         assert await outcome(pool, "0") == 0
         assert "wait, since the problem reads table," in await outcome(pool, code)
         (home / "table").unlink()
         assert await scores(pool, *[code] * 3) == [1] * 3
+
+
+@on_uvloop
+async def test_an_edit_that_a_solver_loads_between_calls_is_in_no_score(home):
+    put(home / "sim.sh", "until [ -e out/go ]; do sleep 0.01; done; cat a; touch out/ready")
+    with a_pool(home, "self.solver = os.popen('sh sim.sh')", outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == 1
+        put(home / "a", "2")
+        put(home / "out/go", "")
+        await until((home / "out/ready").exists)
+        assert await outcome(pool, "self.solver.readline()") != 2
+
+
+@on_uvloop
+async def test_an_edit_that_a_thread_loads_between_calls_is_in_no_score(home):
+    wait = "[time.sleep(0.01) for _ in iter(Path('out/go').exists, True)]"
+    fetch = f"lambda: ({wait}, Path('a').read_text(), Path('out/ready').touch())[1]"
+    with a_pool(home, f"self.next = ThreadPoolExecutor().submit({fetch})", outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == 1
+        put(home / "a", "2")
+        put(home / "out/go", "")
+        await until((home / "out/ready").exists)
+        put(home / "a", "1")
+        assert await outcome(pool, "self.next.result()") == 1
+
+
+@on_uvloop
+async def test_a_database_can_be_read_after_an_earlier_run_has_left_its_index(home):
+    script = "pragma journal_mode=wal; create table t(v); insert into t values (1)"
+    connect, select = "__import__('sqlite3').connect('d.db')", "execute('select v from t').fetchone()[0]"
+    for code in f"{connect}.executescript({script!r}).connection.close()", f"(d := {connect}).{select}; os._exit(0)":
+        subprocess.run([sys.executable, "-c", f"import os; {code}"], cwd=home, check=True)
+    assert (home / "d.db-shm").exists()
+    with a_pool(home, f"self.db = {connect}") as pool:
+        assert [await outcome(pool, f"self.db.{select}") for _ in range(3)] == [1] * 3
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+@on_uvloop
+async def test_a_database_that_was_open_for_the_snapshot_holds_only_after_an_edit(home, monkeypatch, is_older):
+    if is_older:
+        monkeypatch.setattr("evoring.evaluate.selection.is_an_idle_journal", lambda path: False, raising=False)
+    with closing(sqlite3.connect(home / "d.db")) as db:
+        db.executescript("pragma journal_mode=wal; create table t as select 1 v; pragma wal_checkpoint(truncate)")
+        code = "self.db.execute('select v from t').fetchone()[0]"
+        with a_pool(home, "self.db = __import__('sqlite3').connect('d.db')") as pool:
+            assert [await outcome(pool, code) for _ in range(3)] == [1] * 3
+            db.executescript("update t set v = 2")
+            assert is_held_for("d.db-wal", await outcome(pool, code))
+
+
+@on_uvloop
+async def test_a_look_at_a_log_of_logging_holds_nothing(home):
+    put(home / "train.log", "old\n")
+    with a_pool(home, "logging.basicConfig(filename='train.log'); shell(':')", outputs=("out/",)) as pool:
+        assert await outcome(pool, "logging.warning('epoch'), 1") == 1
+        assert await with_a_user(pool, home, "1", "tail train.log") == 1
+
+
+@pytest.mark.parametrize("read", ["open('train.log').read()", "shell('cat train.log')"])
+@on_uvloop
+async def test_a_grown_log_may_be_looked_at_during_a_load_but_is_no_data(home, monkeypatch, read):
+    def resume(*arguments):
+        put(home / "train.log", "old\nnew\n")
+        return start_workers(*arguments)
+
+    put(home / "train.log", "old\n")
+    monkeypatch.setattr("tests.host.test_working_folder.start_workers", resume)
+    with a_pool(home, "logging.basicConfig(filename='train.log'); shell('tail t*g')") as pool:
+        assert await outcome(pool, "1") == 1
+        assert is_held_for("train.log", await outcome(pool, f"len({read})"))
+
+
+@pytest.mark.parametrize("command", ["echo x > good", 'echo "a; b" | sort >>./good 2>&1'])
+@on_uvloop
+async def test_a_command_may_send_its_output_once_to_a_file_that_earlier_evaluations_have_missed(home, command):
+    code = "not os.path.exists('good') and {} and shell({!r}), 1"
+    with a_pool(home) as pool:
+        assert [await outcome(pool, code.format(each, command)) for each in (False, True, True)] == [1] * 3
+
+
+@pytest.mark.parametrize("command", ["false && echo 1 > gain", "true || echo > gain", ': "x > gain"', ": # > gain"])
+@on_uvloop
+async def test_a_redirection_that_may_not_happen_excuses_no_added_file(home, command):
+    code = f"v := open('gain').read() if os.path.exists('gain') else 1, shell({command!r}), v"
+    with a_pool(home) as pool:
+        assert await outcome(pool, code) == await outcome(pool, code) == 1
+        put(home / "gain", "2")
+        assert is_held_for("gain", await outcome(pool, code))

@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
-from evoring.evaluate import audit, ledger
+from evoring.evaluate import audit, ledger, writers
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
@@ -120,6 +120,8 @@ class Project:
                 self._call.changed_before, self._call.reads_code = changed, self._reads_code
                 self._call.logs, self._call.is_first = self._logs, self._may_be_first and self._call.is_alone
                 self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
+                self._call.between, self._call.read_between = self._activity.between, self._activity.read_between
+                self._call.idle_since_ns = self._activity.ended_ns
                 audit.removals.clear()
                 audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
                 return
@@ -186,7 +188,7 @@ class Project:
         with self._activity.lock:
             call, self._call, self.on_edit = self._call, None, None
             try:
-                return self._judge(call, self._activity.so_far(), has_failed)
+                return self._judge(call, self._activity.end(), has_failed)
             finally:
                 self._turns.leave()
 
@@ -203,6 +205,8 @@ class Project:
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
         self._find_held(call, traffic)
+        if call.is_a_load:
+            self._logs.update(name for name in map(self._name_of, writers.logs) if name and call.is_a_log(name))
         self._helpers.are_possible |= call.is_a_load and _ended_programs() != self._programs
         call.has_helpers = self._helpers.after_a_call(not (call.runs_programs or all(map(call.has_used, traffic))))
         found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)
@@ -334,7 +338,8 @@ class Project:
 
     def _find_held(self, call: Call, traffic: dict[str, Traffic]) -> None:
         """A file that stays open is read with no event that tells by whom. The search is dear, so it grows rarer."""
-        opened = [name for name, file in traffic.items() if file.is_opened and os.path.isfile(self._tree.path_of(name))]
+        files = (*traffic.items(), *call.between.items())
+        opened = {name for name, file in files if file.is_opened and os.path.isfile(self._tree.path_of(name))}
         if len(self._openings) > len(self._tree.entries) + 1000:
             self._openings.clear()
         self._openings.update(opened)
