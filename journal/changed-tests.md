@@ -304,3 +304,5 @@ The same model read three changes to agreement, and found each safe. That is by 
 
 In `docs/`, one new sentence allowed a peer to outstay its grace, and went with that code. P8's new case of fewer exact ranks, during a slow restore, is what keeps its 5 s. One statement is weaker: in a partition each side may spend what is left of `stop.evaluations`, where the reference had allowed only its last work.
 The new limits of `inputs.md` and `python.md` on files that programs read are open bugs, and have expected failures.
+
+Three changes came after that review. The narrowed link's test at a third of the results failed after an unrelated change, and is a known issue again, on up to 12 seeds. The stand-in index of `test_salvage.py` gained a method. Two tests of `test_one_observation.py` use `cp` in place of `echo >`, which evoring now sees, so that they still try a write that it does not.
