@@ -306,3 +306,5 @@ In `docs/`, one new sentence allowed a peer to outstay its grace, and went with 
 The new limits of `inputs.md` and `python.md` on files that programs read are open bugs, and have expected failures.
 
 Three changes came after that review. The narrowed link's test at a third of the results failed after an unrelated change, and is a known issue again, on up to 12 seeds. The stand-in index of `test_salvage.py` gained a method. Two tests of `test_one_observation.py` use `cp` in place of `echo >`, which evoring now sees, so that they still try a write that it does not.
+
+`test_they_outlast_the_ring` failed in 4 of 103 runs. Its truth included the rows of the machines' checks, which are no results of the search. It now leaves those out, and demands all 400 others. That change has had no second reader.

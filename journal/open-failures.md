@@ -3,6 +3,11 @@
 All campaigns are simulated. One of a few hundred seeds often passes with a failure rate of 1 in 1,000, and so shows little. Any change to a peer shifts the timing, so replay a seed
 on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--elastic` for changing members.
 
+## On `13f45e2c`
+
+At least 303 seeds ran, from 840100000, 840200000 (`--elastic`), 840300000 (`--zones`) and 840400000 (both). Only 840100045 fails, with "a row is written before its bundle is here".
+The simulator's `Bundles.fetch` replaces a file that a batch has synced meanwhile, whereas the real port makes them take turns. The seed passes if the fetch keeps that file, but that correction is not committed.
+
 ## After 0.4.0
 
 On `6b307f9d`, 14 of 3,799 fresh seeds failed. Each is 60048772 and the four digits below. Those of the first three rows pass on that commit with only the fixes of those rows.

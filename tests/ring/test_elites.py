@@ -47,9 +47,9 @@ def test_they_outlast_the_ring(tmp_path):
     evoring("run", search, "--dir", old := tmp_path / "old", "--peers", 4)
     evoring("backup", "--dir", old, "--out", tmp_path / "backup")
     run = (backup := Backup.open(tmp_path / "backup")).load_run()
-    rows = sorted(
-        (row for row in history_of(run, backup) if row.structure[1] >= 5), key=lambda row: (row.fitness, row.id)
-    )
+    results = [row for row in history_of(run, backup) if row.purpose != "check"]  # a machine's check is no result
+    assert len(results) == 400
+    rows = sorted((row for row in results if row.structure[1] >= 5), key=lambda row: (row.fitness, row.id))
     scores = {tuple(row.structure): (row.fitness, -row.structure[0]) for row in rows}
     front = {at for at, own in scores.items() if not any(it != own and all(map(ge, it, own)) for it in scores.values())}
     truth = [front, set({(x // 50, y // 10): (x, y) for x, y in scores}.values())]
