@@ -24,7 +24,7 @@ from evoring.peer.storage.leaders import Label
 SESSIONS_KEPT = 16
 EMPTY_SLOT = bytes(REF_BYTES)
 _STRIDE_BYTES = 32 * REF_BYTES
-LOST_ELITE = -1  # in place of an island in `Head.set_aside`, where an encoded label then stands for the ref
+_LOST_ELITE = -1  # in place of an island, where an encoded label then stands for the ref
 
 
 class Session(Message, frozen=True):
@@ -192,12 +192,22 @@ class Head(Message, frozen=True):
     lacking: tuple[Bundle, ...] = ()  # that the peer has yet to get back, and that a holder keeps if it has them
     clock: tuple[int, int] = (0, 0)  # whole seconds of the run, at its latest finish and now; see `termination.clock`
     borrowed: tuple[bytes, ...] = ()  # refs of the members whose bundles other peers answer for
-    set_aside: tuple[tuple[int, bytes], ...] = ()  # islands and refs of the candidates that wait for their bundles
+    set_aside: tuple[tuple[int, bytes], ...] = ()  # only `SetAside` reads and writes this
 
-    @property
-    def lost_elites(self) -> list[Label]:
-        """Of the outbox."""
-        return [msgspec.msgpack.decode(each, type=Label) for island, each in self.set_aside if island == LOST_ELITE]
+
+class SetAside(NamedTuple):
+    """The results of a state that lack their bundles."""
+
+    waiting: list[tuple[int, bytes]]  # islands and refs of the candidates that wait for theirs
+    lost_elites: list[Label]  # of the outbox, which lost theirs before they had a copy
+
+    def pack(self) -> tuple[tuple[int, bytes], ...]:
+        return *self.waiting, *((_LOST_ELITE, msgspec.msgpack.encode(label)) for label in self.lost_elites)
+
+    @staticmethod
+    def unpack(head: Head) -> "SetAside":
+        lost = [msgspec.msgpack.decode(each, type=Label) for island, each in head.set_aside if island == _LOST_ELITE]
+        return SetAside([each for each in head.set_aside if each[0] != _LOST_ELITE], lost)
 
 
 class Manifest(Message, frozen=True):

@@ -15,13 +15,13 @@ from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.orders import Failed, Parents, Spooled
 from evoring.peer.saved.manifest import (
-    LOST_ELITE,
     Head,
     IslandStats,
     Losses,
     Manifest,
     SavedState,
     Session,
+    SetAside,
     Stamp,
     VersionVector,
     Waiting,
@@ -212,7 +212,7 @@ class State:
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
         bundled = _by_bundle(members.values()) if self.borrowed else {}
-        lost = [(LOST_ELITE, msgspec.msgpack.encode(label)) for label in self.outbox.lost_elites()]
+        homes = [(island, ref) for ref, (island, _) in self.set_aside.items()]
         head = Head(
             stamp,
             self.failures,
@@ -238,7 +238,7 @@ class State:
             lacking=tuple([each for each in owed if not has(each.name)]),
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
-            set_aside=tuple([(island, ref) for ref, (island, _) in self.set_aside.items()] + lost),
+            set_aside=SetAside(homes, self.outbox.lost_elites()).pack(),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -280,10 +280,11 @@ class State:
             self.islands.resume(island, stats[island] if stats else IslandStats(population), members)
         for ref in filter(records.__contains__, head.lineage_bests):
             self.islands.note_best(records[ref])
-        self.set_aside |= {ref: (island, records[ref]) for island, ref in head.set_aside if ref in records}
+        aside = SetAside.unpack(head)
+        self.set_aside |= {ref: (island, records[ref]) for island, ref in aside.waiting if ref in records}
         self.to_retry.merge(records[ref] for ref in head.to_retry if ref in records)
         self.outbox.note_cut(head.cut)
-        for label in head.lost_elites:
+        for label in aside.lost_elites:
             self.outbox.note_lost_elite(label)
         for ref in head.outbox:
             if ref in records:

@@ -23,7 +23,7 @@ from evoring.peer.membership.config import KEYS, Config, Phase, Version
 from evoring.peer.orders import Spooled
 from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import Floor, RunState
-from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Session, Stamp, Trace
+from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Session, SetAside, Stamp, Trace
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.seal.seal import Board, Islands, Listed, Seal, elites_among
@@ -149,7 +149,7 @@ class Merge:
         }
         leaders = sorted({each.as_repeat() if each in stale else each for each in leaders})
         verdict = max((disk.verdict for disk in self._disks.values()), default=Verdict())
-        lost = (label for _, each in versions for label in each.head.lost_elites)
+        lost = (label for _, each in versions for label in SetAside.unpack(each.head).lost_elites)
         lacks_elites = coverage.lacks_elites or any(label.is_lacked_by(kept) for label in lost)
         board = Board(leaders, floor.rank, floor.indexed, coverage.gap, run.archive.size, lacks_elites)
         seal = Seal(
