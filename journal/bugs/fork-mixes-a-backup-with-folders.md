@@ -8,6 +8,15 @@
 
 **Fix.** The run file says whether a fork imports a backup (`fork.is_of_backup`), and a `--from` of the other kind is refused. A restored run refuses folders too. Other numbers for a backup's parts were not tried, since imports that are under way have stored these.
 
+That left four routes, which a model found by reading. Each was shown to be accepted, and none was run as far as a loss.
+
+| Route | Now |
+|---|---|
+| A peer with a database is given a backup, or a remembered path comes to hold one | The kind is checked at every look, and not only when the path is first named |
+| `evoring run` chooses the backup in its own copy of the run file, and another machine is launched with the original | The kind is among the terms that peers compare |
+| One machine has an older backup, whose parts lack the later entries | The run file has the count of evaluations of the backup that was named, and one with fewer is refused. That covers restores and gathered results too |
+| A run file of 0.4.0 names no kind | A peer refuses a part if the ring's account shows that it has begun on the other kind |
+
 **Test.** `tests/ring/test_fork_of_one_kind.py`.
 
-**Cost.** To launch a cluster from a backup, `evoring fork` must be given that backup too. A backup is refused only when it is first named, so that an earlier release's import goes on. An `evoring peer` that already has a database can therefore still be given a backup in a fork of folders.
+**Cost.** To launch a cluster from a backup, `evoring fork` must be given that backup too. A fork that 0.4.0 made can still mix the kinds if two of its peers begin on different ones before either has heard from the other. That needs a backup which was named before the upgrade, or to a peer with a database.

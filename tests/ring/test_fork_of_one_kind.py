@@ -1,11 +1,21 @@
 """A backup's parts and the old peers' folders have the same numbers, so no run imports some of each."""
 
-import pytest
+import asyncio
+import shutil
+from unittest.mock import MagicMock
 
+import pytest
+from msgspec.structs import replace
+
+from evoring.host.network.terms import differences, terms_of
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
+from evoring.peer.membership import peerset
+from evoring.peer.quorum.owed import Imports
 from evoring.results.fork.folders import remember
+from evoring.results.fork.importer import _Importer
+from evoring.results.fork.source import _OldRun
 from tests.ring.harness import evoring, write_search
 from tests.ring.test_fork_of_a_gathered_ring import ids_in
 
@@ -46,3 +56,47 @@ def test_a_local_ring_may_still_choose_the_backup_and_then_refuses_folders(old, 
     evoring("run", tmp_path / "new.toml", "--from", old / "backup", "--dir", tmp_path / "new")
     assert ids_in(tmp_path / "new") >= ids_in(old / "ring") > set()
     assert_takes_only(tmp_path / "new/run.toml", old / "backup", old / "ring")
+
+
+def test_a_peer_reads_no_backup_that_has_passed_no_check(old, tmp_path):
+    """Its `--from` is not checked once it has a database, and a path may come to hold something else."""
+    evoring("fork", old / "ring/run.toml", "--out", tmp_path / "new.toml")
+    with pytest.raises(InvalidInput, match="this run imports the old peers' folders"):
+        _OldRun(load_run(tmp_path / "new.toml"), old / "backup", tmp_path / "peer-0").look()
+
+
+def test_peers_refuse_each_other_if_one_has_chosen_the_backup_in_its_copy_of_the_run_file(old, tmp_path):
+    evoring("fork", old / "ring/run.toml", "--out", tmp_path / "new.toml")
+    evoring("run", tmp_path / "new.toml", "--from", old / "backup", "--dir", tmp_path / "new")
+    assert "fork" in differences(load_run(tmp_path / "new.toml"), terms_of(load_run(tmp_path / "new/run.toml")))
+
+
+def test_an_earlier_backup_does_not_stand_for_the_one_that_was_named(old, tmp_path):
+    ring, later = shutil.copytree(old / "ring", tmp_path / "ring"), tmp_path / "later"
+    evoring("run", write_search(tmp_path / "search", stop="evaluations = 40"), "--dir", ring)
+    evoring("backup", "--dir", ring, "--out", later)
+    evoring("fork", later, "--out", tmp_path / "of-later.toml")
+    assert_takes_only(tmp_path / "of-later.toml", later, old / "backup")
+    evoring("restore", later, "--dir", tmp_path / "new")
+    assert_takes_only(tmp_path / "new/run.toml", later, old / "backup")
+    evoring("fork", old / "backup", "--out", tmp_path / "of-earlier.toml")
+    remember(load_run(tmp_path / "of-earlier.toml"), later, RingFolder(tmp_path / "renewed"))
+
+
+@pytest.mark.parametrize("kinds", [("ring", "backup"), ("backup", "ring")])
+def test_a_fork_whose_file_names_no_kind_keeps_to_the_one_that_it_began_with(old, tmp_path, kinds):
+    def note(more):
+        intake.imports = intake.imports.merge(more)
+
+    async def read(kind):
+        source = _OldRun(intake.run, old / kind, tmp_path / "peer-0")
+        await source.call(source.look)
+        async with _Importer(source, intake, None)._opened(0) as part:
+            note(Imports(read=peerset.pack(peerset.of([0])), folders=part.folders(intake.imports)))
+
+    evoring("fork", old / "ring/run.toml", "--out", tmp_path / "new.toml")
+    intake = MagicMock(run=replace(load_run(tmp_path / "new.toml"), format_at_init=4), imports=Imports(), note=note)
+    asyncio.run(read(kinds[0]))
+    with pytest.raises(InvalidInput, match="this run imports"):
+        asyncio.run(read(kinds[1]))
+    asyncio.run(read(kinds[0]))

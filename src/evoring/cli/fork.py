@@ -75,7 +75,7 @@ def fork(
         run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
     )
     cost = describe(run, folders_in)
-    write_new_run(run, out)
+    write_new_run(_bound_to_its_backup(run, folders_in), out)
     say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {cost}")
     if drop_peer and old.fork.run_id and not old.fork.rescore:
         say(
@@ -114,7 +114,7 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
         run = replace(run, fork=replace(run.fork, is_of_backup=True))
     folders.check(run, old, new.path)
     say(describe(run, old))
-    return run
+    return _bound_to_its_backup(run, old)
 
 
 def describe(run: Run, old: Path | None) -> str:
@@ -142,6 +142,12 @@ def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None
     fork = replace(fork, objectives=old.problem.objectives, niches=old.problem.niches, steps=old.problem.steps)
     fork = replace(fork, is_of_backup=is_backup(folders_in))
     return replace(run, fork=replace(fork, earlier_run_id=old.fork.run_id, earlier_without=old.fork.without))
+
+
+def _bound_to_its_backup(run: Run, old: Path | None) -> Run:
+    backup = folders.backup_in(run, old) if old else None
+    evaluations = Backup.open(backup).seal.progress.totals.evaluations if backup else 0
+    return replace(run, fork=replace(run.fork, backup_evaluations=evaluations))
 
 
 def _is_known_to_score_alike(run: Run, old: Run) -> bool:

@@ -55,6 +55,11 @@ def history_never_kept(format_at_init: int) -> str:
     return ", or date from evoring 0.2.0, which kept none" if format_at_init == 1 else ""
 
 
+def names_what_it_imports(format_at_init: int) -> bool:
+    """A fork's run file of 0.4.0 does not say whether it imports a backup or folders."""
+    return format_at_init != 4
+
+
 def upgrade_function(document: Document) -> None:
     """The `function.json` of a search by `minimize` once listed files by their full paths, with sizes and times.
 

@@ -198,6 +198,11 @@ class Fork(Section, frozen=True, omit_defaults=True, kw_only=False):
     steps: dict[str, float] = {}
     is_of_gathered: bool = False  # it imports the old ring's gathered result, and none of its peers' folders
     is_of_backup: bool = False  # likewise, it imports a backup that `--from` names
+    backup_evaluations: int = 0  # of the backup that was named. One with fewer is older, and may lack its entries
+
+    @property
+    def imports_a_backup(self) -> bool:
+        return bool(self.is_of_backup or self.is_of_gathered or self.restores)
 
 
 class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):

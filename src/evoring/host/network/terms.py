@@ -38,6 +38,7 @@ def terms_of(run: Run) -> Terms:
         **_dotted("members", msgspec.structs.asdict(run.members)),
         "identity": run.identity,
         "snapshot": run.snapshot,
+        "fork.is_of_backup": run.fork.imports_a_backup,
     }
     del settings["problem.directory"], settings["problem.seed_from"]
     del settings["problem.outputs"], settings["problem.ignore"]

@@ -31,7 +31,7 @@ from evoring.model.errors import Conflict, InvalidInput, NotFound, cannot_read
 from evoring.model.files import load_run_as_written
 from evoring.model.history import SEGMENT, Store
 from evoring.model.record import Bundle, Record
-from evoring.model.search import Run
+from evoring.model.search import Fork, Run
 from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE
 from evoring.results.seal.seal import Seal
 from evoring.system.bundles.format import BUNDLES, BundleDamaged, checked
@@ -113,12 +113,17 @@ class Backup:
         raise InvalidInput("; ".join(damaged) or f"{path} holds no backup that came to its end")
 
     @classmethod
-    def of_run(cls, path: Path, run_id: str) -> "Backup":
-        """Opens a backup for an import. Raises InvalidInput if it is another run's or is incomplete."""
-        if (backup := cls.open(path)).contents.run_id != run_id:
+    def to_import(cls, path: Path, fork: Fork) -> "Backup":
+        """Raises InvalidInput if it is another run's, is incomplete, or is older than the fork's own."""
+        if (backup := cls.open(path)).contents.run_id != (run_id := fork.run_id):
             raise InvalidInput(f"{path} belongs to run {backup.contents.run_id}, but this run goes on from {run_id}")
         if lacks := backup.contents.lacks:
             raise InvalidInput(f"the backup in {path} is incomplete: {'; '.join(lacks)}. {TAKE_WHAT_IS_LEFT}")
+        if (evaluations := backup.seal.progress.totals.evaluations) < fork.backup_evaluations:
+            raise InvalidInput(
+                f"this run imports a backup of {fork.backup_evaluations:,} evaluations, and {path} has only "
+                f"{evaluations:,}; a machine that lacks that backup needs no --from"
+            )
         return backup
 
     def load_run(self) -> Run:

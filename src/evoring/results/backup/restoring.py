@@ -122,6 +122,7 @@ def _going_on(old: Run, seal: Seal, peers: int | None) -> Run:
             objectives=old.problem.objectives,
             niches=old.problem.niches,
             steps=old.problem.steps,
+            backup_evaluations=made.totals.evaluations,
         ),
         **{name: getattr(fresh, name) for name in ("run_id", "secret", "api_token", "certificate", "peers")},
     )

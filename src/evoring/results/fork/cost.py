@@ -22,7 +22,7 @@ def cost_of(run: Run, old: Path) -> tuple[int, int]:
         again.update(_verdicts(run, source, [ref for ref in source.seal.results if ref[:ID_BYTES] not in again]))
 
     if path := folders.backup_in(run, old):
-        require_whole(backup := Backup.of_run(path, run.fork.run_id))
+        require_whole(backup := Backup.to_import(path, run.fork))
         count(backup)
     for id, paths in folders.of_the_old_run(run, old).items() if not path and folders.data_folders(old) else ():
         with suppress(*MAY_PASS), opened(run, id, paths) as part:  # the import waits for one that cannot be read

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from evoring.host.folder import DATABASE, id_in, run_in
 from evoring.launch.folder import RingFolder
+from evoring.migrate.documents import names_what_it_imports
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
 from evoring.model.search import Fork, Run
@@ -26,9 +27,11 @@ def data_folders(old: Path | None) -> list[Path]:
 def backup_in(run: Run, old: Path) -> Path | None:
     """The backup to import, or None for the peers' folders. Raises InvalidInput.
 
-    The parts of a backup and the folders have the same numbers, so a folder must not be read in place of one.
+    The parts of a backup and the folders have the same numbers, so neither must be read in place of the other.
     """
     if is_backup(old):
+        if names_what_it_imports(run.format_at_init):
+            _require_a_fork_of_a_backup(run, old)
         return old
     if run.fork.is_of_backup or run.fork.restores:
         raise InvalidInput(
@@ -44,6 +47,14 @@ def backup_in(run: Run, old: Path) -> Path | None:
     return gathered
 
 
+def _require_a_fork_of_a_backup(run: Run, old: Path) -> None:
+    if not run.fork.imports_a_backup:
+        raise InvalidInput(
+            f"this run imports the old peers' folders, and {old} is a backup. To import that instead, write a new "
+            f"run file with `evoring fork --from {old}`, and launch every machine with it"
+        )
+
+
 def check(run: Run, old: Path, new: Path) -> None:
     """Raises InvalidInput."""
     if not run.fork.run_id:
@@ -53,12 +64,8 @@ def check(run: Run, old: Path, new: Path) -> None:
     if backup := backup_in(run, old):
         from evoring.results.backup.folder import Backup, warn_of_a_later_one  # slow, and a launcher should stay small
 
-        Backup.of_run(backup, run.fork.run_id)
-        if not (run.fork.is_of_backup or run.fork.is_of_gathered or run.fork.restores):
-            raise InvalidInput(
-                f"this run imports the old peers' folders, and {old} is a backup. To import that instead, write a new "
-                f"run file with `evoring fork --from {old}`, and launch every machine with it"
-            )
+        Backup.to_import(backup, run.fork)
+        _require_a_fork_of_a_backup(run, old)
         warn_of_a_later_one(backup)
         return
     if not (folders := data_folders(old)):

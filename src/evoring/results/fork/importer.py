@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, asynccontextmanager, suppress
 
+from evoring.migrate.documents import names_what_it_imports
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
@@ -151,6 +152,8 @@ class _Importer:
         held = ExitStack()
         try:
             part = await self._source.call(lambda: held.enter_context(self._source.open(id)))
+            if not names_what_it_imports(self._intake.run.format_at_init):
+                part.require_the_kind_in(self._intake.imports)
             self._intake.note(part.facts())
             yield part
         finally:

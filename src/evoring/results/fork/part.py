@@ -82,6 +82,14 @@ class Part:
             earlier=Earlier.HALF if self.seal.is_half_imported else Earlier.WHOLE,
         )
 
+    def require_the_kind_in(self, known: Imports) -> None:
+        """Raises InvalidInput if the ring has begun on the other kind of part. Only folders leave traces of starts."""
+        has_folders = known.starts or known.folders or known.is_settled
+        of_a_backup = peerset.unpack(known.members[1]) == peerset.of(range(PARTS_OF_A_BACKUP))
+        if (has_folders or (known.read and of_a_backup)) and bool(has_folders) != self.has_copies:
+            kind = "the old peers' folders" if has_folders else "a backup"
+            raise InvalidInput(f"this run imports {kind}, and nothing else can stand for that")
+
     def folders(self, known: Imports) -> tuple[tuple[int, int], ...]:
         """The folders that this part stands for.
 

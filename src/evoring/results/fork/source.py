@@ -66,7 +66,7 @@ class _OldRun:
         if not self._old:
             return {}, []
         if backup := folders.backup_in(self._run, self._old):
-            self._backup = Backup.of_run(backup, self._run.fork.run_id)
+            self._backup = Backup.to_import(backup, self._run.fork)
             return dict.fromkeys(range(PARTS_OF_A_BACKUP), self.where), []
         found, own = folders.of_the_old_run(self._run, self._old), set(folders.own(self._old, self._new))
         self._folders = found
