@@ -6,10 +6,17 @@
 
 **Cause.** Each disk rotates by itself, so an old segment can survive on an idle holder while a later one goes. The reader called only the rows before the first one rotated.
 
-**Fix.** For a peer that has rotated, rows between two segments of one session are called rotated too, since a crash takes only a session's end. For its other gaps both causes are named.
+**Fix.** A disk that deletes a segment first adds the sessions and numbers of its rows to a *mark*. Marks are copied like other files, and those of one peer are merged where they meet. Just the rows that a mark lists are called rotated. For that peer's other gaps both causes are named.
 
-That alone made a lost segment of such a peer pass for rotated. So a disk also leaves an empty file named after the latest segment that it has deleted, and only a gap that begins before that segment is called rotated.
+Two guesses came first, and each let lost rows pass for rotated ones.
 
-**Test.** `test_an_old_segment_that_outlives_a_later_one_is_no_sign_of_a_crash` in `tests/host/test_history_by_session.py`. `test_a_lost_segment_of_a_peer_that_has_rotated_is_not_called_rotated` in `tests/host/test_history.py`.
+| Called rotated | Wrong for |
+|---|---|
+| Any gap between two segments of a session, if the peer had ever rotated | Every lost segment of such a peer |
+| Any gap that began before the latest deleted segment, which an empty file named | A lost segment that was older than that one, or followed it directly |
 
-**Cost.** One more empty file for each peer, which is copied after each rotation. A lost segment still passes for rotated if it is older than a rotated one, or follows one directly (`tests/known_issues/test_rotation.py`). Telling those apart needs the rows' numbers in the mark.
+Reading only a peer's largest mark and the later ones left about 1,000 rows in doubt in two reads of five real peers. The reader now takes the eight largest.
+
+**Test.** `tests/host/test_rotation.py`, and `test_an_old_segment_that_outlives_a_later_one_is_no_sign_of_a_crash` in `tests/host/test_history_by_session.py`.
+
+**Cost.** A segment is read once before it is deleted, and its mark takes two syncs. Rows that an earlier release deleted are said to be "rotated away, or lost".

@@ -33,35 +33,32 @@ class Coverage:
     """Of one peer."""
 
     def __init__(self) -> None:
-        self._descents: dict[int, list[Descent]] = defaultdict(list)  # these four by session
+        self._descents: dict[int, list[Descent]] = defaultdict(list)  # these three by session
         self._numbers: dict[int, list[Span]] = defaultdict(list)
         self._places: dict[int, list[Span]] = defaultdict(list)
-        self._segments: dict[int, list[tuple[Span, int]]] = defaultdict(list)  # with when each was begun
 
     def add_descent(self, descent: Descent) -> None:
         self._descents[descent.count.session].append(descent)
 
-    def add_rows(self, session: int, numbers: list[int], places: list[int], begun_ms: int = 0) -> None:
-        """Of one segment. Each row has a number in the peer's count, and a place in its session's."""
+    def add_rows(self, session: int, numbers: list[int], places: list[int]) -> None:
+        """Each row has a number in the peer's count, and a place in its session's."""
         self._numbers[session] += _spans(numbers)
         if session != NO_SESSION:
             self._places[session] += _spans(places)
-        counts = numbers if session == NO_SESSION else places
-        self._segments[session].append(((min(counts), max(counts)), begun_ms))
+
+    def add_rotated(self, rotated: Iterable[tuple[int, int, int, int]]) -> None:
+        """Each is a `rotation.Rotated`, and counts as rows from now on."""
+        for session, shift, first, last in rotated:
+            self._numbers[session].append((first, last))
+            if session != NO_SESSION:
+                self._places[session].append((first - shift, last - shift))
 
     def head(self, count: Count) -> int:
         """How many come before the first row."""
         return min([count.evaluations + 1, *(first for spans in self._numbers.values() for first, _ in spans)]) - 1
 
-    def between_segments(self, before_ms: int) -> int:
-        """How many lie between two segments of one session, where no crash takes any, if the first is so old."""
-        between = 0
-        for segments in self._segments.values():
-            ((_, reached), reached_ms), *later = sorted(segments)
-            for (first, last), begun_ms in later:
-                between += max(0, first - reached - 1) * (reached_ms <= before_ms)
-                reached, reached_ms = max((reached, reached_ms), (last, begun_ms))
-        return between
+    def missing(self, count: Count) -> int:
+        return count.evaluations - self.covered(count) + self.undone_without_rows(count)
 
     def covered(self, count: Count) -> int:
         """How many of these evaluations have a row."""

@@ -4,10 +4,10 @@
     PEER-MILLISECONDS.failures.json  its failures by cause, which outlast the rows
     PEER-MILLISECONDS.descent.json   the sessions that its count stood for at that time; see `gaps`
     PEER-0.rotated                   empty: its oldest segments were deleted for room
-    PEER-MILLISECONDS.rotated        empty: that segment is the latest which some disk has deleted for room
+    PEER-MILLISECONDS.rotated        its rows that were deleted for room, up to that segment; see `rotation`
 
 A file's name is unique in the run, so copies of it on several peers count once. A file only grows, so the copy with the
-largest *size* has everything: that is the number of rows in a segment, and of failures in a table.
+largest *size* has everything: that is the number of rows in a segment or a mark, or of failures in a table.
 """
 
 import functools
@@ -25,7 +25,7 @@ import msgspec
 from evoring.migrate import history_lines
 from evoring.migrate.documents import history_never_kept
 from evoring.migrate.history_lines import LINES
-from evoring.model import causes, segments
+from evoring.model import causes, rotation, segments
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.gaps import Count, Coverage, Descent
 from evoring.model.rows import Block, Evaluation, Stretch
@@ -38,6 +38,7 @@ SEGMENT, FAILURES, DESCENT, ROTATED = ".rows", ".failures.json", ".descent.json"
 WITH_ROWS = SEGMENT, LINES
 NAME = re.compile(r"([0-9]{1,10})-[0-9]{1,16}(\.rows|\.jsonl\.gz|\.failures\.json|\.descent\.json|\.rotated)")
 READ_AHEAD = 6
+MARKS_READ = 8  # of one peer's
 BATCH_ROWS = 2000
 UNREAD, DAMAGED = "could not be read", "is damaged"
 
@@ -78,8 +79,7 @@ class History:
         if silent:
             self.notes.append(f"could not read {_some(silent)}")
         coverage: dict[int, Coverage] = defaultdict(Coverage)
-        marks = sorted(order_of(name) for name in holders if name.endswith(ROTATED))
-        rotated, overtaken = {peer: time for time, peer in marks}, []
+        rotated, overtaken = files.rotated(), []
         names = sorted((name for name in holders if name.endswith(WITH_ROWS)), key=_numbers_in)
         for name, (rows_in_it, fault) in _ahead(files.open, names):
             if fault == UNREAD and _numbers_in(name)[0] in rotated:  # a quick ring rotates while it is read
@@ -108,27 +108,26 @@ class History:
             yield batch
         for peer, session in numbers:
             own = coverage[self._writer(name, peer)]
-            own.add_rows(session, numbers[peer, session], places[peer, session], order_of(name)[0])
+            own.add_rows(session, numbers[peer, session], places[peer, session])
 
     def _writer(self, name: str, peer: int) -> int:
         """A peer from before a restore counts as a former member, though a present one may have its id."""
         return -1 - peer if order_of(name)[0] <= self._restored_until_ms else peer
 
-    def _account(self, coverage: Mapping[int, Coverage], rotated: Mapping[int, int]) -> None:
-        """`rotated` has the time of each peer's latest rotated segment, or 0 if that is unknown."""
+    def _account(self, coverage: Mapping[int, Coverage], rotated: Mapping[int, list[rotation.Rotated]]) -> None:
         gaps: dict[str, dict[int, int]] = defaultdict(dict)
         for peer, count in self._counts.items():
             own = coverage.get(peer) or Coverage()
-            missing = count.evaluations - own.covered(count)
-            lost = "were lost with a crash or a failing disk"
-            if peer in rotated:  # each disk rotates by itself, so an old segment may outlive a later one
-                gone = min(own.head(count) + own.between_segments(rotated[peer]), missing)
-                gaps["were rotated away"][peer] = gone
-                lost = "were rotated away, or lost with a crash or a failing disk"
+            missing, lost = own.missing(count), "were lost with a crash or a failing disk"
+            if peer in rotated:
+                own.add_rotated(rotated[peer])
+                gaps["were rotated away"][peer] = gone = max(0, missing - own.missing(count))
+                lost = "were rotated away, or lost with a crash or a failing disk"  # a mark may be lost too
             else:  # a crash before a peer's first write leaves the same files as the loss of its disk
                 unread = f"are on a disk that was wiped, replaced or not read{self._or_never_kept}"
-                gaps[f"were lost with an early crash, or {unread}"][peer] = gone = min(own.head(count), missing)
-            gaps[lost][peer] = missing - gone + own.undone_without_rows(count)
+                gone = min(own.head(count), count.evaluations - own.covered(count))
+                gaps[f"were lost with an early crash, or {unread}"][peer] = gone
+            gaps[lost][peer] = missing - gone
         for reason, by_peer in gaps.items():
             if rows := sum(by_peer.values()):
                 self.missing += rows
@@ -159,6 +158,17 @@ class Catalogue(NamedTuple):
             return functools.partial(segments.rows_in, frames), fault
         lines = _fetch(name, self.holders[name], history_lines.lines_in)
         return functools.partial(history_lines.rows_in, lines or b"", Evaluation), UNREAD * (lines is None)
+
+    def rotated(self) -> dict[int, list[rotation.Rotated]]:
+        """By peer. Any disk may have a mark of it, but its own disk has had every row, and so has a large one."""
+        marks = defaultdict[int, list[str]](list)
+        for name in sorted((name for name in self.sizes if name.endswith(ROTATED)), key=self.sizes.__getitem__):
+            marks[order_of(name)[1]].append(name)
+        due = (name for names in marks.values() for name in names[-MARKS_READ:] if self.sizes[name] > 1)
+        rows: dict[int, list[rotation.Rotated]] = {peer: [] for peer in marks}
+        for name, mark in _ahead(self.read, due):
+            rows[order_of(name)[1]] += rotation.decode(mark or b"")
+        return rows
 
     def _frames(self, name: str) -> tuple[list[segments.Frame], str]:
         frames, fault = list[segments.Frame](), UNREAD
@@ -219,6 +229,8 @@ def size_of(name: str, content: bytes) -> int:
         return segments.count_rows(segments.in_order(segments.frames_in(content)))
     if name.endswith(LINES):
         return int.from_bytes(content[-4:], "little")  # gzip ends with the length of what it holds
+    if name.endswith(ROTATED):
+        return rotation.size_of(content)
     return table_size(content) if name.endswith(FAILURES) else 1
 
 

@@ -4,12 +4,13 @@ import functools
 import os
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from evoring.host.absence import exists
 from evoring.host.history import folder
 from evoring.migrate.history_lines import LINES, lines_in
-from evoring.model import segments
+from evoring.model import rotation, segments
 from evoring.model.history import DESCENT, ROTATED, SEGMENT, WITH_ROWS, order_of, size_of
 from evoring.model.syncing import sync
 
@@ -96,6 +97,7 @@ class Files:
         try:
             self.put(name, content)
             self.sizes[name] = size_of(name, content)
+            self._aside.pop(name, None)
         except OSError:
             self.set_aside(name, content)
 
@@ -114,7 +116,7 @@ class Files:
         if name in self.unread:
             raise OSError(f"{name} cannot be read")
         if not held and self._would_rotate(name):
-            self._note_rotated(name)
+            self._note_rotated(name, [])
             return UNWANTED
         if name.endswith(ROTATED) and any(0 < order_of(name)[0] < each for each in self._marks_of(order_of(name)[1])):
             return UNWANTED
@@ -126,6 +128,8 @@ class Files:
             if offset > held or not (frames := segments.in_order(segments.frames_in(content), held)):
                 return held
             self._extend(name, frames)
+        elif name.endswith(ROTATED) and (rows := rotation.decode(content)):
+            self._note_rotated(name, rows)
         else:
             size = len(lines_in(content) or b"") if name.endswith(LINES) else size_of(name, content)
             if size <= held:
@@ -134,8 +138,6 @@ class Files:
             for other in folder.forms_of(name)[1:]:
                 (self.path / other).unlink(missing_ok=True)
             self.sizes[name] = size
-        if name.endswith(ROTATED):
-            self._drop_marks_before(*order_of(name))
         size = self.sizes[name]
         if not held:
             self.make_room()
@@ -163,8 +165,8 @@ class Files:
         closed = {name: size for name, size in self._on_disk.items() if name != self.being_written}
         excess = sum(closed.values()) - self._room_bytes
         for name in sorted(closed, key=order_of) if excess > 0 else ():
+            self._note_rotated(name, self._rows_in(name))
             self.discard(name, sizes[name])
-            self._note_rotated(name)
             self._drop_descents_before(*order_of(name))
             if (excess := excess - closed[name]) <= 0:
                 break
@@ -227,24 +229,29 @@ class Files:
         is_full = sum(self._on_disk.values()) - self._on_disk.get(self.being_written, 0) > self._room_bytes * 0.99
         return is_full and order_of(name) < min(map(order_of, self._on_disk))
 
-    def _note_rotated(self, name: str) -> None:
+    def _rows_in(self, name: str) -> list[rotation.Rotated]:
+        """A segment's or a mark's. One that cannot be read must not keep the folder from making room."""
+        with suppress(OSError):
+            if name.endswith(ROTATED):
+                return rotation.decode(self.find(name, 0).get(name, b""))
+            return list(rotation.rows_of(self._frames(name)))
+        return []
+
+    def _note_rotated(self, name: str, rows: list[rotation.Rotated]) -> None:
+        """One mark takes the place of that peer's others."""
         time, peer = order_of(name)
-        earlier = self._marks_of(peer)
-        for marker in (f"{peer}-0{ROTATED}", f"{peer}-{max([time, *earlier])}{ROTATED}"):
-            if marker not in self.sizes:
-                (self.path / marker).touch(0o600)
-                self.sizes[marker] = 1
-        self._drop_marks_before(time, peer)
+        if f"{peer}-0{ROTATED}" not in self.sizes:
+            self.add(f"{peer}-0{ROTATED}", b"\n")
+        if rows and time:
+            marks = [f"{peer}-{each}{ROTATED}" for each in sorted({time, *self._marks_of(peer)})]
+            self.add(marks[-1], rotation.encode(rows + [each for mark in marks for each in self._rows_in(mark)]))
+            for mark in marks[:-1]:
+                self.discard(mark, self.sizes.get(mark, 0))
 
     def _marks_of(self, peer: int) -> list[int]:
         """The times of its rotated segments."""
         marks = (order_of(name) for name in self.sizes if name.endswith(ROTATED))
         return [time for time, of in marks if time and of == peer]
-
-    def _drop_marks_before(self, time: int, peer: int) -> None:
-        for earlier in self._marks_of(peer):
-            if earlier < time:
-                self.discard(f"{peer}-{earlier}{ROTATED}", 1)
 
     def _drop_descents_before(self, time: int, peer: int) -> None:
         """That peer's, and those of peers that have no rows here, with which they would go."""

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from evoring.host.absence import exists
 from evoring.migrate.history_lines import LINES, OPEN_LINES, size_on_disk
-from evoring.model import segments
-from evoring.model.history import FAILURES, NAME, SEGMENT, table_size
+from evoring.model import history, segments
+from evoring.model.history import FAILURES, NAME, ROTATED, SEGMENT
 
 HISTORY = "history"  # in the data folder
 TAIL_BYTES = 8_000
@@ -46,8 +46,8 @@ def matches(name: str, pattern: str) -> bool:
 def size_of(path: Path) -> int:
     if path.name.endswith(SEGMENT):
         return end_of(path)[0]
-    if path.name.endswith(FAILURES):
-        return table_size(path.read_bytes())
+    if path.name.endswith((FAILURES, ROTATED)):
+        return history.size_of(path.name, path.read_bytes())
     return size_on_disk(path) if path.name.endswith((LINES, OPEN_LINES)) else 1
 
 
