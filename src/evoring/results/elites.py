@@ -22,7 +22,8 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
         fields = label.id.hex(), label.score * seal.sign + 0.0, label.is_archived, traits.objectives, traits.niche
         listed.append(views.Elite(*fields, *described))
     coarse = elites.too_coarse(run.problem, [each.objectives for each in listed]) if resolution else ()
-    return views.Elites(listed, len(seal.unread), not seal.lacks_elites({*read, *others}), resolution, coarse)
+    is_complete = seal.lacks_elites({*read, *others}) not in (True, kind)
+    return views.Elites(listed, len(seal.unread), is_complete, resolution, coarse)
 
 
 def doubts_about(found: views.Elites) -> list[str]:

@@ -15,7 +15,7 @@ by `recover`. The ring then goes on from what it has.
 """
 
 import asyncio
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from evoring.model.errors import Unsure
 from evoring.peer.archive.index import Index, Proof
@@ -47,7 +47,7 @@ class Members(Message, frozen=True):
 
 class Shown(Message, frozen=True):
     members: Members | None = None  # None if they are those of the asker
-    is_complete: bool = False
+    is_complete: bool | Literal["niches"] = False  # both lists, or only that one
     unreachable: int = 0
     refusal: str = ""
 
@@ -128,7 +128,8 @@ class Editions:
             return None, Shown(refusal=str(error))
         outcome = state.outcome
         is_complete = outcome.has_all_elites and not outcome.has_lost_elites and is_exact(outcome)
-        return state.digest, Shown(state.members, is_complete, outcome.silent)
+        lacks_the_front = is_complete and self._index.coverage.lacks_elites
+        return state.digest, Shown(state.members, "niches" if lacks_the_front else is_complete, outcome.silent)
 
     async def _publish(self, deadline: float) -> _State:
         """Gives a state that may be shown. Raises Unsure."""

@@ -46,7 +46,7 @@ class EliteLists:
 
         listed = [view(label) async for some in in_slices(labels) for label in some]
         coarse = elites.too_coarse(self._ctx.run.problem, [each.objectives for each in listed]) if resolution else ()
-        return views.Elites(listed, shown.unreachable, shown.is_complete, resolution, coarse)
+        return views.Elites(listed, shown.unreachable, shown.is_complete in (True, kind), resolution, coarse)
 
     async def _describe(self, kind: elites.Kind, labels: list[Label]) -> _Descriptions:
         before, ends = self._described.get(kind, {}), now() + DESCRIBE_S

@@ -260,7 +260,7 @@ class LeaderPoll:
         return (
             found.lacks_elites
             or is_cut_short
-            or self._index.coverage.lacks_elites
+            or self._index.coverage.lacks_elites is True
             or any(label.id in self._ctx.elites for label in missing)
             or any(self._index.lacks_the_elite(entry.label) for entry in found.entries)
         )

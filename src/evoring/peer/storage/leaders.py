@@ -3,7 +3,7 @@
 import math
 import sqlite3
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -16,6 +16,7 @@ PROOF = "edition"
 
 Rank = tuple[float, bytes]  # score, id
 LOWEST: Rank = (-math.inf, b"")
+Lack = bool | Literal["front"]  # whether elites may be missing, or only members of the front
 
 
 class Label(NamedTuple):
@@ -90,11 +91,17 @@ class Coverage(msgspec.Struct, array_like=True, frozen=True):
     most_segments: int = 0  # that the ring has had
     sure_ranks: int = 0  # unless 0, results may have been dropped, but each has at least so many better ones
     is_settled: bool = False  # the gap has been raised over all of those
-    lacks_elites: bool = False  # an earlier run had some that were lost
+    lacks_elites: Lack = False  # an earlier run had some that were lost, or thinned by other steps
 
     def merge(self, other: "Coverage") -> "Coverage":
-        merged = Coverage(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))
-        return msgspec.structs.replace(merged, sure_ranks=min(self.sure_ranks, other.sure_ranks) or merged.sure_ranks)
+        return Coverage(
+            self.is_built or other.is_built,
+            max(self.gap, other.gap),
+            max(self.most_segments, other.most_segments),
+            min(self.sure_ranks, other.sure_ranks) or max(self.sure_ranks, other.sure_ranks),
+            self.is_settled or other.is_settled,
+            other.lacks_elites is True or self.lacks_elites or other.lacks_elites,
+        )
 
     def settled(self, ranking: Sequence[Label]) -> "Coverage":
         """Turns `sure_ranks` into a gap. No one disk can, since it takes the whole ranking, which is worst first."""

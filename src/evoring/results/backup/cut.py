@@ -28,7 +28,7 @@ class Cut(NamedTuple):
         missed = (rank for rank in self.leaders if rank >= board.floor and held.get(rank[1], -math.inf) < rank[0])
         labels = (seal.results[ref].label(ref, seal.sign) for ref in seal.entries() if ref in fetched)
         kept, _ = elites_among(labels, seal.signs, seal.steps)
-        lacks_elites = board.lacks_elites or any(each.is_lacked_by(kept) for each in self.elites)
+        lacks_elites = any(each.is_lacked_by(kept) for each in self.elites) or board.lacks_elites
         return replace(seal, board=replace(board, gap=max([board.gap, *missed]), lacks_elites=lacks_elites))
 
     def without_the_unfetched(self, seal: Seal, fetched: Container[bytes]) -> Seal:

@@ -150,7 +150,8 @@ def _in_rounds(
             if not lacks:
                 whole = cut.without_the_unfetched(seal, writer)
                 if turn >= cut.turn + MORE_ROUNDS or (
-                    _exact_to(whole) >= _exact_to(seal) and whole.board.lacks_elites <= seal.board.lacks_elites
+                    _exact_to(whole) >= _exact_to(seal)
+                    and (not whole.board.lacks_elites or seal.board.lacks_elites in (True, whole.board.lacks_elites))
                 ):
                     return replace(whole, unread=sorted(unread)), []
             elif time.monotonic() >= deadline:

@@ -28,7 +28,7 @@ from evoring.peer.quorum.owed import Imports
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
-from evoring.peer.storage.leaders import LOWEST, Coverage, Label, Rank
+from evoring.peer.storage.leaders import LOWEST, Coverage, Label, Lack, Rank
 from evoring.peer.waiting import until
 from evoring.results.seal.seal import Seal
 
@@ -162,7 +162,7 @@ class Intake:
             await until(self._node.register.listeners, lambda: budgets() <= OLD_ARCHIVE_SHARE)
             self.needs_disk_mb = 0
 
-    def doubt_up_to(self, rank: Rank, lacks_elites: bool = False) -> None:
+    def doubt_up_to(self, rank: Rank, lacks_elites: Lack = False) -> None:
         """No list is exact from there down."""
         index = self._node.index
         index.coverage = index.coverage.merge(Coverage(gap=rank, lacks_elites=lacks_elites))
@@ -177,7 +177,7 @@ class Intake:
         def is_absent(score: float, name: bytes) -> bool:
             if traits := name[ID_BYTES:]:
                 label = Label(score, name[:ID_BYTES], 0, Retention.LEADER, traits)
-                return not node.index.coverage.lacks_elites and node.index.lacks_the_elite(label)
+                return node.index.coverage.lacks_elites is not True and node.index.lacks_the_elite(label)
             held = node.index.get(name)
             return (score, name) > least and (
                 not held or (held.score < score and (score, name) in self.without_weights)

@@ -17,6 +17,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.history import WITH_ROWS, catalogue, inherited
 from evoring.model.record import Record
 from evoring.peer.quorum.owed import Imports
+from evoring.peer.storage.leaders import Lack
 from evoring.results.fork.intake import Intake
 from evoring.results.fork.part import MAY_PASS, Item, Part, Source
 from evoring.results.fork.scoring import Scoring
@@ -55,9 +56,8 @@ class Reader:
             board = part.seal.board if part.has_copies else part.seal.board_for(part.seal.results)
             # The old ring dropped what was below its floor, though this one may have room, and thinned by its own rule.
             has_the_same_rule = self._run.fork.objectives == self._run.problem.objectives
-            lacks_elites = (
-                board.lacks_elites or self._run.fork.steps != self._run.problem.steps or not has_the_same_rule
-            )
+            by_its_steps: Lack = "front" if self._run.fork.steps != self._run.problem.steps else False
+            lacks_elites = not has_the_same_rule or board.lacks_elites or by_its_steps
             intake.doubt_up_to(max(board.gap, (board.floor[0], board.floor[1][:-1])), lacks_elites)
             intake.expected.update(each[:2] for each in part.seal.ranking() if part.has_copies)
             elites = part.seal.elites()[1] if part.has_copies and has_the_same_rule else ()

@@ -150,7 +150,7 @@ class Merge:
         leaders = sorted({each.as_repeat() if each in stale else each for each in leaders})
         verdict = max((disk.verdict for disk in self._disks.values()), default=Verdict())
         lost = (label for _, each in versions for label in SetAside.unpack(each.head).lost_elites)
-        lacks_elites = coverage.lacks_elites or any(label.is_lacked_by(kept) for label in lost)
+        lacks_elites = any(label.is_lacked_by(kept) for label in lost) or coverage.lacks_elites
         board = Board(leaders, floor.rank, floor.indexed, coverage.gap, run.archive.size, lacks_elites)
         seal = Seal(
             run.problem.sign,

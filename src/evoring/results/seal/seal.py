@@ -25,6 +25,7 @@ from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label, Rank
 from evoring.peer.membership.totals import Totals
 from evoring.peer.storage.archive import Retention
+from evoring.peer.storage.leaders import Lack
 
 NOT_IMPORTED = "incomplete: this fork has yet to import results of the old run, so keep that run's folders"
 HIGHEST: Rank = (math.inf, b"")
@@ -67,7 +68,7 @@ class Board(msgspec.Struct, frozen=True):
     indexed: int  # a list with fewer at or above the floor has forgotten some
     gap: Rank  # leaders up to this rank may be unknown
     size: int
-    lacks_elites: bool = False  # some are unknown
+    lacks_elites: Lack = False  # some are unknown
     most_segments: int = 0  # that the ring has had, which set its room for leaders
 
 
@@ -157,10 +158,10 @@ class Seal(msgspec.Struct, frozen=True):
             return board.size * (unsure < HIGHEST)
         return exact_ranks(above, above[-1][:2], board.floor, unsure, board.size)
 
-    def lacks_elites(self, held: Container[bytes]) -> bool:
+    def lacks_elites(self, held: Container[bytes]) -> Lack:
         """Whether a reader with these refs may lack members of the front or the niches."""
-        may_lack = self.may_lack_leaders or self.is_half_imported or self.board.lacks_elites
-        return may_lack or not all(self.elites(held)[1].values())
+        may_lack = self.may_lack_leaders or self.is_half_imported
+        return may_lack or not all(self.elites(held)[1].values()) or self.board.lacks_elites
 
     def board_for(self, held: Container[bytes]) -> Board:
         """The board of a ring that begins with only these refs. That ring is never surer than a reader of them."""

@@ -1,8 +1,8 @@
-"""One flag says whether a fork may lack members of the front, or the best of some niches."""
+"""Other steps put a fork's front in doubt, and not its niches."""
 
-from tests.known_issues.verdict import demand, known
-from tests.ring.harness import ask, evoring
+from tests.ring.harness import ask, evoring, until
 from tests.ring.test_forks_of_fronts import SEARCH
+from tests.stored.write import serving
 
 PROBLEM = """
 from evoring import Result
@@ -19,7 +19,6 @@ class Line:
 """
 
 
-@known("other steps put the niches in doubt, as well as the front")
 def test_a_fork_with_other_steps_has_complete_niches(tmp_path):
     def is_complete(name, step, *words):
         (search := tmp_path / "search.toml").write_text(SEARCH.format(name="mass", step=step) + "problem.niches = [4]")
@@ -29,4 +28,10 @@ def test_a_fork_with_other_steps_has_complete_niches(tmp_path):
     (tmp_path / "project").mkdir()
     (tmp_path / "project/line.py").write_text(PROBLEM)
     assert is_complete("old", 0.5) and is_complete("same", 0.5, "--from", tmp_path / "old")
-    demand(is_complete("finer", 0.001, "--from", tmp_path / "old"), "incomplete")
+    assert is_complete("finer", 0.001, "--from", tmp_path / "old")
+    evoring("backup", "--dir", tmp_path / "finer", "--out", tmp_path / "backup")
+    assert is_complete("again", 0.001, "--from", tmp_path / "backup")
+    assert not any(ask("front", "--dir", tmp_path / name)["complete"] for name in ("finer", "again"))
+    with serving(tmp_path / "again", ["peer-0"]) as (_, (client,)):
+        until(lambda: client.niches().complete, "complete niches")
+        assert not client.front().complete
