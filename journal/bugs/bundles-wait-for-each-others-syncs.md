@@ -14,4 +14,17 @@ and its lender's turn until its last sync had ended. So repair moved six entries
 A turn ends with the last byte. Up to 256 syncs then run side by side, and need no source. Nothing was lost with syncs of 8 s or of 12 s, in one run each.
 `test_many_bundles_share_the_time_of_one_slow_sync_and_outlast_their_source` fails without it.
 
-A peer that lacks over 256 bundles still needs a round of syncs for each 256, which was not measured.
+## A thousand bundles
+
+A peer that lacked over 256 bundles still needed a round of syncs for each 256. Now 1,024 run side by side, and the name of the bundles' folder is synced once, and not with each bundle.
+A real peer was paused while two others made 1,000 results of 300 KB, and came back to a disk that took 6 s for every sync.
+
+| Syncs at once | Syncs for each bundle | Until it had 950 files |
+|---|---|---|
+| 256 | 3 | 81 s |
+| 1,024 | 3 | 51 s |
+| 1,024 | 2 | 39 and 42 s |
+
+**Test.** `tests/peer/test_many_slow_syncs.py`, and `test_a_limit_on_threads_fails_no_more_than_one_call` in `tests/host/test_bundles.py`.
+
+**Cost.** On such a disk a peer has up to 1,024 more threads, and took 110 MB more memory. A thread that cannot be started now counts as an error of the disk. Each further 1,024 bundles still take a round.

@@ -16,6 +16,7 @@ Two guesses came first, and each let lost rows pass for rotated ones.
 | Any gap that began before the latest deleted segment, which an empty file named | A lost segment that was older than that one, or followed it directly |
 
 Reading only a peer's largest mark and the later ones left about 1,000 rows in doubt in two reads of five real peers. The reader now takes the eight largest.
+The same runs showed a backup waiting in vain for a mark that a later one had just replaced. A backup now does without such a mark.
 
 **Test.** `tests/host/test_rotation.py`, and `test_an_old_segment_that_outlives_a_later_one_is_no_sign_of_a_crash` in `tests/host/test_history_by_session.py`.
 

@@ -204,3 +204,18 @@ async def test_nothing_counts_as_kept_that_is_written_in_the_place_of_a_folder_t
             await other.fetch(bundle, one.address, ignore)
         with pytest.raises(DiskError, match="unmounted"):
             await other.adopt(pack_weights(other.folder, WEIGHTS[2:]))
+
+
+@on_uvloop
+async def test_a_limit_on_threads_fails_no_more_than_one_call(tmp_path, monkeypatch):
+    def refuse(thread):
+        raise RuntimeError("can't start new thread")
+
+    async with store(tmp_path) as port:
+        bundle = pack_weights(port.folder, WEIGHTS)
+        with monkeypatch.context() as patch:
+            patch.setattr(threading.Thread, "start", refuse)
+            assert shelf.Shelf(port.folder).keep({bytes([n]) * 32: b"small" for n in range(3)})
+            with pytest.raises(DiskError):
+                await port.adopt(bundle)
+        assert await port.adopt(bundle)

@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from evoring.launch.folder import RingFolder
 from evoring.model import elites, segments
 from evoring.model.candidate import Result
-from evoring.model.errors import EvoringError, Unsure
+from evoring.model.errors import EvoringError, NotFound, Unsure
 from evoring.model.gaps import NO_SESSION, Coverage
-from evoring.model.history import catalogue
+from evoring.model.history import Store, catalogue
 from evoring.model.record import Traits, seal
-from evoring.model.search import Fork, Restored
+from evoring.model.search import Fork, Restored, Run
 from evoring.peer.archive import catalogue as keys
 from evoring.peer.archive.keyset import key_of
 from evoring.peer.archive.store import label_of
@@ -231,3 +231,12 @@ def test_a_finished_ring_takes_no_unread_disk_for_an_empty_one(tmp_path):
         assert ring.lineages(3).unreachable
     with failing_once(0, folders[1] / "peer.db"), pytest.raises(Unsure):
         ring.get(ENTRIES[1].id)
+
+
+def test_a_backup_does_without_a_mark_that_a_later_one_has_just_replaced(tmp_path):
+    def read(name):
+        raise NotFound(name)
+
+    store = Store("peer 0", lambda: {"0-1.rotated": 5, "0-2.rows": 5}, read)
+    with writing(tmp_path / "backup", Run(run_id="run", api_token="token")) as writer:
+        assert writer.add_history(catalogue([store])) == ["0-2.rows"]

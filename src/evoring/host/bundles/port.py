@@ -253,5 +253,8 @@ class FileBundles(CheckedBundles):
                 end = partial(done.set_exception, DiskError(str(error)))
             self._carrier.call(lambda: done.cancelled() or end())
 
-        threading.Thread(target=run, name="bundles", daemon=True).start()
+        try:
+            threading.Thread(target=run, name="bundles", daemon=True).start()
+        except RuntimeError as error:
+            raise DiskError(str(error)) from None
         return await done

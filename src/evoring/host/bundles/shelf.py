@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import re
+import resource
 import shutil
 import tempfile
 import threading
@@ -32,7 +33,8 @@ from evoring.system.bundles.format import (
 LOCKED_WITHIN_S = 600.0
 BLOCK_BYTES = 4096
 USED = ".used"  # beside the folder: a file that says that the folder has had bundles
-_syncs = threading.Semaphore(SYNCS)  # each takes a descriptor
+BATCH_THREADS = 256
+_syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4))  # each takes a descriptor
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
 
 
@@ -42,6 +44,7 @@ class Shelf:
         self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
         self._handle: int | None = None  # follows the folder if that is moved or unmounted
         self._is_marked = False  # as used
+        self._named: int | None = None  # the handle of the folder whose own name, and that mark's, are synced
 
     def survey(self) -> list[tuple[bytes, str, int]]:
         """Each file's name, suffix and size. It deletes what workers left as they died."""
@@ -183,6 +186,9 @@ class Shelf:
         self._require_in_place()
         self._mark_as_used()
         _settle(*paths)
+        if (handle := self._handle) is None or handle != self._named:
+            sync(self.folder.parent)
+            self._named = handle if self._is_marked else None
 
     def _mark_as_used(self) -> None:
         if not self._is_marked:
@@ -233,18 +239,18 @@ def _settle(*paths: Path) -> None:
                     with contextlib.suppress(OSError):
                         path.unlink()
 
-    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:SYNCS]]
-    for helper in helpers:
-        helper.start()
+    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:BATCH_THREADS]]
+    with contextlib.suppress(RuntimeError):  # the process may have no more threads
+        for helper in helpers:
+            helper.start()
     sync_some()
-    for helper in helpers:
+    for helper in filter(threading.Thread.is_alive, helpers):
         helper.join()
     if errors:
         raise errors[0]
     for path in paths:
         path.rename(path.with_suffix(""))
     sync(paths[0].parent)
-    sync(paths[0].parent.parent)
 
 
 def _is_sound(path: Path, bundle: Bundle) -> bool:

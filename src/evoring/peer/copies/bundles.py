@@ -39,7 +39,7 @@ QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
 COURIER_S = 30.0
 SILENT_S = 15.0  # for which a peer that is believed down, and has left a fetch unanswered, is not asked again
 FETCHES = 6  # at once, not counting less urgent ones
-SYNCS = 256  # at once, beside those
+SYNCS = 1024  # at once, beside those. Each takes a thread, and only a slow disk ever has so many
 SMALL_BYTES = 128_000  # up to here a fetch costs more than its bytes do, so repair takes many in one batch
 RESERVE_BYTES = 16_000_000  # left to the database, which must commit before any bundle can go
 

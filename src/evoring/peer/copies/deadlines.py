@@ -37,7 +37,7 @@ class Deadlines:
         return now() - self._synced_at > HANGS_S and any(due < now() for _, due in self._begun.values())
 
     def watch(self, key: Hashable, task: asyncio.Task[Any], size_bytes: int, is_sync: bool) -> float:
-        """Gives its deadline, which is later on a disk that is known to be slow: a file takes three syncs."""
+        """Gives its deadline, which is later on a disk that is known to be slow: a file takes up to three syncs."""
 
         def end(_: object) -> None:
             del self._begun[key]

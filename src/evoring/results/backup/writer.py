@@ -20,7 +20,7 @@ from evoring.evaluate import snapshot
 from evoring.model import segments
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private, write_run
-from evoring.model.history import SEGMENT, Catalogue, catalogue, size_of
+from evoring.model.history import ROTATED, SEGMENT, Catalogue, catalogue, size_of
 from evoring.model.record import Bundle, Record
 from evoring.model.search import Run
 from evoring.model.syncing import sync, sync_content
@@ -144,7 +144,8 @@ class Writer:
         due = [name for name, size in found.sizes.items() if size > self._size_of(name)]
         with ThreadPoolExecutor(THREADS) as threads:
             list(threads.map(copy, due))
-        return [name for name in due if found.sizes[name] > self._size_of(name)]
+        owed = (name for name in due if not name.endswith(ROTATED))  # a mark holds no row, and is soon replaced
+        return [name for name in owed if found.sizes[name] > self._size_of(name)]
 
     def add_call(self, files: Mapping[str, bytes]) -> None:
         """With none, the backup keeps those of the one before."""
