@@ -6,7 +6,7 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 ## On `13f45e2c`
 
 At least 303 seeds ran, from 840100000, 840200000 (`--elastic`), 840300000 (`--zones`) and 840400000 (both). Only 840100045 fails, with "a row is written before its bundle is here".
-The simulator's `Bundles.fetch` replaces a file that a batch has synced meanwhile, whereas the real port makes them take turns. The seed passes if the fetch keeps that file, but that correction is not committed.
+That was [a fault of the simulator](bugs/simulated-fetch-replaces-a-whole-file.md).
 
 ## After 0.4.0
 

@@ -742,6 +742,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Tests
 
+- [A simulated fetch replaced a file that was already whole](simulated-fetch-replaces-a-whole-file.md)
 - [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
 - [The checker raised false alarms over bundles, zones and elites](false-alarms-with-bundles-zones-and-elites.md)
 - [Seventeen simulated scenarios failed through faults of the checker and the audit](false-alarms-after-lost-disks.md)

@@ -97,6 +97,8 @@ class Bundles(ports.Bundles):
                     await self._write()
                 finally:
                     self._writing.remove(name)
+                if self.has(name):  # A batch has brought it meanwhile, and a real fetch never replaces a whole file.
+                    break
                 self._files[name], file.size = file, file.size + size_bytes
                 progress(size_bytes)
         arrived()
