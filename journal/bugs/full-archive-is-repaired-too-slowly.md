@@ -9,7 +9,9 @@
 **Fix.** Every second holder pulls the acknowledged entries from the other end, so the two meet in the middle. For up to 30 s, the last holder of a large segment leaves its other segments to their other suppliers. It still offers them, marked as put off,
 so that no newcomer believes itself caught up.
 
-**Test.** `tests/peer/test_narrow_uplinks.py`, `test_the_last_holder_gives_every_entry_a_second_copy_before_a_third`.
+Machines that wait to join made the same mistake, and a model that tested the core lost 32 of 131 entries by adding two. Each now asks the holder for its place. The second begins at the other end, and any later one waits 25 s.
+
+**Test.** `tests/peer/test_shelter.py`, and `tests/peer/test_narrow_uplinks.py`, `test_the_last_holder_gives_every_entry_a_second_copy_before_a_third`.
 
 **Cost.** The third copy of those other segments comes from one supplier, and not two.
 

@@ -6,12 +6,15 @@
 
 **Cause.** Only the disks' room limited acknowledgements, and a member stopped counting as soon as it began to leave.
 
-**Fix.** A holder reserves room for a submit, and pins leaders, only while its link sends the segment's pinned bytes in 25 s. It measures that with padding (`archive/link.py`), and trusts the result for five minutes. Submits and promotions also wait while members that are up are leaving, if too few stay.
+**Fix.** A holder reserves room for a submit, and pins leaders, only while its link sends the pinned bytes of all its segments in 25 s. It measures that with padding (`archive/link.py`), and trusts the result for five minutes, up to twice the size that it measured for. Submits and promotions also wait while members that are up are leaving, if too few stay.
 
 The speed of ordinary copies was rejected as the only measure, by reading. Small batches wait for round trips, so it would refuse submits on quick links.
 
+The first fix counted one segment. A model that tested the core then had 309 entries acknowledged, which took a link 62 s, since the last peer of three has the last copy of three segments.
+With all three counted, one run still acknowledged 448. The first probe of 41 KB can pass within the burst that a rate limiter allows, and once showed 4.8 MB/s on a link of 0.5 MB/s. Hence the limit of twice the size.
+
 **Test.** `tests/peer/test_repairable_acknowledgements.py`.
 
-**Cost.** Once a segment has over 1 MB, each holder sends a 25th of that every five minutes, and every few seconds while its link is too slow. Submits are then refused with 503.
+**Cost.** A full archive needs three times the speed that one segment would. Once a holder has over 1 MB, it sends a 25th of that every five minutes, whenever that has doubled, and every few seconds while its link is too slow. Submits are then refused with 503.
 
 **What is left.** A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from evoring.model.candidate import structure_id
 from evoring.model.search import ArchiveSettings
-from evoring.peer.archive.link import Padding
+from evoring.peer.archive.link import Link, Padding
 from evoring.peer.archive.repair import Repair
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import Preempt
@@ -80,3 +80,22 @@ def test_a_quick_link_with_long_round_trips_is_quick_enough():
 
     scenario = calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=20)
     assert follow(replace(scenario, machines=replace(scenario.machines, latency_s=0.1)), script)[1] == {None, True}
+
+
+@pytest.mark.parametrize("burst_bytes", [0, 60_000])
+def test_the_link_must_send_all_the_segments_that_its_peer_holds(monkeypatch, burst_bytes):
+    async def with_a_burst(link, size_bytes, speed_of=Link._speed_of):
+        return 1e8 if size_bytes < burst_bytes else await speed_of(link, size_bytes)
+
+    monkeypatch.setattr(Link, "_speed_of", with_a_burst)
+
+    async def script(stage, machines):
+        await asyncio.sleep(2)
+        narrow(machines, 0.2)
+        for structure in (structures := poor(50, size=200_000)):
+            if await submit_all(machines, [structure]) != {"Acknowledged": 1}:
+                break
+        return len(acknowledged(evolving(machines)[0]) & set(map(structure_id, structures)))
+
+    scenario = calm(3, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=220)
+    assert 10 <= follow(scenario, script, Inheriting())[1] <= 30

@@ -2,10 +2,17 @@
 
 import asyncio
 
+import pytest
+
 from evoring.model.errors import Unsure
+from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import FullDisk, Join, Leave
 from tests.peer.test_founding import insist, play
+from tests.peer.test_narrow_uplinks import narrow
+from tests.peer.test_poor_links import acknowledged
 from tests.peer.test_reunion import ring
+from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.watched import calm, evolving, watch
 
 STRUCTURES = [{"kind": "new", "age": 0, "n": n} for n in range(30)]
 
@@ -41,3 +48,29 @@ def test_machines_that_wait_to_join_a_ring_of_full_disks_copy_its_entries():
 
     faults = FullDisk(at_s=18, for_s=30, victims=(0, 1, 2)), Join(at_s=24, victims=(3,))
     assert play(ring(3, *faults, spare=1), script, must_pass=False)[1] == []
+
+
+@pytest.mark.parametrize("added", [(3, 4), (3, 4, 5)])
+def test_added_machines_give_every_entry_a_second_copy_before_a_third(added):
+    async def script(stage, machines):
+        for batch in zip(*[iter(poor(60, size=200_000))] * 6, strict=True):
+            await submit_all(machines[:3], batch)
+        await asyncio.sleep(20 - stage.now())
+        entries = acknowledged(evolving(machines)[0])
+        assert len(entries) >= 60
+        narrow(machines, 12 / 22)  # so they can cross the link once in 22 s
+        await asyncio.sleep(52 - stage.now())
+        nodes = [machines[place].processes[0].peer.node for place in added]
+        assert all(node.ctx.is_applicant for node in nodes)
+        return entries.difference(*map(acknowledged, nodes))
+
+    def begin(stage, machines):
+        if not tasks and len(evolving(machines)) == 3:
+            tasks.append(stage.loop.create_task(script(stage, machines)))
+
+    faults = Leave(at_s=20, victims=(1, 2)), Join(at_s=22, victims=added)
+    times = {"warm_up": 0, "duration_s": 55, "settle_s": 1, "finish_within_s": 1}
+    scenario = calm(3, ISLANDS, ArchiveSettings(size=5), spare=3, workload=QUICK, faults=faults, **times)
+    tasks = []
+    watch(scenario, begin, problem=Inheriting(), must_pass=False)
+    assert not tasks[0].result()

@@ -44,7 +44,11 @@ def test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one(
         nodes[asked.id].breeder.pause()
         await sleep(stage, silent_s)
         nodes[maker].ctx.rpc._open = True
-        await sleep(stage, within_s)
+        ends, short_s = stage.now() + within_s, 0.0
+        while stage.now() < ends:
+            await sleep(stage, 0.1)
+            short_s += 0.1 * (0 < sum(node.archive.score(record.id) == record.fitness for node in nodes.values()) < 3)
+        assert short_s < 0.5  # it is called archived from its first copy on
         for machine in machines:
             entry = await machine.request("get", answer.id)
             assert (entry.fitness, entry.archived) == (record.fitness, True)

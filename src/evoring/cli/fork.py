@@ -107,8 +107,9 @@ def for_local_ring(file: Path | None, old: Path, new: RingFolder, peers: int | N
         count = len(folders.data_folders(old)) or local_peers(before) if peers is None else peers
         run = _forked(before, load_search(file) if file else before, count, old, file)
     is_of_gathered = not is_shared and gathered.stands_for_absent_disks(RingFolder(old))
-    if is_of_gathered and folders.data_folders(old):
-        folders.check(run, old, new.path)  # refuses an old ring that is up
+    if is_of_gathered:
+        folders.require_rest(old)
+        folders.refuse_half_an_import(folders.run_before(run), old)
     run = replace(run, fork=replace(run.fork, is_of_gathered=is_of_gathered or run.fork.is_of_gathered))
     if is_backup(old) and not is_shared:
         run = replace(run, fork=replace(run.fork, is_of_backup=True))

@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field
 
 from evoring.model.record import Record
+from evoring.peer.archive.link import SEND_S, UNMEASURED_BYTES
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import FETCHES, SMALL_BYTES
@@ -44,6 +45,10 @@ class Offer(Request[Answer], frozen=True):
     from_the_end: bool = False
     is_optional: bool = False  # a receiver whose disk is slow declines it
     only_in: Version | None = None  # the sender is about to drop its copy, which is spare in this config
+
+
+class AskPlace(Request[int], frozen=True):
+    """Answered with how many other applicants have lately begun to copy from the receiver before this one."""
 
 
 class Page(Message, frozen=True):
@@ -88,6 +93,8 @@ class Intake:
         self._read_back: set[bytes] = set()
         self._read_back_at = -math.inf
         self._shelters_at: dict[str, float] = {}  # by address: when to copy from it again
+        self._sheltering: dict[str, float] = {}  # the applicants that copy from this peer, and since when
+        ctx.rpc.serve(AskPlace, self._on_ask_place)
         ctx.rpc.serve(Offer, self._on_offer)
         ctx.rpc.serve(ListSegment, self._on_list)
 
@@ -104,9 +111,19 @@ class Intake:
             self._ctx.spawn(self._shelter(address))
 
     async def _shelter(self, address: str) -> None:
-        for span in self._ctx.config.spans:
-            await self._copy(Offer(span, []), list(range(BUCKETS)), Stranger(address))
+        """The second begins at the other end, and the rest leave the link to those two at first."""
+        place = await self._ctx.rpc.call(Stranger(address), AskPlace(), ASK_S, TRIES) or 0
+        await asyncio.sleep(SEND_S * (place > 1))
+        for span in list(self._ctx.config.spans)[:: -1 if place else 1]:
+            await self._copy(Offer(span, [], from_the_end=bool(place)), list(range(BUCKETS)), Stranger(address))
         self._shelters_at[address] = now() + SHELTER_EVERY_S
+
+    def _on_ask_place(self, request: AskPlace, sender: int) -> int:
+        address = sender.address if isinstance(sender, Stranger) else ""
+        self._sheltering = {each: time for each, time in self._sheltering.items() if now() - time < SEND_S}
+        self._sheltering.setdefault(address, now())
+        is_much = sum(each.pinned_bytes for each in self._archive.segments.values()) > UNMEASURED_BYTES
+        return list(self._sheltering).index(address) * is_much
 
     def _on_offer(self, offer: Offer, sender: int) -> Answer | Awaitable[Answer]:
         ctx = self._ctx

@@ -1,4 +1,4 @@
-"""Finds out whether this peer could send a segment's acknowledged entries in time, if it had their last copy (P1).
+"""Finds out whether this peer could send its acknowledged entries in time, if it had their last copy (P1).
 
 Ordinary copies mostly wait for round trips and disks, so they show only that a link is at least so quick. Where that
 is not enough, the peer sends padding to some others: a second's worth at the speed that it needs. It works up to
@@ -34,6 +34,7 @@ class Link:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
         self._bytes_per_s = 0.0
+        self._probe_bytes = 0  # a small probe may pass in one burst, which says little of a larger one
         self._measured_at = -math.inf
         self._rest_s = 0.0
         self._measuring: asyncio.Task[None] | None = None
@@ -44,9 +45,10 @@ class Link:
         needed, age_s = size_bytes / SEND_S, now() - self._measured_at
         if size_bytes <= UNMEASURED_BYTES or min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
             return True
-        if needed <= max(self._ctx.bundles.lender.bytes_per_s, self._bytes_per_s * (age_s < TRUSTED_S)):
+        was_quick = needed <= self._bytes_per_s and age_s < TRUSTED_S
+        if needed <= self._ctx.bundles.lender.bytes_per_s or (was_quick and needed * PROBE_S <= 2 * self._probe_bytes):
             return True
-        if age_s < max(self._rest_s, AGAIN_S[0]):
+        if not was_quick and age_s < max(self._rest_s, AGAIN_S[0]):
             return False
         self._measuring = self._measuring or self._ctx.spawn(self._measure(math.ceil(needed * PROBE_S)))
         return None
@@ -63,7 +65,7 @@ class Link:
             self._bytes_per_s = await self._speed_of(size_bytes)
         is_enough = self._bytes_per_s * PROBE_S >= size_bytes
         self._rest_s = 0.0 if is_enough else min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
-        self._measured_at, self._measuring = now(), None
+        self._probe_bytes, self._measured_at, self._measuring = size_bytes, now(), None
 
     async def _speed_of(self, size_bytes: int) -> float:
         """It ends once enough has arrived, so that a receiver which is slow or silent does not count."""

@@ -1,5 +1,5 @@
 """What is archived stays for ever, so nothing is admitted that would take a disk far past its budget.
-Nor is anything that would make a segment more than a holder's `link` can copy in time.
+Nor is anything that would give a holder more than its `link` can copy in time.
 
 A submit has its holders set room aside: the usual size before it is evaluated, and its own size before it is sent. Any
 holder's refusal is enough, since one that is being repaired sees too much room. A reservation is in memory, and ends
@@ -154,7 +154,8 @@ class Room:
         free_bytes = self.submits_share_bytes - archive.segment_of(id).pinned_bytes
         if size_bytes > max(held_bytes, free_bytes - others_bytes):
             return Verdict.USED_UP if size_bytes > free_bytes else Verdict.RESERVED_BY_OTHERS
-        in_time = self._writer.link.sends_in_time(archive.segment_of(id).pinned_bytes + others_bytes + size_bytes)
+        reserved_bytes = size_bytes + sum(each for each, _ in self._reserved.values())
+        in_time = self._writer.link.sends_in_time(archive.pinned_bytes_with(id) + reserved_bytes)
         if not in_time and size_bytes > held_bytes:
             return Verdict.MEASURING if in_time is None else Verdict.LINK_IS_TOO_SLOW
         self._reserved[id] = size_bytes, now() + RESERVED_S

@@ -171,6 +171,11 @@ class ArchiveStore:
     def segment_of(self, id: bytes) -> Segment:
         return self.segments.get(self._config.span_of(id)) or Segment()
 
+    def pinned_bytes_with(self, id: bytes) -> int:
+        """Of its segment and this peer's usual ones, all of which may come to have their last copy here."""
+        spans = {self._config.span_of(id), *self._ctx.members.spans_held(self._register.copies)}
+        return sum(self.segments[span].pinned_bytes for span in spans & self.segments.keys())
+
     def first_that_fit(self, ids: Sequence[bytes], room_bytes: int) -> list[bytes]:
         """At least one, if any is here."""
         chosen = []

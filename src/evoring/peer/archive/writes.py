@@ -199,7 +199,7 @@ class Writer:
         held = [each for label in request.labels if not archive.lacks(label) and (each := archive.label(label.id))]
         new_bytes = sum(each.size_bytes for each in held if each.retention == Retention.LEADER)
         if held and request.retention == Retention.PINNED and self._register.awaited:
-            size_bytes = archive.segment_of(held[0].id).pinned_bytes + new_bytes
+            size_bytes = archive.pinned_bytes_with(held[0].id) + new_bytes
             if not self.link.sends_in_time(size_bytes):
                 return []
         promoted = await archive.promote([each.id for each in held], request.retention)

@@ -2,7 +2,7 @@
 
 A submit does not wait for a maker that is down, and so may archive a worse result under the same id. Every peer
 therefore tells the owners of its lineages' bests what it has. An owner that holds a worse result fetches the better,
-and repair takes that to the other holders. A peer tells them soon after a restart, or after it was believed down, and
+and passes that on to the other holders. A peer tells them soon after a restart, or after it was believed down, and
 then ever more seldom, but for ever: the submit's evaluation may take long. At first it also tells of former bests that
 are still on its islands, as a lineage may have moved on during the silence or just after.
 """
@@ -12,10 +12,12 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 
+from evoring.model.record import Record
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
+from evoring.peer.copies.bundles import Got
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.earlier import FetchKept
 from evoring.peer.search.islands import Islands
@@ -79,4 +81,12 @@ class BetterResults:
         with self._archive.expecting([id]):
             records = await self._ctx.rpc.call(maker, FetchKept(id), transfer_timeout_s(size_bytes))
             if records and (held := self._archive.label(id)):
-                await self._archive.put(records, {id: held.retention}, sender=maker)
+                await self._keep(records[0], held, maker)
+
+    async def _keep(self, record: Record, held: Label, maker: int) -> None:
+        """It is shown as archived as soon as it takes an archived row, so its other copies do not wait for repair."""
+        with self._ctx.bundles.holding([record.bundle]):
+            if not held.is_archived:
+                await self._archive.put([record], {record.id: held.retention}, sender=maker)
+            elif await self._archive.obtain(record, held.retention, maker) == Got.HERE:
+                await self._writer.write(record, submitted=True, others_wait=False)
