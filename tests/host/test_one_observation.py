@@ -9,6 +9,7 @@ from contextlib import closing
 import pytest
 
 from evoring.evaluate.child import start_workers
+from evoring.evaluate.ledger import TURNS
 from tests.host.support import on_uvloop, until
 from tests.host.test_changed_project import LIBC, require_fanotify, user
 from tests.host.test_evaluator import evaluate
@@ -263,3 +264,13 @@ async def test_a_redirection_that_may_not_happen_excuses_no_added_file(home, com
         assert await outcome(pool, code) == await outcome(pool, code) == 1
         put(home / "gain", "2")
         assert is_held_for("gain", await outcome(pool, code))
+
+
+@pytest.mark.parametrize("write", ["open('rows', 'a').write('x')", "shell('echo >> rows.log')"])
+@on_uvloop
+async def test_the_turns_that_a_look_at_a_log_has_cost_end_at_once(home, monkeypatch, write):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(cache := home.parent / "cache"))
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, code := f"{write}, shell('cat a')") == 1
+        assert await with_a_user(pool, home, code, "tail rows*") == 1 and any(cache.rglob(TURNS))
+        assert await outcome(pool, f"time.sleep(2), {code}") == 1 and not any(cache.rglob(TURNS))

@@ -203,6 +203,13 @@ class Check:
             await self.has_passed.wait()
         return self._began_as != Standing.REFUSED
 
+    async def trusts_spooled(self, inputs: Fingerprints) -> bool:
+        """Those that the last process was checking. This one's first check covers them, unless they have changed."""
+        if changed(inputs, self._passes.fingerprints):
+            await self.has_passed.wait()
+        are_compared = not self._notes_files or set(inputs) <= set(self._passes.fingerprints)
+        return are_compared and self.trusts(inputs) and not is_torn(inputs)
+
     async def refused(self) -> NoReturn:
         await self._refused.wait()
         await asyncio.sleep(LAST_WORDS_S if not self._is_applicant or self.has_passed.is_set() else 0)

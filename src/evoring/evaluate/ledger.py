@@ -20,6 +20,7 @@ from evoring.evaluate.contents import State
 MOST_NAMES = 1000
 WHOLE = "whole"  # the folder has once held the whole snapshot, and so is the project itself
 TURNS, LOADS_IN_TURN = "turns", "loads-in-turn"  # evaluations, or loads, write these files in the project
+GLANCE = "glance"  # those turns are only for logs that something has read, which may have been the user
 SCRATCH = "scratch"  # the names of files through which evaluation after evaluation passes its data
 PRODUCTS = "products"  # the names of undeclared files that the problem was seen to write
 LOGS = "logs"  # the names of files to which an evaluation has appended through Python, while nothing read them

@@ -168,6 +168,9 @@ class WorkerPool:
             entries = await asyncio.to_thread(self._spool.salvage)
         except OSError as error:
             raise DiskError(str(error)) from None
+        for each in self._spool.doubted:
+            if self._check and await self._check.trusts_spooled(each.inputs):
+                entries.append(each)
         return list(map(spooled, entries))
 
     def close(self) -> None:

@@ -34,6 +34,7 @@ from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 HELD = "evaluations wait, since "  # so begins the error of a call that no repeat can mend
 QUIET_TURNS = 20  # in a row, or as many as take SLOW_REFERENCE_S, after which calls run side by side again
+GLANCE_S = 2.0  # of quiet turns, with the waits for them, end those that are only for a look at a log
 FOREIGN_FILES, MOST_LOOKS = 8, 100_000
 _EDITED = (
     "the problem reads {}, which the run's snapshot has otherwise or lacks. Undo that change; the snapshot's files are "
@@ -81,6 +82,7 @@ class Project:
         self.runs_programs = self._wants_a_turn = False
         self._takes_turns: bool | None = None  # None: the ledger knows
         self._quiet_turns = 0.0  # as a share of those that end the turns
+        self._queued_at = 0.0
         self._reads_code = self._ledger.read(ledger.READS_CODE)
         self._may_be_first = True
         self._programs = 0
@@ -94,6 +96,7 @@ class Project:
 
     def begin(self, kind: Kind) -> None:
         """Waits until the call may run."""
+        self._queued_at = time.monotonic()
         while True:
             if self._takes_turns is None and kind is Kind.EVALUATION:
                 self._takes_turns = bool(self._ledger.read(ledger.TURNS))
@@ -305,6 +308,10 @@ class Project:
             self._note_quiet(call)
             return None
         self._quiet_turns = 0.0
+        if not all(call.is_a_log(name) or name.endswith(".log") for name in written):
+            self._ledger.remove(ledger.GLANCE)
+        elif not self._ledger.read(ledger.TURNS):
+            self._ledger.write(ledger.GLANCE, "yes")
         if self._wants_a_turn:
             if not self._takes_turns:
                 self._ask_for_turns(written, is_read)
@@ -332,6 +339,8 @@ class Project:
             self._ledger.remove(ledger.WARNED)
         if self._takes_turns:
             self._quiet_turns += 1 / QUIET_TURNS + call.seconds / SLOW_REFERENCE_S
+            if self._ledger.read(ledger.GLANCE):
+                self._quiet_turns += (time.monotonic() - self._queued_at) / GLANCE_S
             if self._quiet_turns >= 1 or not self._ledger.read(ledger.TURNS):
                 self._takes_turns, self._quiet_turns = False, 0.0
                 self._ledger.remove(ledger.TURNS)

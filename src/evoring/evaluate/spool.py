@@ -6,8 +6,8 @@ so a write that fails, on a full disk say, costs only this protection. So does o
 says by a mark in memory that the spool lacks its latest results.
 
 Each worker overwrites two files in turn, and changes over once the one in use is KEEP_S old. An entry is a header and
-an encoded `Scored` or `Raised`. Entries of an earlier lap may follow those of the current one;
-the lap number tells them apart.
+an encoded `Scored` or `Raised`, or a `Doubted` for a result whose inputs have yet to pass. Entries of an earlier lap
+may follow those of the current one; the lap number tells them apart.
 
 A write is made on a thread, for which the worker waits, since a disk may hang. That costs more than a quick evaluation.
 So for a moment after a write that was prompt, the worker makes the next ones itself. If one of those hangs, its slot
@@ -29,7 +29,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.evaluate.protocol import Raised, Scored, decode_reply
+from evoring.evaluate.protocol import Doubted, Raised, Scored, decode_reply
 
 VERSION = 1
 KEEP_S = 5.0
@@ -42,6 +42,7 @@ _NAME = re.compile(r"(\d+)-\d+\.[01]", re.ASCII)  # process, worker, file
 
 observer: Callable[[], None] | None = None  # a drill sets this in a worker, to learn of each write
 
+Entry = Scored | Raised | Doubted
 Position = tuple[int, int, int]  # the lap, when it began, and the offset in its file
 
 
@@ -165,6 +166,7 @@ class Spool:
         self._earlier = {path: int(match[1]) for path, match in named if match}
         self._process = max(self._earlier.values(), default=0) + 1
         self._workers = 0
+        self.doubted: list[Scored] = []  # the results whose inputs the previous process was still checking
         self._marks = list(MARKS.glob(_mark_of(self._folder / "*").name))
 
     def new_stem(self) -> Path:
@@ -172,28 +174,32 @@ class Spool:
         return self._folder / f"{self._process}-{self._workers}"
 
     def salvage(self) -> list[Scored | Raised]:
-        """Raises OSError."""
-        entries: list[tuple[int, Scored | Raised]] = []
+        """It also finds the `doubted`. Raises OSError."""
+        entries: list[tuple[int, str, Entry]] = []
         for path, process in list(self._earlier.items()):
             if process == self._process - 1:
                 try:
-                    entries += read_entries(path.read_bytes())
+                    entries += ((at, path.stem, each) for at, each in read_entries(path.read_bytes()))
                 except OSError as error:
                     self._error = error
         if self._marks:
             raise Stalled(errno.EIO, "the disk had stalled")
         if self._error is not None:
             raise self._error
+        entries.sort(key=lambda entry: entry[0])
+        ordered = [each for _, _, each in entries if not isinstance(each, Doubted)]
+        ended, last = {each.job for each in ordered}, {stem: each for _, stem, each in entries}
+        doubted = {each.outcome.job: each.outcome for each in last.values() if isinstance(each, Doubted)}
+        self.doubted = [each for job, each in doubted.items() if isinstance(each, Scored) and job not in ended]
         # A failure may be taken back after another worker has given the same job a score.
-        scored = {each.job for _, each in entries if isinstance(each, Scored)}
-        ordered = (each for _, each in sorted(entries, key=lambda entry: entry[0]))
+        scored = {each.job for each in ordered if isinstance(each, Scored)}
         return [
             each for each in ordered if not (isinstance(each, Raised) and each.blames_machine and each.job in scored)
         ]
 
     def last_result(self, stem: Path) -> Scored | None:
         """That of a worker which has died. It leaves a disk that hangs."""
-        entries: list[tuple[int, Scored | Raised]] = []
+        entries: list[tuple[int, Entry]] = []
 
         def read() -> None:
             for side in (".0", ".1"):
@@ -222,7 +228,7 @@ class Spool:
         _remove_soon([_mark_of(stem), stem.with_suffix(".0"), stem.with_suffix(".1")])
 
 
-def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
+def read_entries(content: bytes) -> Iterator[tuple[int, Entry]]:
     """The intact results of one file's latest lap, each with the time at which it was written."""
     offset = 0
     first_lap = None
@@ -236,10 +242,10 @@ def read_entries(content: bytes) -> Iterator[tuple[int, Scored | Raised]]:
             entry = decode_reply(content[offset - length : offset])
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             return
-        if isinstance(entry, Raised) or (
-            isinstance(entry, Scored) and (entry.record.is_intact() if entry.record else entry.is_loser)
-        ):
-            yield written_ns, entry
+        if isinstance(entry, Entry):
+            outcome = entry.outcome if isinstance(entry, Doubted) else entry
+            if isinstance(outcome, Raised) or (outcome.record.is_intact() if outcome.record else outcome.is_loser):
+                yield written_ns, entry
 
 
 def _mark_of(stem: Path) -> Path:

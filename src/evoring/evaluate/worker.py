@@ -41,7 +41,7 @@ from evoring.evaluate.trial import Interrupted, Trials
 from evoring.evaluate.values import values_of
 from evoring.evaluate.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
-from evoring.model.record import Record, Subject, Traits
+from evoring.model.record import Record, Subject
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 T = TypeVar("T")
@@ -338,20 +338,16 @@ class Worker:
                 result.traits,
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
-            if not (shared or inputs != self._passed_inputs or self._may_be_wild(score, result.traits)):
-                return scored
+            is_suspect = bool(shared) or score > self._taker.figures[LIMIT] or self._later.may_be_wild(result.traits)
+            if inputs == self._passed_inputs:
+                self._later.note(result.traits)
+                if not is_suspect:
+                    return scored
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
-            if record := self._await_verdict(scored, shared):
+            if record := self._await_verdict(scored, shared, is_suspect):
                 return protocol.settled(scored, record)
-
-    def _may_be_wild(self, score: float, traits: Traits | None) -> bool:
-        stands_out = score > self._taker.figures[LIMIT]
-        if traits:
-            stands_out |= self._later.may_be_wild(traits)
-            self._later.note(traits)
-        return stands_out
 
     def _sealed(
         self, id: bytes, structure: bytes, parents: list[Parent], result: problem.Checked, began_at: float
@@ -380,10 +376,13 @@ class Worker:
         """The last result. A repeat has no checkpoints, and `rescore` needs weights to excuse a difference."""
         return not (self._trials.has_resumed or (lacks_weights and hasattr(self._problem, "rescore")))
 
-    def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...]) -> Record | None:
+    def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...], is_suspect: bool) -> Record | None:
+        doubted = protocol.Doubted(result, result.inputs, shared)
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             self._spool.append(protocol.encode(result))
-        self._channel.tell(protocol.Doubted(result, result.inputs, shared))
+        elif not is_suspect:
+            self._spool.append(protocol.encode(doubted))
+        self._channel.tell(doubted)
         if record := self._answer_until(protocol.Resume).record:
             self._passed_inputs = result.inputs
         return record
