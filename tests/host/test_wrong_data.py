@@ -77,7 +77,7 @@ async def test_checkpoints_are_held_to_every_byte_of_a_large_file(home):
 
 @on_uvloop
 async def test_a_named_file_that_another_program_rewrites_costs_the_checkpoints_once(home):
-    rewrites = 'os.system("date +%N > " + "last.txt"); saved.write_text'
+    rewrites = 'os.system("date +%N | tee " + "last.txt"); saved.write_text'
     (home / "sum.py").write_text(PROBLEM.replace("saved.write_text", rewrites))
     (home / "last.txt").write_text("none")
     await cut_short(home)
@@ -180,3 +180,12 @@ async def test_a_report_that_is_made_on_an_edited_file_of_the_snapshot_is_no_riv
             pool.submit([job(skill=value)])
             (output,) = await collect(pool, 1)
             assert isinstance(output, Evaluated) == (value == 1)
+
+
+@on_uvloop
+async def test_a_file_to_which_a_command_sends_its_output_costs_no_checkpoints(home):
+    rewrites = 'os.system("date +%N > " + "last.txt"); saved.write_text'
+    (home / "sum.py").write_text(PROBLEM.replace("saved.write_text", rewrites))
+    (home / "last.txt").write_text("none")
+    await cut_short(home)
+    assert await resumed(home) == (3, 1)

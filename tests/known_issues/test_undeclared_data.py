@@ -22,7 +22,7 @@ async def test_a_second_report_beside_listed_cases_costs_no_checkpoints(home):  
 @known("a file that a program rewrites looks like data that has changed")
 @on_uvloop
 async def test_a_named_file_that_another_program_rewrites_costs_no_checkpoints(home):  # noqa: F811
-    rewrites = 'os.system("date +%N > " + "last.txt"); saved.write_text'
+    rewrites = 'os.system("date +%N | tee " + "last.txt"); saved.write_text'
     (home / "sum.py").write_text(PROBLEM.replace("saved.write_text", rewrites))
     (home / "last.txt").write_text("none")
     await cut_short(home)

@@ -161,3 +161,28 @@ def test_an_edit_of_data_stops_a_local_run_which_resumes_once_it_is_undone(tmp_p
     data.write_text("0")
     evoring(*command)
     assert ask("best", *ring)["fitness"] < 1000
+
+
+WRITES = """
+import logging
+logging.basicConfig(filename="run.log", filemode="w")
+table = open("table.csv", "w")
+
+def evaluate(self, structure, parents):
+    logging.error(structure["x"]), print(structure["x"], file=table)
+    return Result(structure["x"])
+
+Hill.evaluate = evaluate
+"""
+
+
+def test_an_export_wipes_no_log_or_table_of_the_run(tmp_path):
+    search, ring = write_search(tmp_path, "evaluations = 20"), ("--dir", tmp_path / "ring")
+    edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + WRITES)
+    evoring("run", search, "--peers", 2, *ring)
+    before = {name: (tmp_path / name).read_text() for name in ("run.log", "table.csv")}
+    (entry,) = ask("export", *ring, "--out", tmp_path / "out", "--top", 1)["candidates"]
+    assert entry["rescored"] == entry["structure"]["x"]
+    assert all(
+        rows.count("\n") >= 20 and (tmp_path / name).read_text().startswith(rows) for name, rows in before.items()
+    )

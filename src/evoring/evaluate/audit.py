@@ -185,7 +185,8 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
     elif event == "os.link":  # what is read by the new name makes no event under the old
         yield from [(Use.READ, arguments[0])] * (arguments[2] == -1)
     elif event in ("os.mkdir", "os.symlink"):
-        yield from [(Use.MAKE, arguments[event == "os.symlink"])] * (arguments[2] == -1)
+        name = arguments[event == "os.symlink"]
+        yield from [(Use.MAKE, name)] * (arguments[2] == -1 and not os.path.isfile(name))
     elif event == "os.rename":
         yield Use.REPLACE, arguments[1]
         if arguments[2] == -1:  # otherwise the name leads from a folder's descriptor

@@ -322,6 +322,9 @@ class Inputs:
         if self.project and not (_serves_an_import() if use is Use.RUN else audit.is_installed(path)):
             self.project.note(_or_a_quote(use, path, audit.is_chosen), path)
         if use is Use.MAKE:
+            name = os.path.isfile(path) and self._files.name_of(path)  # so a shell sends its output there
+            if name and name not in self.states and name not in self._expected:
+                self._note_file(Use.WRITE, path, audit.is_chosen)
             return
         self._declared.note(path)
         if self._loading is not None and use is Use.READ and path not in self._loading:

@@ -306,10 +306,8 @@ class Worker:
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or bool(weights.job.fault) or blame.is_a_disk_fault(error)
-                raised = blame.judge(
-                    error, self._raised(job, trials.fail(error, keep and not verdict), began, self._previous)
-                )
-                raised = msgspec.structs.replace(raised, id=id)
+                raised = self._raised(job, trials.fail(error, keep and not verdict), began, self._previous)
+                raised = msgspec.structs.replace(blame.judge(error, raised), id=id)
             trials.subject = None
             self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()
@@ -339,10 +337,9 @@ class Worker:
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
             is_suspect = bool(shared) or score > self._taker.figures[LIMIT] or self._later.may_be_wild(result.traits)
-            if inputs == self._passed_inputs:
-                self._later.note(result.traits)
-                if not is_suspect:
-                    return scored
+            self._later.note(result.traits if inputs == self._passed_inputs else None)
+            if inputs == self._passed_inputs and not is_suspect:
+                return scored
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
