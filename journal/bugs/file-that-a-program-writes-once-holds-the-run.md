@@ -6,6 +6,9 @@
 
 **Cause.** `Pins._judge_sought` wants a repeat to write the file again, but the repeat finds it there.
 
-**Fix.** In part. If a shell command is a single command or pipeline that ends in `> FILE` or `>> FILE`, the write is certain, and counts like Python's own. That mends the run above. A program that opens the file itself, such as `cp`, still holds the run. It is not enough that a command names the file, since it may be an optional input that the user has just added.
+**Fix.** In part. If a shell command is a single command or pipeline that ends in `> FILE` or `>> FILE`, the write is certain, and counts like Python's own.
+A file is also the problem's if one call misses it, names it in a command and meets its writing, and no earlier command has named it in vain. That last condition tells it from an optional input, which commands name while it is missing. A program that makes the file without being given its name still holds the run.
 
-**Test.** `test_a_program_may_write_once_a_file_that_earlier_evaluations_have_missed` in `tests/known_issues/test_ordinary_projects.py`, which is expected to fail. `tests/host/test_one_observation.py` has the redirections.
+**Test.** `test_a_program_may_write_once_a_file_that_earlier_evaluations_have_missed` in `tests/host/test_ordinary_work.py`. `tests/host/test_one_observation.py` has the redirections, and `tests/known_issues/test_ordinary_projects.py` what remains.
+
+**Cost.** An optional input that the user adds during the very first call to name it passes for the problem's work.

@@ -6,6 +6,9 @@
 
 **Cause.** The script names the log, so anyone's read of it counts at once as the problem's read of an edited file.
 
-**Fix.** None has been tried.
+**Fix.** A file is a shell's log once an evaluation has written it while nothing read it, and its commands and scripts name it only after `>` or `>>`. A later read by anyone then costs a turn, as with a log of Python's. A call that names the file in any other way, or reads it itself, is held as before.
+Counting the redirection as Python's append was not built: a slow evaluation would then be excused for reading a shared scratch file that is called `run.log`.
 
-**Test.** `test_a_look_at_a_scripts_log_holds_nothing` in `tests/known_issues/test_ordinary_projects.py`, which is expected to fail.
+**Test.** `test_a_look_at_a_scripts_log_holds_nothing` in `tests/host/test_ordinary_work.py`.
+
+**Cost.** A program that now and then reads such a log, by a name that no command shows, finds it as a plain loop would.

@@ -169,7 +169,7 @@ async def test_the_first_evaluations_may_build_what_the_load_has_looked_for(home
 
 @on_uvloop
 async def test_a_cache_that_a_program_builds_late_counts_once_it_is_built_again(home):
-    code = "os.path.exists('table') or shell('cp a table'), open('table').read()"
+    code = "os.path.exists('table') or shell('cp a $(echo tab)le'), open('table').read()"
     with a_pool(home, "os.path.exists('table')") as pool:
         assert await outcome(pool, "0") == 0
         assert "wait, since the problem reads table," in await outcome(pool, code)

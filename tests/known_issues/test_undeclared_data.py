@@ -2,7 +2,7 @@
 
 from tests.host.support import on_uvloop
 from tests.host.test_changing_inputs import PROBLEM
-from tests.host.test_other_data import put
+from tests.host.test_other_data import a_machine, a_noisy_run, put
 from tests.host.test_outputs_beside_data import CASES
 from tests.host.test_wrong_data import READS, cut_short, home, resumed  # noqa: F401
 from tests.known_issues.verdict import demand, known
@@ -39,3 +39,13 @@ async def test_rows_that_are_added_to_a_named_file_at_the_kill_cost_the_checkpoi
     for each in home.glob("trials/*/alive"):
         each.touch()  # however long this test has taken since the kill
     demand((outcome := await resumed(home)) == (3, 0), outcome)
+
+
+@known("once any process has read a report, it may be a case that native code reads")
+@on_uvloop
+async def test_a_second_report_that_the_user_reads_stops_no_noisy_run(tmp_path):
+    put(tmp_path / "cases" / "case_1.txt", "1"), put(tmp_path / "cases" / "report_1.txt", "5")
+    with a_machine(await a_noisy_run(tmp_path, CASES), tmp_path) as evaluate:
+        assert await evaluate() == 1
+        put(tmp_path / "cases" / "report_2.txt", (tmp_path / "cases" / "report_1.txt").read_text())
+        demand((found := await evaluate()) == 1, found)

@@ -16,7 +16,7 @@ import msgspec
 from evoring.evaluate import watch
 from evoring.evaluate.contents import FOLDER, state_of
 from evoring.evaluate.openings import Openings
-from evoring.evaluate.tree import MARKS, Listing, Tree, changed_between
+from evoring.evaluate.tree import Listing, Tree, changed_between, marks_a_tools_folder
 from evoring.evaluate.watch import CLOSED_AFTER_WRITING, CREATED, IS_A_FOLDER, MODIFIED, OPENED, READ, REMOVED
 
 DRAIN_EVERY_S = 0.02  # the kernel keeps only some thousands of events
@@ -35,6 +35,7 @@ class Traffic(msgspec.Struct, gc=False):
     is_read_after: bool = False
     is_guessed: bool = False  # events were lost, so it counts as read
     is_made: bool = False
+    is_only_found: bool = False  # in a new folder, so it counts as read although no read was seen
 
     @property
     def is_read(self) -> bool:
@@ -148,6 +149,7 @@ class Activity:
         if kinds & OPENED:
             file.is_opened = True
         elif kinds & READ:
+            file.is_only_found = False
             file.is_opened |= name in self.between and self.between[name].is_opened
             file.is_read_after |= file.is_opened and file.is_changed
             file.is_read_first |= file.is_opened and not file.is_changed
@@ -159,8 +161,8 @@ class Activity:
             if kinds & CREATED and kinds & IS_A_FOLDER:
                 for each in self._tree.files(name, self._add):  # these came before their folder was watched
                     if each not in self._traffic or was_changed:
-                        self._traffic[each] = Traffic(True, False, True, True, True)
-            if kinds & CREATED and os.path.basename(name) in MARKS:
+                        self._traffic[each] = Traffic(True, False, True, True, True, is_only_found=not was_changed)
+            if kinds & CREATED and marks_a_tools_folder(os.path.basename(name)):
                 self._tree.exempt(os.path.dirname(name))
             if kinds & CREATED and not self._tree.is_watched(name):
                 self._names.clear()

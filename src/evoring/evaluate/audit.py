@@ -28,6 +28,8 @@ _SHELL = re.compile(rb"#!.*[/ ](ba|da|k|z)?sh\b")
 _REMARKS = re.compile(r"(?<!\S)#.*|\becho\s[^\n;|&`$]*")
 _OUTPUT = re.compile(r"""(?:[^\n;&|#\\`()<>'"]|<(?!<)|\|(?!\|)|'[^']*'|"[^"\\`(]*")*>>? *([\w./-]+)(?: 2>&1)?\s*""")
 _REMOVALS = re.compile(r"(?<![^\s;&|(/])rm\s([^\n;|&`)<>]*)")
+_DEAF = re.compile(r"python[\d.]*(?: +-\w+)*? +-[bBdOPqsuv]*[EIS]")  # such a Python does not load `sitecustomize`
+_REDIRECTION = re.compile(r"(?<![<>])>>? *([\w./-]+)")
 _CONNECTIONS = "socket.connect", "socket.bind", "socket.sendto"
 _GLOBS = {"glob.glob": 0, "pathlib.Path.glob": 1, "pathlib.Path.rglob": 1}  # the argument that holds the pattern
 _GO_BETWEENS = "os", "collections.abc", "_collections_abc"  # they read for their caller
@@ -80,6 +82,8 @@ _iterated: dict[str, str] = {}
 has_connected = False  # to a server, which may use files for it
 patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
 removals: set[str] = set()  # the paths and patterns that this call's commands give to `rm`
+redirected: dict[str, bool] = {}  # by path: whether this call's commands name it only to send their output there
+has_deaf_python = False  # this call has started one that reads the project's modules, and does not report that
 call_began_ns = 0  # by the clock of files
 
 
@@ -200,12 +204,14 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         parts = list(map(os.fsdecode, command if isinstance(command, list | tuple) else [command]))
         words = dict.fromkeys([*parts, *_WORDS.findall(" ".join(parts))][:MOST_WORDS])
         paths = [os.path.join(os.fsdecode(folder), word) for word in words]
-        _note_removals(" ".join(parts), folder)
+        _note_redirections(" ".join(parts), folder)
+        _note_commands(" ".join(parts), folder)
         if (event == "os.system" or parts[:-1] == ["/bin/sh", "-c"]) and (output := _OUTPUT.fullmatch(parts[-1])):
             yield Use.MAKE, os.path.join(os.fsdecode(folder), output[1])
         for index, path in enumerate(paths):  # the list grows
             yield Use.PASS if index < len(words) else Use.MENTION, path
-            _note_removals(script := _REMARKS.sub("", _script_at(path)), folder)
+            _note_redirections(text := _script_at(path), folder)
+            _note_commands(script := _REMARKS.sub("", text), folder)
             mentioned = list(dict.fromkeys(_WORDS.findall(script)))[:MOST_WORDS]
             named = (os.path.join(os.fsdecode(folder), word) for word in mentioned)
             paths += [each for each in named if os.path.isfile(each) and each not in paths]
@@ -222,7 +228,23 @@ def _is_a_glob(frame: FrameType) -> bool:
     return module == "glob" or (module == "pathlib" and caller in ("_select_from", "_iterate_directories"))
 
 
-def _note_removals(commands: str, folder: Any) -> None:
+def begin_call(began_ns: int) -> None:
+    global call_began_ns, has_deaf_python
+    call_began_ns, has_deaf_python = began_ns, False
+    removals.clear()
+    redirected.clear()
+
+
+def _note_redirections(commands: str, folder: Any) -> None:
+    others = {os.path.basename(word) for word in _WORDS.findall(_REDIRECTION.sub(" ", commands))}
+    for word in _REDIRECTION.findall(commands)[: max(0, MOST_WORDS - len(redirected))]:
+        redirected.setdefault(os.path.realpath(os.path.join(os.fsdecode(folder), word)), True)
+    redirected.update((path, False) for path in tuple(redirected) if os.path.basename(path) in others)
+
+
+def _note_commands(commands: str, folder: Any) -> None:
+    global has_deaf_python
+    has_deaf_python |= bool(_DEAF.search(commands))
     if len(removals) < MOST_WORDS:
         words = _WORDS.findall(" ".join(_REMOVALS.findall(commands)))
         removals.update(os.path.realpath(os.path.join(os.fsdecode(folder), word)) for word in words)

@@ -9,6 +9,7 @@ from evoring.evaluate import audit
 from evoring.evaluate.activity import Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.openings import Openings
+from evoring.evaluate.tree import parents
 from evoring.model.search import SLOW_REFERENCE_S
 
 _WRITES = frozenset((Use.WRITE, Use.REPLACE, Use.REMOVE))
@@ -72,6 +73,10 @@ class Call:
         """The folder of this file."""
         return Use.LIST in self.uses.get(os.path.dirname(name), ())
 
+    def may_have_made_its_folder(self, name: str) -> bool:
+        """By more than the lack of fanotify."""
+        return self.has_helpers or any(each in self.uses or self.own.has_made(each) for each in parents(name))
+
     def would_have_found(self, name: str, folder: str) -> bool:
         """By Python's listing of a folder above this file."""
         parts = name.removeprefix(folder).strip("/").lower().split("/")
@@ -89,7 +94,8 @@ class Call:
         if is_a_note(name) or (self.is_a_log(name) and is_text(name) and self.is_slow):
             return False
         if name.endswith(".py"):  # Pythons report what they read
-            return self.runs_programs and (self.reads_code == "yes" or not (self.reads_code or self.is_slow))
+            reads_code = self.reads_code == "yes" or audit.has_deaf_python or not (self.reads_code or self.is_slow)
+            return self.runs_programs and reads_code
         return self.acts_unseen_on(name)
 
     def acts_unseen_on(self, name: str) -> bool:

@@ -108,9 +108,10 @@ class Inputs:
             self._scripts.open()
         self._declared.enter_worker()
 
-    def enter(self, kind: Kind) -> None:
+    def enter(self, kind: Kind, subject: bytes = b"") -> None:
         """Before a call of the problem. It may wait for long."""
         if self.project:
+            self.project.subject = subject
             self.project.begin(kind)
 
     def leave(self, has_failed: bool) -> Verdict | None:

@@ -127,8 +127,9 @@ class JobQueue:
         return parts
 
     def post_again(self, order_number: int) -> None:
-        """What is left of an order that its worker will not go on with."""
-        self.post(self.take_back(order_number))
+        """What is left of an order that its worker will not go on with. It keeps its place ahead of the others."""
+        if rest := self.take_back(order_number):
+            self.post(rest + self.withdraw(lambda order: True))
 
     def post_singly(self, orders: Iterable[Job]) -> None:
         """Children that have turned out slow, and that all workers should share."""

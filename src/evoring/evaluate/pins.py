@@ -21,7 +21,7 @@ from evoring.evaluate.activity import Traffic
 from evoring.evaluate.audit import Unwatched, Use
 from evoring.evaluate.calls import Call, is_a_note
 from evoring.evaluate.contents import FOLDER, State, file_digest, prefix_digest, state_of
-from evoring.evaluate.ledger import MOST_NAMES, SOUGHT, USUAL, Ledger, Note, Role
+from evoring.evaluate.ledger import MOST_NAMES, SHELL_LOGS, SOUGHT, USUAL, Ledger, Note, Role
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.snapshot import EXECUTABLE
 from evoring.evaluate.tree import Tree, parents
@@ -32,6 +32,7 @@ MANY_READS = 20  # by programs, make a file an input even if most calls do not r
 LINK_NS, TICK_NS = 10**6, 10**7
 STRIKE_LASTS_NS = 60 * 10**9
 _UNTOUCHED = Traffic()
+_OF_COMMANDS = frozenset((Use.PASS, Use.MENTION, Use.MAKE))
 
 
 class Findings(msgspec.Struct):
@@ -46,7 +47,8 @@ class Pins:
         self._sound: dict[str, State] = {}
         self._reads = Counter[str]()
         self._streaks: dict[str, tuple[int, int]] = {}  # the last evaluation that read it, and how many in a row had
-        self._calls, self._is_swept = 0, False
+        self._calls = self._code_streak = 0
+        self.is_swept = False  # the last call has met what looks like a search of the whole project
         self._touched: set[str] = set()
         self._modules: set[str] = set()
         self._missing: set[str] = set()
@@ -75,7 +77,7 @@ class Pins:
         """At the end of a call."""
         found, entries = Findings(), self._tree.entries
         self._calls += is_an_evaluation
-        self._is_swept = call.reads_code != "yes" and bool(self._modules & (traffic.keys() - call.uses.keys()))
+        self.is_swept = call.reads_code != "yes" and bool(self._modules & (traffic.keys() - call.uses.keys()))
         for name in self._edits_read_before(call, traffic):
             self._strike(name, call, found, is_sure=False, since_ns=call.idle_since_ns)
         for name in (*call.changed_before, *(name for name, file in traffic.items() if file.is_changed)):
@@ -122,27 +124,33 @@ class Pins:
 
     def learn_from(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> None:
         """One that counts, and has not failed."""
-        new = call.missed - traffic.keys() - self._sought if len(self._sought) < MOST_NAMES else ()
+        missed = call.missed - traffic.keys() if len(self._sought) < MOST_NAMES else set()
+        new = {*missed, *(f"{name}/" for name in missed if Use.PASS in call.uses.get(name, ()))} - self._sought
         if sought := {name for name in filter(self._tree.is_watched, new) if not self._exists(name)}:
             self._ledger.add_names(SOUGHT, sought)
             self._sought = self._ledger.names(SOUGHT)
+        unread = (name for name, file in traffic.items() if file.is_written and not file.is_read)
+        if audit.redirected and (logs := {name for name in unread if self._only_gets_output(name, call)}):
+            self._ledger.add_names(SHELL_LOGS, logs)
         if is_an_evaluation and not (self.usual and self.usual <= traffic.keys() | {"/"}):
             read = {name for name, file in traffic.items() if file.is_read and not (file.is_changed or file.is_guessed)}
             read = {name for name in read if call.acts_unseen_on(name) or call.may_have_used(name)}
             if usual := self._ledger.names(USUAL):
                 read &= usual
-            elif self._is_swept:
+            elif self.is_swept:
                 return
             self.usual = {"/", *(name for name in read & self._tree.entries.keys() if not name.endswith(".py"))}
             self._ledger.write(USUAL, "\0".join(self.usual))
 
     def has_read_code_unseen(self, call: Call, traffic: dict[str, Traffic]) -> bool:
-        """Edited files say nothing, since editors read those."""
+        """Edited files say nothing, since editors read those. Nor does one search overrule an earlier answer."""
         unseen = (
             name for name, file in traffic.items() if name.endswith(".py") and file.is_read and not file.is_guessed
         )
         pinned = (name for name in unseen if name in self._tree.entries and not call.has_used(name))
-        return any((state := state_of(self._tree.path_of(name))) and self._is_sound(name, state) for name in pinned)
+        is_read = any((state := state_of(self._tree.path_of(name))) and self._is_sound(name, state) for name in pinned)
+        self._code_streak = (self._code_streak + 1) * is_read
+        return self._code_streak >= (STRIKES if self.is_swept and call.reads_code == "no" else 1)
 
     def has_read_an_edit(self, call: Call, traffic: dict[str, Traffic]) -> bool:
         """For a call that goes on."""
@@ -157,6 +165,7 @@ class Pins:
         """Since the last call ended, perhaps by a program or a thread that has kept them."""
         for name, file in call.between.items():
             is_a_log = name in call.logs or (file.is_changed and not file.is_written and not self._reads[name])
+            is_a_log = is_a_log or (name in self._touched and name in self._ledger.names(SHELL_LOGS))
             if file.is_read and not is_a_log and (name in call.read_between or call.may_have_used(name)):
                 state = state_of(self._tree.path_of(name))
                 is_changed = file.is_changed or traffic.get(name, _UNTOUCHED).is_changed
@@ -189,10 +198,21 @@ class Pins:
                 return False
         if (name in self._modules or name in call.imported) and uses and {Use.QUOTE, Use.IMPORT_NEW}.issuperset(uses):
             return False
-        if name in call.logs and not (call.has_used(name) or call.own.has_read(name)):
+        if self._is_a_shells_log(name, call) or (
+            name in call.logs and not (call.has_used(name) or call.own.has_read(name))
+        ):
             return False  # if a program may have read it, the call needs a turn
         is_a_log = file.is_changed and not file.is_written and not uses and not self._reads[name]
         return name in call.held or Use.READ in uses or (file.is_read and not is_a_log and call.may_have_used(name))
+
+    def _only_gets_output(self, name: str, call: Call) -> bool:
+        """A file of the snapshot, as far as this call's commands and its own process show."""
+        is_read = name in call.held or call.own.has_read(name) or {*call.uses.get(name, ())} - _OF_COMMANDS
+        return name in self._tree.entries and audit.redirected.get(self._tree.path_of(name), False) and not is_read
+
+    def _is_a_shells_log(self, name: str, call: Call) -> bool:
+        is_unused = name in self._touched and not (call.has_used(name) or call.own.has_read(name))
+        return (is_unused or self._only_gets_output(name, call)) and name in self._ledger.names(SHELL_LOGS)
 
     def _judge_module(self, name: str, call: Call, file: Traffic, found: Findings) -> None:
         """The snapshot's text is the wrong one only for a module that the problem generates."""
@@ -239,7 +259,7 @@ class Pins:
 
     def _count_read(self, name: str, call: Call, file: Traffic) -> None:
         """Whoever searches the whole project reads a file only now and then, and reads the modules too."""
-        if self._reads[name] >= MANY_READS or file.is_guessed or (self._is_swept and not call.has_used(name)):
+        if self._reads[name] >= MANY_READS or file.is_guessed or (self.is_swept and not call.has_used(name)):
             return
         last, streak = self._streaks.get(name, (0, 0))
         self._streaks[name] = self._calls, (streak := streak + self._calls - last if last >= self._calls - 1 else 1)
@@ -379,7 +399,7 @@ class Pins:
         for name in others and others & self._ledger.names(SOUGHT):
             uses, file = {*call.uses.get(name, ())}, traffic.get(name, _UNTOUCHED)
             is_written = file.is_written and call.acts_unseen_on(name)
-            is_built = is_written and name in call.missed and not self._ledger.read(USUAL)  # no score has counted yet
+            is_built = is_written and name in call.missed and self._may_build(name, uses)
             if is_built or call.has_written(name) or uses & {Use.APPEND, Use.MAKE} or call.own.has_made(name):
                 self._take_for_own(name)
             elif self._exists(name) and self.is_foreign(name):
@@ -387,6 +407,10 @@ class Pins:
                     (found.edited if call.is_alone else found.contested).add(name)
                 elif is_written and not self._is_confirmed(name, self._ledger.note_on(name), call) and name in used:
                     found.contested.add(name)
+
+    def _may_build(self, name: str, uses: set[Use]) -> bool:
+        """If no score has counted yet, or if a command names the file, and none has ever done so in vain."""
+        return not self._ledger.read(USUAL) or (Use.PASS in uses and f"{name}/" not in self._ledger.names(SOUGHT))
 
     def _is_an_addition(self, name: str, call: Call, traffic: dict[str, Traffic]) -> bool:
         """A file that was read with others of its kind from the snapshot, and that the problem has not made."""

@@ -70,6 +70,7 @@ class Project:
         self.waiting: Callable[[], AbstractContextManager[object]] = nullcontext  # for a turn
         self.on_edit: Callable[[], None] | None = None  # called once, as soon as this call has read an edited file
         self.foreign: set[str] = set()  # files that the problem has read, and that the user may have added
+        self.subject = b""  # the id of the structure that is being evaluated
         self._store = os.path.join(os.fsdecode(plan.store), "")
         self._tree, self._ledger = Tree(settings, plan), ledger.Ledger(os.fsdecode(plan.ledger))
         self._turns, self._claim = Turns(self._tree.root), Claim.of_this_machine(self._tree.root)
@@ -125,8 +126,8 @@ class Project:
                 self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
                 self._call.between, self._call.read_between = self._activity.between, self._activity.read_between
                 self._call.idle_since_ns = self._activity.ended_ns
-                audit.removals.clear()
-                audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
+                audit.begin_call(file_clock_ns())
+                self._programs = _ended_programs()
                 return
 
     @contextmanager
@@ -216,6 +217,8 @@ class Project:
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
             if not self._wants_a_turn:  # the reader may have been another evaluator
                 return self._ask_for_turns(stale, needs_a_new_process=True)
+            if not self._stale.is_proved(call, stale, self.subject, self._pins.is_swept):
+                return Verdict(True)
             return Verdict(True, _STALE.format(_in_words(stale)), is_a_failure=True)
         if found.edited:
             return Verdict(True, HELD + _EDITED.format(_in_words(found.edited), _in_words({self._store})))
@@ -282,6 +285,8 @@ class Project:
             return True
         if not file.is_opened and call.own.has_made(name):  # a folder, whose files may have come and gone unseen
             return not os.path.isfile(self._tree.path_of(name))
+        if file.is_only_found and not call.may_have_made_its_folder(name) and os.path.isfile(self._tree.path_of(name)):
+            return False
         return call.may_have_used(name) and (file.is_read_after or self._claim.has_rivals())
 
     def _judge_load(self, call: Call, shared: set[str], has_met_writes: bool) -> Verdict | None:

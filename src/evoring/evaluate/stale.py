@@ -8,9 +8,10 @@ from collections import Counter
 from evoring.evaluate.activity import Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call
-from evoring.evaluate.ledger import MOST_NAMES, SCRATCH, Ledger
+from evoring.evaluate.ledger import MOST_NAMES, SCRATCH, STALE, Ledger
 from evoring.evaluate.plan import Plan
 
+REPEATS_UNDER_SEARCHES = 5
 _READS = frozenset((Use.READ, Use.PASS, Use.MENTION))  # `make` reads what is up to date, but names none of it
 
 
@@ -25,6 +26,15 @@ class StaleFiles:
         if not call.is_alone:  # then `pins` answers for those of the snapshot, at less cost
             unwritten = {name for name in unwritten if name not in self._plan.files}
         return unwritten and unwritten & self._ledger.names(SCRATCH)
+
+    def is_proved(self, call: Call, names: set[str], subject: bytes, is_swept: bool) -> bool:
+        """A read that Python does not show may be the user's, so it must recur when that structure is tried again."""
+        if not subject or any(Use.READ in call.uses[name] for name in names):
+            return True
+        marks = {f"{subject.hex()}-{each}" for each in range(REPEATS_UNDER_SEARCHES if is_swept else 1)}
+        mark = set(sorted(marks - self._ledger.names(STALE))[:1])
+        self._ledger.add_names(STALE, mark)
+        return not mark & self._ledger.names(STALE)
 
     def learn_from(self, call: Call, traffic: dict[str, Traffic]) -> None:
         """An evaluation that had the folder to itself."""

@@ -16,7 +16,8 @@ from evoring.evaluate.protocol import DATA, EVENTS, SCRATCH, TRIALS
 from evoring.model.search import ProblemSettings
 
 MOST_FOLDERS = 10_000  # nearest first. A snapshot has at most half as many
-MARKS = frozenset(("pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db", "check.passes"))  # of a tool's folder
+_MARKS = "pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db", "check.passes", "evoring-v*.peer-*"
+marks_a_tools_folder = re.compile("|".join(map(fnmatch.translate, _MARKS))).match
 _OF_TOOLS = (
     ".git", ".hg", ".svn", ".idea", ".vscode", ".ipynb_checkpoints", ".mypy_cache", ".ruff_cache", ".pytest_cache",
     "__pycache__", ".DS_Store", ".*.sw?", "*~", "#*#", ".#*", ".nfs*", "nohup.out", "slurm-*.out", ".*_history",
@@ -88,7 +89,7 @@ class Tree:
             before_listing(path := self.path_of(folder := waiting.popleft()))
             with suppress(OSError), os.scandir(Unwatched(path)) as listing:
                 found = {each.name: each.is_dir(follow_symlinks=False) for each in listing}
-                if folder and folder not in self.folders and not MARKS.isdisjoint(found):
+                if folder and folder not in self.folders and any(map(marks_a_tools_folder, found)):
                     self.exempt(folder)
                     continue
                 for each, is_a_folder in found.items():

@@ -148,9 +148,9 @@ class Worker:
         elif isinstance(request, protocol.Leave):
             self._is_spent = True
 
-    def _begin_evaluation(self) -> None:
+    def _begin_evaluation(self, id: bytes) -> None:
         """It may wait for a turn, which is no part of the timeout."""
-        self._inputs.enter(Kind.EVALUATION)
+        self._inputs.enter(Kind.EVALUATION, id)
         if self._noisy_scratch:
             self._noisy_scratch.begin()
 
@@ -281,7 +281,7 @@ class Worker:
     ) -> protocol.Scored | protocol.Raised:
         trials, tries = self._trials, 0
         while True:
-            self._begin_evaluation()
+            self._begin_evaluation(id)
             began, tries = time.monotonic(), tries + 1
             self._channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
@@ -393,7 +393,7 @@ class Worker:
 
     def _reproduce(self, claimed: Record, *parents: Record, scale: float) -> protocol.Scored | protocol.Raised:
         while True:
-            self._begin_evaluation()
+            self._begin_evaluation(claimed.id)
             outcome = self._repeat(claimed, parents, scale, began := time.monotonic())
             verdict, self._trials.subject = self._end_call(isinstance(outcome, protocol.Raised)), None
             self._after_user_code(began)

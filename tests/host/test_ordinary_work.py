@@ -1,0 +1,88 @@
+"""Ordinary problems that start programs, and ordinary work in their folder."""
+
+import pytest
+
+from tests.host.support import on_uvloop
+from tests.host.test_changed_project import NO_FANOTIFY
+from tests.host.test_evaluator import collect
+from tests.host.test_one_observation import with_a_user
+from tests.host.test_other_data import put
+from tests.host.test_who_used_a_file import WAIT, during, job
+from tests.host.test_working_folder import a_pool, before_any_python, home, is_held_for, outcome
+
+__all__ = ["home"]
+
+MESH = "if [ $1 = fine ]; then cat a > mesh; cat mesh; else cat a; fi"
+
+
+@pytest.mark.parametrize(("look", "times"), [("cat mesh", 1), ("grep -r 1 .", 5)])
+@on_uvloop
+async def test_looks_at_a_scratch_file_fail_no_evaluation(home, look, times):
+    put(home / "sim.sh", MESH)
+    with a_pool(home, outputs=("out/",)) as pool:
+        for _ in range(3):
+            assert await outcome(pool, "shell('sh sim.sh fine')") == 1
+        user = f"printf x >> out/looks; [ $(wc -c < out/looks) -gt {times} ] || {look}"
+        assert await with_a_user(pool, home, "shell('sh sim.sh coarse')", user) == 1
+
+
+@pytest.mark.parametrize("score", ["1", "open('good').read() if os.path.exists('good') else 1"])
+@on_uvloop
+async def test_a_program_may_write_once_a_file_that_earlier_evaluations_have_missed(home, score):
+    code = "not os.path.exists('good') and {} and shell('cp a good'), " + score
+    with a_pool(home) as pool:
+        assert [await outcome(pool, code.format(each)) for each in (False, True, True, False)] == [1] * 4
+
+
+@pytest.mark.parametrize("is_a_script", [False, True])
+@pytest.mark.parametrize("command", ["echo ran >> sim.log; cat a", "date +%N > sim.log 2>&1; cat a"])
+@on_uvloop
+async def test_a_look_at_a_scripts_log_holds_nothing(home, command, is_a_script):
+    put(home / "sim.log", "old\n"), put(home / "sim.sh", command)
+    with a_pool(home, outputs=("out/",)) as pool:
+        code = f"shell({'sh sim.sh' if is_a_script else command!r})"
+        assert await outcome(pool, code) == 1
+        assert await with_a_user(pool, home, code, "tail sim.log") == 1
+        assert is_held_for("sim.log", await outcome(pool, "len(shell('cat sim.log; echo >> sim.log'))"))
+
+
+@on_uvloop
+async def test_code_can_be_edited_after_a_search_of_the_project(home):
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, code := "shell('cat a')") == 1
+        assert await with_a_user(pool, home, code, "grep -r 1 .") == 1
+        assert await with_a_user(pool, home, code, "wc made.py; echo '# note' >> made.py") == 1
+
+
+@pytest.mark.parametrize("options", ["-Em cost", "-u -S -m cost"])
+@on_uvloop
+async def test_an_edited_module_that_an_isolated_python_reads_only_now_and_then_is_in_no_score(home, options):
+    put(home / "cost.py", "print(1)")
+    with a_pool(home) as pool:
+        assert await outcome(pool, "shell('echo 1')") == 1
+        put(home / "cost.py", "print(2)")
+        assert is_held_for("cost.py", await outcome(pool, f"shell(os.sys.executable + ' {options}')"))
+
+
+@pytest.mark.parametrize(
+    "others",
+    [
+        "mkdir ../new; echo > ../new/log; mv ../new .",
+        "touch disk/evoring-v5.peer-new.run-1; echo > disk/original; cat disk/original",
+    ],
+)
+@on_uvloop
+async def test_another_programs_new_folder_costs_no_evaluation_without_fanotify(home, monkeypatch, others):
+    before_any_python(home, monkeypatch, NO_FANOTIFY)
+    with a_pool(home, outputs=("out/",)) as pool:
+        (home / "disk").mkdir()
+        assert await outcome(pool, "1") == await during(pool, home, f"{WAIT}, 1", others) == 1
+    assert (home / "out/calls").read_text() == "x"
+
+
+@on_uvloop
+async def test_a_repeat_goes_ahead_of_the_waiting_jobs(home):
+    with a_pool(home) as pool:
+        assert await outcome(pool, "1") == 1
+        pool.submit([job(100, "Path('x').write_text('1'), Path('x').read_text()"), job(101, "2")])
+        assert [each.job for each in await collect(pool, 2)] == [100, 101]

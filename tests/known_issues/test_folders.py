@@ -1,0 +1,18 @@
+"""What working in the project's own folder does not prevent."""
+
+from tests.host.support import on_uvloop
+from tests.host.test_fork_server import scores
+from tests.host.test_working_folder import a_pool, home
+from tests.known_issues.verdict import demand, known
+
+__all__ = ["home"]
+
+
+@known("only the user's cache knows that the file is a table")
+@on_uvloop
+async def test_a_table_keeps_its_rows_when_another_machine_loads_the_problem_in_that_folder(home, monkeypatch):
+    for machine in "12":
+        monkeypatch.setenv("XDG_CACHE_HOME", str(home.parent / machine))
+        with a_pool(home, "self.table = open('table', 'w')", outputs=("table",)) as pool:
+            await scores(pool, f"self.table.write('{machine}')")
+    demand((rows := (home / "table").read_text()) == "12", rows)
