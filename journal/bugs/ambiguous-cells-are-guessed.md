@@ -6,8 +6,10 @@
 
 **Cause.** Each text has two meanings.
 
-**Fix.** Such a clock is refused if its last number counts to 60. Such a column is named, and is still read as thousands, since a spreadsheet writes every altitude so.
+**Fix.** Such a clock is refused if its last number counts to 60. Such a column is named and not read, so a log is refused if it is the target, a listed channel or an input of the network. A cell such as 1.234,5, or two whole numbers in the hundreds, settle it for thousands. A run of an earlier release keeps its rules.
 
-**Test.** `test_a_time_that_may_begin_with_a_day_is_refused` in `tests/pitch/test_guesses.py`, and the test after it.
+At first the column was still read as thousands, with a note. That multiplied it by 1,000 by default, and a single 0 or -999 in the column took the note away.
 
-**Cost.** A time code of 60 frames a second needs the options `time` and `step_s`.
+**Test.** `test_a_time_that_may_begin_with_a_day_is_refused` in `tests/pitch/test_guesses.py`, and the three tests after it.
+
+**Cost.** A time code of 60 frames a second needs the options `time` and `step_s`. A spreadsheet's altitude that stays above 1.000 must be saved without the mark for thousands.

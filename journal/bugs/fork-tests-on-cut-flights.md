@@ -6,8 +6,8 @@
 
 **Cause.** The record kept 12 landmarks of a flight, and a tenth of it seldom had the 2 that are needed. A resampled or coarsely rounded flight has none of them.
 
-**Fix.** The record keeps up to 128, and a hash of the log's name. If a used flight still cannot be traced, unknown flights go to training.
+**Fix.** The record keeps up to 128, and a hash of the log's name. If a used flight still cannot be traced, unknown flights go to training. If that leaves too few to hold out, as when all logs are renamed and resampled, a flight gets the split of any lost one whose outline it has. The outline is 32 means of the target, which the record keeps too. Real flights that were interpolated at 0.1 to 2.5 times their rate correlated with their own by 0.987 or more. No two of 17 real logs reached 0.85, and the limit is 0.95. Refusing such a fork was rejected, since seeds for another fleet look the same.
 
-**Test.** `test_a_flight_that_has_lost_its_landmarks_is_known_by_its_name` in `tests/pitch/test_splits.py`, and the two after it.
+**Test.** `test_a_flight_that_has_lost_its_landmarks_is_known_by_its_name` in `tests/pitch/test_splits.py`, the two after it, and the two tests of forks at the end of that file.
 
-**Cost.** A run file grows by up to 18 kB, and by 18 bytes a flight. If all logs are both renamed and resampled, they look like new flights, and some are held out.
+**Cost.** A run file grows by up to 18 kB, and by 83 bytes a flight. If all logs are renamed, resampled and also cut, they look like new flights, and some are held out (`tests/known_issues/test_flights.py`). A record of 0.4.0 has no outlines.

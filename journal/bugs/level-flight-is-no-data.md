@@ -10,4 +10,4 @@
 
 **Test.** `test_level_flight_in_whole_degrees_is_read` in `tests/pitch/test_guesses.py`.
 
-**Cost.** A true dropout to 0 with no leap must be emptied by hand. One of under ten rows has the cells of level flight, and is still read.
+**Cost.** A true dropout to 0 with no leap must be emptied by hand. One of three rows or more is named if the attitude wavers on both sides and stands nowhere nearby for as long (`test_a_short_dropout_to_zero_is_named` in `tests/pitch/test_unstated.py`). Without the demand that it wavers, 17 real logs got 35 such notes once they were rounded to tenths and to whole degrees. One or two rows of 0 among values near 0 are what a sound sensor writes there, so no rule can find them.

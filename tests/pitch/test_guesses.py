@@ -144,10 +144,27 @@ def test_a_time_that_may_begin_with_a_day_is_refused(read):
     assert read(text.replace("\n05:", "\n05 ")).step_s == read(text, time="", step_s=1).step_s == 1
 
 
-def test_points_that_may_mark_decimals_are_named(read):
-    text = log(flight(0) | {"Alt": [f"1_{200 + row * row % 97}" for row in range(ROWS)]})
-    found = read(text.replace(",", ";").replace(".", ",").replace("_", "."))
-    assert "1.200 in 'Alt' is read as thousands" in found.remarks.caveats["alt"]
+def with_decimal_commas(*first):
+    """The column Alt has these cells, with _ for a point, and then only such as 1.200."""
+    heights = [*first, *(f"1_{200 + row * row % 97}" for row in range(ROWS - len(first)))]
+    return log(flight(0) | {"Alt": heights}).replace(",", ";").replace(".", ",").replace("_", ".")
+
+
+@pytest.mark.parametrize("first", [(), ("0", "2"), ("-999",)])
+def test_points_that_may_mark_decimals_are_not_read_as_thousands(read, save, first):
+    found = read(text := with_decimal_commas(*first))
+    assert "alt" not in found.columns and "'Alt' is not read" in str(found.remarks.assumptions)
+    with pytest.raises(InvalidInput, match=r"1\.200, which may mark thousands or decimals"):
+        inputs(save(text.replace("Roll", "Other").replace("Alt", "Roll")))
+
+
+@pytest.mark.parametrize("first", [("950", "990"), ("1_199.5",)])
+def test_a_column_that_shows_its_points_to_mark_thousands_is_read(read, first):
+    assert read(with_decimal_commas(*first)).columns["alt"][len(first)] == 1200
+
+
+def test_an_earlier_run_still_reads_such_points_as_thousands(read):
+    assert "1.200 in 'Alt' is read as thousands" in read(with_decimal_commas(), reader=2).remarks.caveats["alt"]
 
 
 @pytest.mark.parametrize("options", [{}, {"reader": 1}, {"reader": 2}])

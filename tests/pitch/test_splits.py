@@ -166,3 +166,22 @@ def test_a_fork_and_seeds_are_assessed_on_the_old_test_flight(logs, tmp_path):
 
 def _at(run, logs):
     return replace(run.problem, options=run.problem.options | {"data": str(logs)})
+
+
+def test_a_fork_holds_out_no_training_flight_though_all_are_renamed_and_resampled(tmp_path):
+    (logs := tmp_path / "logs").mkdir()
+    for rows in LENGTHS:
+        write(logs, rows, flight(rows, rows))
+    old = begin(logs)
+    for rows in LENGTHS:
+        (logs / f"{rows}.csv").unlink()
+        write(logs, f"again-{rows}", interpolated(flight(rows, rows), 400 - rows))
+    assert split(begin(logs, old)) == {"training": {100, 130, 140}, "validation": {110}, "test": {120}}
+
+
+def test_a_fork_on_only_new_flights_splits_them_afresh(logs):
+    old = begin(logs)
+    for rows in LENGTHS:
+        (logs / f"{rows}.csv").unlink()
+        write(logs, f"new-{rows}", flight(rows + 1, rows))
+    assert split(begin(logs, old)) == AT_FIRST

@@ -219,3 +219,29 @@ def test_a_users_module_is_imported_only_for_a_fork_of_a_run_on_logs_and_is_not_
     assert not (tmp_path / "imported").exists()
     assert "split" in with_record_of_split(settings, begin(Own, data=str(logs))[0]).options
     assert not (tmp_path / "waited").exists()
+
+
+PARTS = {
+    "means of four rows": lambda values: values.reshape(-1, 4).mean(axis=1),
+    "rounded means of six rows": lambda values: values[1:397].reshape(-1, 6).mean(axis=1).round(2),
+    "rounded to even numbers": lambda values: 2 * (values / 2).round(),
+    "rounded to halves": lambda values: (2 * values).round() / 2,
+}
+
+
+@pytest.mark.parametrize("kind", PARTS)
+def test_an_averaged_or_coarsely_rounded_part_of_a_flight_is_found(save, kind):
+    for seed in range(5):
+        save(without_a_clock(flight(seed, 800)), f"{seed}.csv")
+    path = save(without_a_clock(each(PARTS[kind])(cut(flight(2, 800), slice(200, 600)))), "again.csv")
+    assert doubted(path.parent) == ["again.csv"]
+
+
+@pytest.mark.parametrize("rows", [3, 5, 9])
+def test_a_short_dropout_to_zero_is_named(save, rows):
+    made = flight(0)
+    roll = (made["Roll"] - made["Roll"][99] + 0.1).round(2)
+    made["Roll"] = [*roll[:100], *[0] * rows, *roll[99 : 399 - rows]]
+    found = inputs(save(log(made)))
+    assert f"stands still at 0 in rows 101 to {100 + rows}" in found.remarks.caveats["roll"]
+    assert not np.isnan(found.columns["roll"]).any()

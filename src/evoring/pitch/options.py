@@ -41,7 +41,7 @@ class DataOptions(LogOptions, frozen=True, kw_only=True):
     validation: tuple[str, ...] = ()  # names of logs; none: chosen so as to hold a fifth of the rows
     test: tuple[str, ...] = ()
     # Written into a run file when it is made: what each flight has been used for (logs/splits.py).
-    split: dict[str, Annotated[str, Meta(pattern=r"^(training|validation|test)( [0-9a-f]{1,8})*$")]] = {}
+    split: dict[str, Annotated[str, Meta(pattern=r"^(training|validation|test)( [0-9a-f]{1,8}| [0-9a-f]{64})*$")]] = {}
     seed: Annotated[int, Meta(ge=0)] = 0  # of the generated flights
     flights: Annotated[int, Meta(ge=3, le=1000)] = 30  # how many to generate
 

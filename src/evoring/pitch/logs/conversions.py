@@ -1,28 +1,44 @@
 """Finding a flight again in other units, or at another rate, where no log states them.
 
-Landmarks (`overlaps.py`) do not depend on the unit, and every few rows of the finer flight have those of the coarser.
-Averaging or interpolation leaves no landmark. So the *outlines* of the flights' longest stretches are compared too, and
-two that look alike are laid over each other row by row.
+Landmarks (`overlaps.py`) do not depend on the unit, and the finer flight has those of the coarser once it is thinned,
+averaged or rounded alike. Interpolation leaves no landmark. So the *outlines* of the flights' longest stretches are
+compared too, and two that look alike are laid over each other row by row.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from itertools import product
+from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from evoring.pitch.arrays import Floats
 from evoring.pitch.logs.flight import Flight
-from evoring.pitch.logs.overlaps import Columns, Index, are_same, landmarks
+from evoring.pitch.logs.outlines import ALIKE, standard
+from evoring.pitch.logs.overlaps import Columns, Index, are_same, grain_of, landmarks
 
-_EVERY = 2, 3, 4, 5, 10  # rows
+_EVERY = range(2, 11)  # rows
+_GRAINS = 4  # the coarsest roundings among the flights, which are tried on the others
 _LEAST_ROWS = 40  # that a landmark may need
-_OUTLINE = 32  # points
-_ALIKE, _SAME = 0.95, 0.7  # correlations: of the outlines, and of the bends from row to row
+_SAME = 0.7  # the correlation of the bends from row to row
 _OTHER_RATE = 1.05
 _SUSPECTS = 4
 _SHIFTS = 21  # that are tried at each end
 
 Rows = Callable[[int, int, int], Columns]  # a span of the flight at a place
+
+
+class _Way(NamedTuple):
+    """In which a coarser flight may have been made."""
+
+    every: int = 1  # rows
+    first: int = 0
+    width: int = 1  # the rows of each mean
+    grain: float = 0  # to which it is rounded
+
+    def applied_to(self, values: Floats) -> Floats:
+        means: Floats = sliding_window_view(values, self.width)[:: self.every].mean(axis=1)
+        return np.round(means / self.grain) * self.grain if self.grain else means
 
 
 def conversions(flights: Sequence[Flight], rows: Rows, target: str) -> list[tuple[int, int]]:
@@ -34,18 +50,26 @@ def conversions(flights: Sequence[Flight], rows: Rows, target: str) -> list[tupl
 
 
 def _by_landmarks(flights: Sequence[Flight], rows: Rows, target: str) -> Iterator[tuple[int, int]]:
+    def whole(place: int) -> Floats:
+        return rows(place, 0, sum(flights[place].lengths))[target]
+
     index, are_timed = Index([each.landmarks for each in flights]), all(each.step_s for each in flights)
+    grains = [float(f"{grain_of(whole(place)):.3g}") for place in range(len(flights))]
+    coarsest = sorted(set(grains))[-_GRAINS:]
+    thinner = [_Way(every, first, width) for every in _EVERY for first in range(every) for width in (1, every)]
     for place, flight in enumerate(flights):
-        ways = [(1, 0)] + [(every, first) for every in _EVERY for first in range(every) if not are_timed]
-        values = rows(place, 0, sum(flight.lengths))[target] if ways[1:] else np.empty(0)
-        for every, first in ways:
-            if every > 1 and len(values) < every * _LEAST_ROWS:
-                break
-            ours = flight.landmarks if every == 1 else landmarks(thinned := values[first::every], [len(thinned)])
+        values = whole(place)
+        finest = max(grains[place], np.spacing(np.abs(values).max()))
+        ways = [_Way(grain=each) for each in coarsest if each > finest]
+        ways += [way for way in thinner if not are_timed and len(values) >= way.every * _LEAST_ROWS]
+        for way in (_Way(), *ways):
+            made = way.applied_to(values[way.first :])
+            ours = flight.landmarks if way == _Way() else landmarks(made, [len(made)])
             for other, (start, end), theirs in index.shared(ours, place):
-                span = rows(place, first + start * every, first + (end - 1) * every + 1)
-                thin = {name: column[::every] for name, column in span.items()}
-                if are_same(_rescaled(thin, same := rows(other, *theirs)), same, target):
+                span = rows(place, way.first + start * way.every, way.first + (end - 1) * way.every + way.width)
+                thin = {name: way._replace(grain=0).applied_to(column) for name, column in span.items()}
+                same = rows(other, *theirs)
+                if are_same(thin if way.grain else _rescaled(thin, same), same, target):
                     yield place, other
 
 
@@ -69,18 +93,13 @@ def _by_outlines(flights: Sequence[Flight], rows: Rows, target: str) -> Iterator
 
     if (is_timed := np.array([bool(each.step_s) for each in flights])).all():
         return
-    outlines = np.stack([_outline(longest(place)[target]) for place in range(len(flights))])
+    outlines = np.stack([each.outline for each in flights])
     lengths = np.array([max(each.lengths) for each in flights])
     for place, outline in enumerate(outlines):
         likeness = outlines @ outline * (lengths > _OTHER_RATE * lengths[place]) * ~(is_timed & is_timed[place])
         for other in np.argsort(-likeness, kind="stable")[:_SUSPECTS].tolist():
-            if likeness[other] > _ALIKE and _is_resampled(longest(place), longest(other), target):
+            if likeness[other] > ALIKE and _is_resampled(longest(place), longest(other), target):
                 yield place, other
-
-
-def _outline(values: Floats) -> Floats:
-    sums = np.r_[0, np.cumsum(values, dtype=np.float64)]
-    return _standard(np.diff(np.interp(np.linspace(0, len(values), _OUTLINE + 1), np.arange(len(sums)), sums)))
 
 
 def _is_resampled(coarse: Columns, fine: Columns, target: str) -> bool:
@@ -103,9 +122,4 @@ def _is_resampled(coarse: Columns, fine: Columns, target: str) -> bool:
 def _bends(values: Floats) -> Floats:
     """Their roots, so that no single jolt decides."""
     bends = np.nan_to_num(np.diff(values.astype(np.float64), 2))
-    return _standard(np.sign(bends) * np.sqrt(np.abs(bends)))
-
-
-def _standard(values: Floats) -> Floats:
-    centred: Floats = values - values.mean()
-    return centred / (np.linalg.norm(centred) or 1)
+    return standard(np.sign(bends) * np.sqrt(np.abs(bends)))

@@ -12,6 +12,7 @@ from evoring.pitch.angles import period_of, wrapped
 from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import WINDOW, Split, Stretch
 from evoring.pitch.logs.log import Log, digest_rows
+from evoring.pitch.logs.outlines import outline_of
 from evoring.pitch.logs.overlaps import Landmarks, landmarks
 from evoring.pitch.options import DataOptions
 
@@ -43,6 +44,7 @@ class Flight(NamedTuple):
     digest: str
     parts: list["Flight"]  # the flights of a file that holds several
     landmarks: Landmarks
+    outline: Floats  # of its longest stretch
     units: dict[str, str]
     useless: dict[str, str]  # why a column is, whether it is among the `columns` or not
     period: float  # if the target goes round in this file
@@ -80,8 +82,9 @@ def reduce_log(log: Log, path: str, options: DataOptions) -> tuple[Flight, Float
         filled = (varying * (~np.isnan(rows)).sum(axis=0)).tolist()
         digest = digest_rows(rows, columns, lengths)
         marks = landmarks(rows[:, columns.index(options.target.casefold())], lengths)
+        outline = outline_of(target[slice(*spans[int(np.argmax(lengths))])])
         place = (filled, lengths, first_row, log.step_s, digest)
-        return Flight(report, columns, empty, log.counters, *place, [], marks, log.units, useless, period)
+        return Flight(report, columns, empty, log.counters, *place, [], marks, outline, log.units, useless, period)
 
     whole, first_row = measure(path, stretches, 0), 0
     groups = [list(spans) for _, spans in groupby(stretches, lambda span: bisect_right(log.flights, span[0]))]

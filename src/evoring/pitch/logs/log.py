@@ -15,7 +15,7 @@ from evoring.pitch.data.dataset import WARM_UP, Stretch
 from evoring.pitch.logs import names, sensors, shifts
 from evoring.pitch.logs.clock import GAPS_CHANGED, Clock, find_clock
 from evoring.pitch.logs.counters import find_counters, steady_columns
-from evoring.pitch.logs.marks import has_inertia, is_amid_noise, is_only_a_mark, standstills
+from evoring.pitch.logs.marks import has_inertia, is_amid_noise, is_only_a_mark, pauses, standstills
 from evoring.pitch.logs.numbers import EMPTY, blurs, is_blurred, read_numbers
 from evoring.pitch.logs.remarks import Remarks
 from evoring.pitch.logs.table import Table, read_table
@@ -24,6 +24,7 @@ from evoring.pitch.options import LogOptions, hint
 
 _DEFAULTS = LogOptions()
 _MARKS_CHANGED = "marks for no data are missing values"
+_AMBIGUOUS = "may mark thousands or decimals; save it with no mark for thousands, and one decimal mark in all columns"
 _BLURRED = "moves by too little for its size, as networks keep seven digits; subtract a constant from it in every log"
 
 
@@ -148,6 +149,10 @@ def _numbers(
         table, found = table.head(row), read_numbers(readings.head(row))
     columns, rejected, notes, marked, doubted, worded, grouped = found
     remarks.notes += notes
+    for name in grouped if options.reader > 2 else ():
+        del columns[name]
+        rejected[name] = f"holds cells such as {grouped[name]}, which {_AMBIGUOUS}"
+        remarks.assume(f"its column {name!r} is not read, as its cells {_AMBIGUOUS}")
     for name in filter(has_inertia, columns) if options.reader > 1 else ():
         _judge_standstills(name, columns[name], name == target, table.numbers, options, remarks)
     if target in rejected or is_only_a_mark(columns[target]):
@@ -181,10 +186,10 @@ def _judge_standstills(
         if spans:
             remarks.add_caveat(name, f"a standstill at 0 or -1 in {name!r} is taken to mean no data")
             remarks.column_changes[name.casefold()] = _MARKS_CHANGED  # which is a part of such a run's identity
-    elif spans:
+    elif named := sorted({*spans, *pauses(values)}):
         suspects = [span for span in spans if is_target and is_amid_noise(values, *span)]
-        first, end = (suspects or spans)[0]
-        more = f", and {len(spans) - 1} more times" if spans[1:] else ""
+        first, end = (suspects or named)[0]
+        more = f", and {len(named) - 1} more times" if named[1:] else ""
         seen = f"{name!r} stands still at {values[first]:g} in rows {numbers[first]} to {numbers[end - 1]}{more}"
         if suspects:
             raise InvalidInput(

@@ -18,7 +18,7 @@ _APART = 20  # times the range of all other values
 _VARIED = 20  # values, which a switch or a selector does not have
 _SMALL = 0, -1
 _JOLT = 3  # times the largest usual step. It is enough if the column then stands still as it never does otherwise
-_STANDSTILL = 10  # rows
+_PAUSE, _STANDSTILL = 3, 10  # rows
 _INERT = re.compile(r"(pitch|roll|bank)([ _]?angle)?([ _]*[(\[]?(deg|rad)[a-z]*[)\]]?)?")
 
 
@@ -91,13 +91,29 @@ def small_marks(values: Floats, name: str) -> Iterator[tuple[int, Ints]]:
 
 def standstills(values: Floats) -> list[tuple[int, int]]:
     """The spans in which an attitude that has moved stands still at 0 or -1, as it does at no other value."""
-    firsts = np.flatnonzero(np.r_[True, values[1:] != values[:-1]])
-    held, lengths = values[firsts], np.diff(firsts, append=len(values))
+    firsts, held, lengths = _holds(values)
     is_plain = ~np.isin(held, _SMALL) & ~np.isnan(held)
     if len(np.unique(held[is_plain])) < _VARIED:
         return []
     is_long = np.isin(held, _SMALL) & (lengths >= max(_STANDSTILL, _LEAP * lengths[is_plain].max())) & (firsts > 0)
     return list(zip(firsts[is_long].tolist(), (firsts + lengths)[is_long].tolist(), strict=True))
+
+
+def pauses(values: Floats) -> Iterator[tuple[int, int]]:
+    """Likewise, if only for a few rows, where it wavers on both sides."""
+    firsts, held, lengths = _holds(values)
+    is_small = np.isin(held, _SMALL)
+    for at in np.flatnonzero(is_small & (lengths >= _PAUSE)):
+        near, span = slice(max(0, at - _VARIED), at + _VARIED + 1), (int(firsts[at]), int(firsts[at] + lengths[at]))
+        is_varied = len(np.unique(held[near])) >= _VARIED
+        if is_varied and lengths[at] > lengths[near][~is_small[near]].max() and is_amid_noise(values, *span):
+            yield span
+
+
+def _holds(values: Floats) -> tuple[Ints, Floats, Ints]:
+    """Of each run of equal values: its first row, the value and its length."""
+    firsts = np.flatnonzero(np.r_[True, values[1:] != values[:-1]])
+    return firsts, values[firsts], np.diff(firsts, append=len(values))
 
 
 def is_amid_noise(values: Floats, first: int, end: int) -> bool:

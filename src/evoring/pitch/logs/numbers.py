@@ -12,7 +12,7 @@ from evoring.pitch.logs.marks import find_marks, has_inertia, small_marks
 EMPTY = "is empty"
 _LARGEST = 1e15  # recorders write the largest float for a missing value, and its square would overflow
 _SPACES = "[ '\u00a0\u202f\u2009\u2019]"
-_MAY_BE_THOUSANDS = r"^\D*(\d{1,3}[.,]\d{3})?$"
+_MAY_BE_THOUSANDS = r"^\D?[1-9]\d{0,2}[.,]\d{3}$"
 _MINUS = "\u2212"
 _SPELLED = rf"^[-+{_MINUS}]?\d[\d,.{_SPACES[1:-1]}]*([eE][-+]?\d+)?$"
 
@@ -30,7 +30,8 @@ class Numbers(NamedTuple):
 def read_numbers(cells: pl.DataFrame) -> Numbers:
     values = cells.cast(pl.Float32, strict=False)
     leftovers = _leftovers(cells, values)
-    if any((left.str.contains(_SPELLED) & ~left.str.contains(r"^[\d.]+$")).any() for left in leftovers.values()):
+    spelled = (left.str.contains(_SPELLED) & ~left.str.contains(r"^[\d.]+$") for left in leftovers.values())
+    if is_spelled := any(each.any() for each in spelled):
         mark = _decimal_mark(cells)
         values = cells.select(_respelled(column, mark) for column in cells).cast(pl.Float32, strict=False)
         leftovers = _leftovers(cells, values)
@@ -47,14 +48,22 @@ def read_numbers(cells: pl.DataFrame) -> Numbers:
             numbers = np.where(np.abs(numbers) < _LARGEST, numbers + 0, np.nan)  # + 0: no minus zero
             _take_out_marks(numbers, name, found)
             found.columns[name] = numbers
-            if np.fmax.reduce(np.abs(numbers)) >= 1000 and cells[name].str.contains(_MAY_BE_THOUSANDS).all():
-                found.grouped[name] = cells[name].drop_nulls()[0]
+            if is_spelled and (cell := _guessed_thousands(cells[name], column)):
+                found.grouped[name] = cell
             if len(unread):
                 found.notes.append(f"{name}: {len(unread)} not numbers, such as {unread[0][:40]!r}; taken as missing")
             if cells[name].count() - column.count() > max(1, len(cells) // 100):
                 words = cells[name].filter(column.is_null()).drop_nulls()
                 found.worded[name] = f"text, such as {words[0][:40]!r}, in {len(words):,} of {len(cells):,} rows"
     return found
+
+
+def _guessed_thousands(cells: pl.Series, values: pl.Series) -> str | None:
+    """A column shows that 1.234 is thousands by a cell such as 1.234,5, or by passing through the hundreds."""
+    guessed = cells.filter(cells.str.contains(_MAY_BE_THOUSANDS) & (values.abs() >= 1000))
+    hundreds = cells.filter(values.abs().is_between(100, 998) & cells.str.contains(r"^\D?\d+$"))
+    is_shown = hundreds.n_unique() > 1 or cells.filter(values.is_not_null()).str.contains(r"[.,]\d{3}[.,]").any()
+    return guessed[0] if len(guessed) and not is_shown else None
 
 
 def _take_out_marks(numbers: Floats, name: str, found: Numbers) -> None:

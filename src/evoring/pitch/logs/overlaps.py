@@ -94,7 +94,7 @@ def are_same(one: Columns, other: Columns, target: str) -> bool:
     """The target agrees, as it is or but for an offset, and half of the other columns that move."""
     if one[target].shape != other[target].shape or len(np.unique(one[target])) < _LEAST_VALUES:
         return False
-    moving = [name for name in one.keys() & other.keys() - {target} if _grain(one[name]) and _grain(other[name])]
+    moving = [name for name in one.keys() & other.keys() - {target} if grain_of(one[name]) and grain_of(other[name])]
     agreeing = sum(_agree(one[name], other[name]) for name in moving)
     offsets = 0, np.median(other[target] - one[target])
     return agreeing >= len(moving) // 2 and any(_agree(one[target] + each, other[target]) for each in offsets)
@@ -102,9 +102,9 @@ def are_same(one: Columns, other: Columns, target: str) -> bool:
 
 def _agree(one: Floats, other: Floats) -> bool:
     """But for the rounding of the coarser."""
-    return bool(np.mean(np.abs(one - other) >= 0.95 * max(_grain(one), _grain(other))) < 0.1)
+    return bool(np.mean(np.abs(one - other) >= 0.95 * max(grain_of(one), grain_of(other))) < 0.1)
 
 
-def _grain(values: Floats) -> float:
+def grain_of(values: Floats) -> float:
     gaps = np.diff(np.unique(values[~np.isnan(values)]))
     return float(gaps.min()) if len(gaps) else 0.0

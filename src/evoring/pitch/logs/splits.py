@@ -2,8 +2,8 @@
 
 Networks outlive a run, in forks and as seeds. So a run keeps a *record* of the split, and hands it on: a flight on
 which its networks were trained is never held out later, and one on which they were chosen is never a test flight. An
-entry is a flight's digest, with its split, some landmarks and a hash of its log's name. By those it is known when it is
-saved another way.
+entry is a flight's digest, with its split, some landmarks, a hash of its log's name and its outline. By those it is
+known when it is saved another way.
 """
 
 from collections import Counter, defaultdict
@@ -14,14 +14,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from evoring.model.errors import InvalidInput
+from evoring.pitch.arrays import Floats
 from evoring.pitch.data.dataset import SPLITS, Split
 from evoring.pitch.logs.finding import name_marks
 from evoring.pitch.logs.flight import Flight
+from evoring.pitch.logs.outlines import ALIKE, from_hex, to_hex
 from evoring.pitch.options import DataOptions, hint
 
 _SHARES: dict[Split, float] = {"training": 0.6, "validation": 0.2, "test": 0.2}
 _FEWEST, _MOST, _IN_ALL = 12, 128, 2048  # landmarks that are kept of a flight, and of all if that leaves enough
 _ENOUGH = 2
+_DIGITS = 8  # of a landmark
 _OR_AFRESH = "or begin without the earlier run's networks"
 
 
@@ -37,9 +40,13 @@ class Earlier:
             digest: split for digest, entry in record.items() for split in SPLITS if entry.startswith(split)
         }
         self._absent: dict[int, list[str]] = defaultdict(list)  # by landmark
+        self._outlines: dict[str, Floats] = {}  # of those
         for digest in record.keys() - {part.digest for flight in flights for part in flight.parts or [flight]}:
-            for landmark in record[digest].split()[1:]:
-                self._absent[int(landmark, 16)].append(digest)
+            for mark in record[digest].split()[1:]:
+                if len(mark) > _DIGITS:
+                    self._outlines[digest] = from_hex(mark)
+                else:
+                    self._absent[int(mark, 16)].append(digest)
         self._landmarks = np.array(list(self._absent), np.int64)
 
     def split_of(self, flight: Flight) -> Split | None:
@@ -52,15 +59,21 @@ class Earlier:
         self, flights: Mapping[str, Flight], options: DataOptions, before: dict[str, Split | None]
     ) -> dict[str, Split | None]:
         """If a used flight has gone without a trace, any unknown one may have been made from it. So those are for
-        training, unless too few others are left to hold out."""
+        training. If too few others are left to hold out, those with the outline of such a flight get its split."""
         traced = {digest for name, flight in flights.items() for digest in self._sources(flight, name)}
-        if any(self._splits[digest] != "test" for digest in self._splits.keys() - traced):
-            wary: dict[str, Split | None] = {name: split or "training" for name, split in before.items()}
+        if not (gone := [digest for digest in self._splits.keys() - traced if self._splits[digest] != "test"]):
+            return before
+        strict: dict[str, Split | None] = {name: split or "training" for name, split in before.items()}
+        for wary in (strict, {name: split or self._by_outline(flights[name], gone) for name, split in before.items()}):
             with suppress(InvalidInput):
                 wary |= {name: before[name] for name in _named(flights, options, before)}
                 deal(flights, options, wary)
                 return wary
         return before
+
+    def _by_outline(self, flight: Flight, gone: list[str]) -> Split | None:
+        alike = (each for each in gone if each in self._outlines and self._outlines[each] @ flight.outline > ALIKE)
+        return most_used(map(self._splits.get, alike))
 
     def _sources(self, flight: Flight, name: str = "") -> set[str]:
         """The digests of the flights that it is, or may have been made from. All flights of a log share its name,
@@ -79,7 +92,8 @@ def record_of(flights: Mapping[str, Flight], splits: Mapping[str, Split]) -> dic
     kept, record = min(_MOST, max(_FEWEST, _IN_ALL // len(parts))), {}
     for name, part in parts:
         split = splits.get(name) or flights[name].report.split or "training"
-        record[part.digest] = " ".join([split, *map("{:x}".format, _short(part)[:kept].tolist()), *name_marks(name)])
+        marks = map("{:x}".format, _short(part)[:kept].tolist())
+        record[part.digest] = " ".join([split, *marks, *name_marks(name), to_hex(part.outline)])
     return record
 
 
