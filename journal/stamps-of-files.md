@@ -12,4 +12,4 @@
 | End a call only after three evaluations in a row have read a file | Built and replaced. It [missed many edits](bugs/minimize-excuses-an-edit-during-the-call.md) |
 | Try some noisy results before raising a doubt | Built, so that a plain difference still begins a new search. It is skipped where outputs lie among the data, as the first version's own outputs then raised new doubts |
 
-**What stays.** inotify cannot tell who read a file. So a file that the user reads and later edits raises a doubt, and a noisy evaluation during which a changed file was read is repeated. The call ends if three tries read it, or at once if the function uses `trial()`. A change before the file's first reader has ended looks like a write to a log, and a database that changes during the call may be the function's own, so neither ends the call (`tests/known_issues/test_edits_during_a_call.py`). Reads by native code within the fork, beyond 200 folders, or without a free inotify instance are not seen.
+**What stays.** inotify cannot tell who read a file. So a file that the user reads and later edits raises a doubt, and a noisy evaluation during which a changed file was read is repeated. The call ends if three tries read it, or at once if the function uses `trial()`. A file that was made during the call may be written again by the program that made it, and an unprivileged listener is not told which process wrote. So its edit does not end the call (`tests/known_issues/test_edits_during_a_call.py`). Programs' reads beyond 200 folders, or without a free inotify instance, are not seen. For native code within the fork, there is [fanotify](bugs/minimize-misses-native-reads.md).

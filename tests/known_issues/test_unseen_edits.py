@@ -2,12 +2,13 @@
 
 import csv
 import os
+import subprocess
 from contextlib import suppress
 
 from evoring.model.errors import InvalidInput
 from evoring.optimize.fingerprint import Fingerprint
 from tests.known_issues.verdict import demand, known
-from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
+from tests.optimize.test_unseen_files import gains, pytestmark  # noqa: F401
 
 
 @known("only a few settings of libraries are in a hash")
@@ -22,11 +23,11 @@ def test_a_new_setting_of_any_library_is_at_least_a_doubt():
     demand(any(prints(9).since(prints(99))), "it is taken for the same")
 
 
-@known("a copy of the environment is taken to be for the program")
-def test_a_variable_in_a_copy_of_the_environment_is_compared_although_a_program_runs(monkeypatch):
+@known("a copy of the environment that a program gets is taken to be only for it")
+def test_a_variable_in_a_copy_of_the_environment_is_compared_although_a_program_gets_that_copy(monkeypatch):
     def gain(x):
-        shell("true")
-        return int(os.environ.copy()[f"gain_{x >= 0}".upper()])
+        subprocess.run("true", env=(copy := os.environ.copy()), check=True, timeout=60)
+        return int(copy["_".join(["gain", str(x >= 0)]).upper()])
 
     monkeypatch.setenv("GAIN_TRUE", "1")
     assert gains(gain, 4) == {1}

@@ -10,7 +10,7 @@ from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F
 @known("inotify covers only the working folder, and what a command names")
 def test_an_edit_of_a_file_that_a_program_finds_elsewhere_is_a_change(monkeypatch):
     def gain(x):
-        return int(shell("cat ../dat?/gain"))
+        return int(shell("name=data; cat ../$name/gain"))
 
     shell("mkdir project data; echo 1 > data/gain")
     monkeypatch.chdir("project")

@@ -3,6 +3,7 @@
 import mmap
 import os
 import re
+import subprocess
 import warnings
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +13,7 @@ import pytest
 from evoring import Float, minimize
 from evoring.model.errors import InvalidInput
 from evoring.optimize.fingerprint import Fingerprint
-from tests.optimize.test_unseen_files import gains, pytestmark  # noqa: F401
+from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
 def test_a_new_filter_of_warnings_is_at_least_a_doubt():
@@ -31,10 +32,29 @@ def test_defaults_excuse_no_second_edit_of_a_noisy_function():
     assert second.top[-1].fitness != 5, second.top[-1]
 
 
-def test_a_variable_with_a_computed_name_is_compared_in_a_copy_of_the_environment(monkeypatch):
-    def gain(x):
-        return int(os.environ.copy()[f"gain_{x >= 0}".upper()])
+def from_a_copy(x):
+    return int(os.environ.copy()["_".join(["gain", str(x >= 0)]).upper()])
 
+
+def beside_a_program(x):
+    shell("true")
+    return from_a_copy(x)
+
+
+def from_a_programs_copy(x):
+    subprocess.run("true", env=(copy := dict(os.environ)), check=True, timeout=60)
+    return int(copy[f"gain_{x >= 0}".upper()])
+
+
+def test_a_copy_for_a_program_does_not_make_every_variable_count(monkeypatch):
+    monkeypatch.setenv("GAIN_TRUE", "1")
+    assert gains(from_a_programs_copy, 2) == {1}
+    monkeypatch.setenv("SLURM_NODELIST", "another")
+    assert gains(from_a_programs_copy, 4) == {1}
+
+
+@pytest.mark.parametrize("gain", [from_a_copy, beside_a_program, from_a_programs_copy])
+def test_a_variable_with_a_computed_name_is_compared_in_a_copy_of_the_environment(monkeypatch, gain):
     monkeypatch.setenv("GAIN_TRUE", "1")
     assert gains(gain, 4) == {1}
     monkeypatch.setenv("GAIN_TRUE", "2")

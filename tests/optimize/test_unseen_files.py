@@ -103,3 +103,9 @@ def test_an_edit_of_a_file_that_was_once_restless_is_a_change():
     shell("echo 2 > gain.txt")
     with suppress(InvalidInput):
         assert gains(gain, 8) != {1, 2}, "the scores have mixed"
+
+
+def test_an_edit_of_a_file_that_a_pattern_finds_elsewhere_is_a_change(monkeypatch):
+    shell("mkdir project data; echo 1 > data/gain")
+    monkeypatch.chdir("project")
+    demand_one_gain(lambda x: int(shell("cat ../dat?/gain")), "echo 2 > ../data/gain")

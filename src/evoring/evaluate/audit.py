@@ -78,6 +78,7 @@ _EVENTS = frozenset(
 _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
 has_connected = False  # to a server, which may use files for it
+has_passed_variables = False  # to a program, as a copy of the environment is
 patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
 removals: set[str] = set()  # the paths and patterns that this call's commands give to `rm`
 call_began_ns = 0  # by the clock of files
@@ -129,13 +130,14 @@ def is_installed(path: str) -> bool:
 
 
 def _hook(event: str, arguments: tuple[Any, ...]) -> None:
-    global has_connected
+    global has_connected, has_passed_variables
     if event in _CONNECTIONS or (event == "ctypes.dlsym" and arguments[1] == "socket"):
         has_connected = True
     elif event in _GLOBS:
         *folders, last = os.fsdecode(arguments[_GLOBS[event]]).split("/")
         patterns.update({*folders} - {"**"} | {last or "*"} if len(patterns) < MOST_WORDS else "*")
     elif event in _EVENTS:
+        has_passed_variables |= event in ("subprocess.Popen", "os.posix_spawn") and arguments[-1] is not None
         with suppress(OSError, ValueError, TypeError):  # a descriptor, or an argument that the call will refuse
             for use, name in _uses(event, arguments):
                 if path := _path_of(use, name):

@@ -8,6 +8,7 @@ import ctypes
 import errno
 import os
 import struct
+from collections.abc import Iterator
 
 from evoring.evaluate.watch import CREATED, IS_A_FOLDER, READ
 
@@ -15,6 +16,7 @@ _INIT = 0x1 | 0x2 | 0xC00  # FAN_CLOEXEC, FAN_NONBLOCK and FAN_REPORT_DFID_NAME
 _ADD, _FROM_HERE = 0x1, -100
 _ON_CHILDREN, _LOST = 0x8000000, 0x4000  # the other kinds have inotify's numbers
 _EVENT = struct.Struct("I4xQ4xi12xI4x")  # its size, its kinds, the process, and the size of the handle before the name
+_HANDLE_AT = 28  # with the id of its file system
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -26,8 +28,8 @@ class Openings:
         self._is_blind = self._has_gaps = self._descriptor < 0
         self._kinds: dict[str, int] = {}
 
-    def add(self, folder: str) -> None:
-        kinds = ctypes.c_uint64(READ | CREATED | IS_A_FOLDER | _ON_CHILDREN)
+    def add(self, folder: str, further_kinds: int = 0) -> None:
+        kinds = ctypes.c_uint64(further_kinds | READ | CREATED | IS_A_FOLDER | _ON_CHILDREN)
         has_failed = _libc.fanotify_mark(self._descriptor, _ADD, kinds, _FROM_HERE, os.fsencode(folder)) < 0
         if has_failed and ctypes.get_errno() not in (errno.ENOENT, errno.ENOTDIR, errno.EACCES):
             self._is_blind = self._has_gaps = True
@@ -46,7 +48,12 @@ class Openings:
         return bool(self._kinds.get(os.path.basename(name), 0) & CREATED)
 
     def take(self) -> None:
-        """The events that are waiting."""
+        for is_own, _, name, kinds in self.events():
+            if is_own:
+                self._kinds[name] = self._kinds.get(name, 0) | kinds
+
+    def events(self) -> Iterator[tuple[bool, bytes, str, int]]:
+        """Those that wait, but for others' reads: whether it is our own, the folder's handle, the name, the kinds."""
         while not self._is_blind:
             try:
                 events, place, pid = os.read(self._descriptor, 65_536), 0, os.getpid()
@@ -60,9 +67,10 @@ class Openings:
                 size, kinds, process, handle_size = _EVENT.unpack_from(padded, place)
                 if kinds & _LOST:
                     self._has_gaps = True
-                elif process == pid:
-                    name = os.fsdecode(events[place + _EVENT.size + handle_size : place + size].partition(b"\0")[0])
-                    self._kinds[name] = self._kinds.get(name, 0) | kinds
+                elif process == pid or kinds & ~(READ | IS_A_FOLDER):
+                    name_at = place + _EVENT.size + handle_size
+                    name = os.fsdecode(events[name_at : place + size].partition(b"\0")[0])
+                    yield process == pid, events[place + _HANDLE_AT : name_at], name, kinds
                 place += size or len(events)
             if len(events) < 32_768:  # that was all, and busy processes would keep adding more
                 return

@@ -3,8 +3,11 @@
 It covers the working folder, and the files and folders that a command names. It cannot tell which process it was.
 """
 
+import fnmatch
 import os
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import ClassVar
 
@@ -78,24 +81,44 @@ class Programs:
             self._watch.changes()
             self._done = Done()
         if self._watch and use in (Use.RUN, Use.PASS, Use.MENTION) and not audit.is_installed(path):
+            self._cover(self._watch, path)
+
+    def _cover(self, watch: Watch, word: str) -> None:
+        for path in (word, *(() if os.path.dirname(word) in self._watched else _matches(word))):
             is_covered = f"{self._home}/".startswith(os.path.join(path, "")) or os.path.dirname(path) in self._watched
             if not is_covered and os.access(path, os.R_OK) and os.lstat(path).st_ctime_ns < self._began_ns:
-                self._add(self._watch, path)
+                self._add(watch, path)
 
     def _add(self, watch: Watch, top: str) -> None:
-        paths = [top] * (top not in self._watched)
-        for path in paths:  # the list grows
-            _, folders, files = next(os.walk(Unwatched(path)), (path, [], []))
-            if not f"{path}/".startswith(self._declared) and (path == top or _MARKS.isdisjoint((*folders, *files))):
-                self._watched.add(path)
-                if "launcher.lock" not in files:
-                    watch.add(path, _KINDS)
-                    for name in files[: MOST_FILES - len(self.found)]:
-                        self._find(os.path.join(path, name))
-                below = [os.path.join(path, each) for each in sorted(folders) if not each.startswith((".", "__py"))]
-                paths += below[: MOST_FOLDERS - len(paths)]
+        for path, files in () if top in self._watched else folders_below(top, self._declared):
+            self._watched.add(path)
+            watch.add(path, _KINDS)
+            for name in files[: MOST_FILES - len(self.found)]:
+                self._find(os.path.join(path, name))
+        self._watched.add(top)
 
     def _find(self, path: str) -> None:
         self.found[path] = state_of(path)
         if len(self._links) < MOST_LINKS and os.path.islink(path):
             self._links[path] = self.found[path]
+
+
+def folders_below(top: str, but: tuple[str, ...] = ()) -> Iterator[tuple[str, list[str]]]:
+    """With the top, and without those of tools. Each comes with the names of its files."""
+    for path in (paths := [top]):  # the list grows
+        _, folders, files = next(os.walk(Unwatched(path)), (path, [], []))
+        if not f"{path}/".startswith(but) and (path == top or _MARKS.isdisjoint((*folders, *files))):
+            yield from [(path, files)] * ("launcher.lock" not in files)
+            below = [os.path.join(path, each) for each in sorted(folders) if not each.startswith((".", "__py"))]
+            paths += below[: MOST_FOLDERS - len(paths)]
+
+
+def _matches(word: str) -> list[str]:
+    """Some of what a shell may make of an absolute path. Python's `glob` would pass for a listing by the function."""
+    if {*"*?["}.isdisjoint(word) or word.count("/") == 1:  # as in /* a comment */
+        return [word]
+    (above, pattern), found = os.path.split(word), list[str]()
+    for folder in _matches(above):
+        with suppress(OSError):
+            found += [os.path.join(folder, each) for each in fnmatch.filter(os.listdir(Unwatched(folder)), pattern)]
+    return found[:MOST_FOLDERS]

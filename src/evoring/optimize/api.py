@@ -20,7 +20,7 @@ from evoring.model.checks import convert
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import FUNCTION_ISLANDS, function_islands
 from evoring.model.search import Count, Direction, IslandSettings, ProblemSettings, Search, Seconds, StopRules
-from evoring.optimize import forking, shipping
+from evoring.optimize import forking, logs, natives, shipping
 from evoring.optimize.encoding import Encoding
 from evoring.optimize.identities import Identities, namesakes_of
 from evoring.optimize.progress import ProgressBar
@@ -162,6 +162,9 @@ def _optimize(
     labels, fingerprint = identities.labels_for(folders), identities.fingerprint()
     bar = ProgressBar(search.stop.evaluations, options.get("progress", True))
     with tempfile.TemporaryDirectory(prefix="evoring-", dir="/dev/shm", ignore_cleanup_errors=True) as scratch:
+        if fingerprint and search.problem.noisy:
+            fingerprint.hash(encoding.outline())  # for the paths among its choices
+            logs.add_texts(Path(scratch, natives.NAMED), sorted(fingerprint.paths))
         task = Task(function, space, identity, search.problem.noisy, Path(scratch))
         request = Request(
             dir=dir,

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from random import Random
 
-from evoring.evaluate import generators
+from evoring.evaluate import generators, weights
 from evoring.evaluate.trial import has_a_trial
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
@@ -59,15 +59,17 @@ class CallersProblem(FunctionProblem):
         else:
             if self._counts(self._reads, tries):
                 return result
+        weights.job.show_life()  # each try has the whole timeout
         return self._call(structure, tries + 1)
 
     def _counts(self, reads: Reads, tries: int) -> bool:
         """Only a repeat shows whether it was the function that read changed data. A trial would resume instead."""
-        if (changed := reads.end()) and (tries == TRIES or self.is_spent or has_a_trial()):
+        can_repeat = not (tries == TRIES or self.is_spent or has_a_trial())
+        if (changed := reads.end()) and not can_repeat:
             reads.refuse(changed)
         if self._additions:
             self._additions.end()
-        return not changed
+        return not (changed or (reads.was_overtaken and can_repeat))
 
     def random(self, rng: Random) -> Structure:
         seed = None if self._task.has_joined else self.identity.get("seed")

@@ -31,6 +31,7 @@ Settings = dict[tuple[str, str], object]  # by module and dotted name
 
 CACHED = type(functools.cache(len))
 _FIELDS, _LEVELS = 100, 3  # of a value that holds something live, whose other fields get hashes of their own
+_OUTWARDS, _PATHS = re.compile(r"(\.\.|~)?/[ -\ud7ff]{1,1000}"), 64
 _IMPORTS_BY_NAME = {"import_module", "__import__", "locate", "resolve_name"}
 # A value has a mark if any of its parts has. A live one, such as a lock or a generator, may differ at each start.
 _LIVE, _UNREAD, _NAMES_A_NEW_PARAMETER = 1, 2, 4
@@ -56,6 +57,7 @@ class Fingerprint(Digester):
         self.using: set[str] = set()  # the parts whose code names a new parameter
         self.names: set[str] = set()  # of globals, attributes and imports, in the code
         self.strings: set[str] = set()  # in the code
+        self.paths: set[str] = set()  # values that may lead out of the working folder
         self.imports: set[str] = set()  # the modules that the code imports as it runs
         self.settings: Settings = {}  # what it names in the user's other modules
         self.within_reach: Settings = {}  # what else it could look up there
@@ -192,9 +194,18 @@ class Fingerprint(Digester):
                 self.prints.packages[f"the version of {package}"] = str(version)
 
     def _note_variables(self) -> None:
-        """The evaluators see no read from a copy of the environment, so any variable that the code names may count."""
+        """The evaluators see no read from a copy of the environment, so any variable that the code names may count.
+
+        So may one whose name it could put together, as from "gain_" and a parameter.
+        """
         if "environ" in self.names or any(each is os.environ for each, _ in self.seen.values()):
-            for name in sorted((self.strings | self._words).intersection(os.environ) - VOLATILE):
+            named = self.strings | self._words
+            named |= {each.upper() for each in named if "upper" in self.names}
+            pieces = [piece for each in named for piece in re.split(r"%[sdSD]|\{\w*}", each) if len(piece) > 3]
+            pieces *= "startswith" not in self.names  # as when it takes SLURM_ variables out of a program's copy
+            starts, ends = (tuple(each for each in pieces if each[at] == "_") for at in (-1, 0))
+            names = {each for each in os.environ if each in named or each.startswith(starts) or each.endswith(ends)}
+            for name in sorted(names - VOLATILE):
                 self.prints.doubtful[f"the variable {name}"] = variable_digest(name, os.environ[name])
 
     def _values_in_definitions(self) -> Settings:
@@ -217,6 +228,8 @@ class Fingerprint(Digester):
             self._reached.update(".".join(path[:end]) for end in range(1, len(path)))
             self.names.update(path[1:])
             self._words.add(value)
+        if type(value) in (str, PosixPath) and len(self.paths) < _PATHS and _OUTWARDS.fullmatch(str(value)):
+            self.paths.add(str(value))
         return f".{name}" if self._folder and (name := name_in(self._folder, value)) is not None else value
 
     def note_unread(self, value: object) -> None:

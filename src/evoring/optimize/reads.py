@@ -5,10 +5,11 @@ each. The search's folder keeps the first, and one that no longer fits raises a 
 file, which may be the function's own, follows its changes.
 """
 
+import itertools
 import os
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -31,13 +32,16 @@ from evoring.evaluate.plan import Plan
 from evoring.evaluate.programs import Programs
 from evoring.model.search import ProblemSettings
 from evoring.optimize import logs
+from evoring.optimize.natives import Natives, Used
 
 Stamps = dict[str, str]  # by a file's name. That of a missing file is empty
 ENVIRONMENT = "$"  # stands for all variables, in place of a name
 TRIES = 3  # of one evaluation, which all read a changed file. After fewer, the reader may have been the user
+MOST_STAMPS = 2000  # from then on, files that only native code reads get none
 LAST_WRITE_NS = 2_000_000_000  # an evaluation may write for so long after the launcher's last sign of life
 _RESTLESS = "?"  # follows the stamp of such a file, which may also go
 _STATES, CHANGED = "states-of-files", "changed-files"  # logs
+_UNUSED = Used(set(), set(), set(), set())
 _READS, _WRITES = (Use.READ, Use.UPDATE, Use.CONNECT), (Use.WRITE, Use.APPEND, Use.REPLACE, Use.REMOVE)
 
 
@@ -50,45 +54,84 @@ class Reads:
         self._began_ns = 0  # while an evaluation runs
         self._read: set[str] = set()  # by this evaluation, through Python
         self._written: set[str] = set()  # likewise
+        self._opened: set[str] = set()  # all that Python itself has read, which a database is not
+        self._natives = Natives(scratch, settings.path_of(".")) if settings.noisy else None
+        self.was_overtaken = self._has_been_overtaken = False
         self._recent = deque[dict[str, State | None]](maxlen=TRIES)  # what programs have read
         self._shared = Stamper(scratch)
-        self._has_copied = False
+        self._has_copied = self._has_forked = False
+        os.register_at_fork(after_in_parent=lambda: setattr(self, "_has_forked", True))
         audit.listen(self._note)
         self._notice_copies()
 
     def begin(self) -> None:
         self._began_ns, self._read, self._written, self._has_copied = file_clock_ns(), set(), set(), False
+        self._opened, self._has_forked, audit.has_passed_variables = set(), False, False
         self._programs.begin()
+        if self._natives:
+            self._natives.begin()
 
     def end(self) -> list[str]:
-        """Gives the changed data that the programs of a noisy evaluation may have read. Its score must not count."""
-        self._began_ns, done = 0, self._programs.done()
-        if not (done or self._has_copied or self._read or self._written):
-            return []
+        """Gives the changed data that a noisy evaluation may have read unseen by Python. Its score must not count.
+
+        A file that changes behind its first reader may be a log, or data. Then the evaluation `was_overtaken`, and a
+        repeat is right for both. Since a log does that each time, it holds only once.
+        """
+        self._began_ns, done, self.was_overtaken = 0, self._programs.done(), False
+        used = self._natives.used() if self._natives else _UNUSED
+        written = self._written | used.written
+        if self._has_forked or done:  # a child may have written a database for it
+            written |= used.changed & (used.read - self._opened if self._has_forked else self._read - self._opened)
+        if not (done or self._has_copied or self._read or written or used.read):
+            return self._unless_own([])
         self._shared.look()
-        if self._has_copied and not done and ENVIRONMENT not in self._shared.stamps:  # or the copy was for a program
+        if self._has_copied and not audit.has_passed_variables and ENVIRONMENT not in self._shared.stamps:
             self._shared.add({ENVIRONMENT: ""})
-        for path in self._read | self._written:
-            self._log_a_use(path)
-        by_programs = (done.read_first | done.passed) - self._read - self._written if done else ()
-        self._recent.append({path: state_of(path) for path in by_programs})
-        changed = [path for path in by_programs if self._has_changed(path)]
+        natively = used.read - self._opened - written
+        held = set(filter(self._is_held, natively))
+        for path in (self._read - held) | written:
+            self._log_a_use(path, path in written)
+        unseen = (done.read_first | done.passed) - self._read - written if done else set()
+        unseen |= {*held, *itertools.islice(natively - held, max(0, MOST_STAMPS - len(self._shared.stamps)))}
+        self._recent.append({path: state_of(path) for path in unseen})
+        overtaken = used.overtaken & natively
+        for path in done.read_first & done.writes.keys() & unseen & self._programs.found.keys() if done else ():
+            overtaken.update([path] * (not self._is_new(self._programs.found[path])))
+        if self._is_noisy and not self._has_been_overtaken:
+            self.was_overtaken = self._has_been_overtaken = any(map(self._is_data, overtaken))
+        changed = self._unless_own([path for path in unseen if self._has_changed(path)], held)
         return changed if self._is_noisy else []
+
+    def _unless_own(self, changed: list[str], read_natively: Container[str] = ()) -> list[str]:
+        """A fork logs a native library's write only at the end of its evaluation, so it may yet own up to one."""
+
+        def left() -> list[str]:
+            self._shared.look()
+            return list(filter(self._is_held, changed))
+
+        if self._natives:
+            self._natives.end()
+            if any(path in read_natively for path in changed):
+                self._natives.await_others(lambda: bool(left()))
+        return changed and left()
+
+    def _is_held(self, path: str) -> bool:
+        return not _is_restless(self._shared.stamps.get(self._names.name_of(path) or "", ""))
 
     def refuse(self, changed: list[str]) -> NoReturn:
         logs.hold(self._scratch / CHANGED, changed)
 
-    def _log_a_use(self, path: str) -> None:
+    def _log_a_use(self, path: str, is_written: bool) -> None:
         """A file is restless if the function writes it, if it is new, or once it has changed twice."""
         if not (name := self._names.name_of(path)):
             return
         first, latest = self._shared.stamps.get(name), self._shared.latest.get(name, "")
-        if first is None and path in self._written:
+        if first is None and (path in self._written or path not in self._read):
             return
         stamp = _stamp(path, latest)
         is_new = self._is_new(state_of(path))
         is_restless = not (_are_same(first, latest) or _are_same(latest, stamp)) if first else is_new
-        mark = _RESTLESS * (is_restless or path in self._written)
+        mark = _RESTLESS * (is_restless or is_written)
         if first is None or stamp != latest or not first.endswith(mark):
             self._shared.add({name: stamp + mark})
 
@@ -116,6 +159,8 @@ class Reads:
 
     def _note(self, use: Use, path: str) -> None:
         """A file that is newer than the evaluation is its own work."""
+        if self._began_ns and use in (Use.READ, Use.UPDATE):
+            self._opened.add(path)
         if self._began_ns and use in _WRITES:
             self._written.add(path)
         elif self._began_ns and use in _READS and self._is_data(path, audit.is_chosen):
