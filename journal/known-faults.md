@@ -170,7 +170,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | An address in a pickle keeps `minimize` from resuming | Open, not tried. The guarantees state it |
 | With syncs of 5 s, a stop takes a minute | Open, not tried |
 | Peers of a finished ring use up their grace | Open: the code was read, but nothing was run |
-| `drain --host` cannot be repeated | [Fixed](bugs/drain-of-own-machine-fails.md) for the same user and machine. The rest is open ([test](../tests/known_issues/test_other_machines.py)) |
+| `drain --host` cannot be repeated | [Fixed](bugs/drain-of-own-machine-fails.md) |
 | A peer commits nothing while it checks its database | Open, not tried |
 | Changes of ownership repeat up to 0.5% of evaluations | Open, not tried |
 | [Targets of speed and memory](../docs/performance.md) are missed | Open, not tried |

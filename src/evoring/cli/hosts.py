@@ -1,7 +1,8 @@
 """Which peers `--host` means.
 
-The ring forgets the hosts of former members, so a repeated command would look like one with a misspelt name. The user's
-cache therefore keeps what each name last meant. It is used only while the ring has no member there.
+A repeated command must not look like one with a misspelt name. The ring knows the names of its latest former members'
+hosts, but not their addresses, so the user's cache also keeps what each name last meant. Both are used only while the
+ring has no member there.
 """
 
 import os
@@ -16,7 +17,7 @@ from evoring.evaluate.contents import own_cache
 from evoring.host.network.addresses import parse_address
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private
-from evoring.model.views import Member
+from evoring.model.views import Member, Ring
 
 
 class _Meaning(msgspec.Struct):
@@ -24,12 +25,12 @@ class _Meaning(msgspec.Struct):
     names: set[str] = set()  # by which they were found
 
 
-def ids_on(host: str, members: list[Member], run_id: str) -> list[int]:
+def ids_on(host: str, ring: Ring, run_id: str) -> list[int]:
     """Those of its members, or else of the former members that this name has meant."""
     path, earlier = Path(own_cache(), "hosts", quote(os.fsencode(f"{run_id}-{host}"), safe="")), _Meaning()
     with suppress(OSError, ValueError, msgspec.DecodeError):
         earlier = msgspec.json.decode(path.read_bytes(), type=_Meaning)
-    names = {host}
+    members, names = ring.members, {host}
     if not any(each.host == host for each in members):
         with suppress(OSError, UnicodeError):
             names.update(str(found[4][0]) for found in socket.getaddrinfo(host, None))
@@ -38,12 +39,13 @@ def ids_on(host: str, members: list[Member], run_id: str) -> list[int]:
             path.parent.mkdir(parents=True, exist_ok=True)
             write_private(path, msgspec.json.encode(_Meaning(ids, names)), overwrite=True)
         return ids
-    if not earlier.ids or _named(members, earlier.names) or any(each.id in earlier.ids for each in members):
+    ids = earlier.ids or [id for id, name in ring.former_hosts.items() if name in names]
+    if not ids or _named(members, earlier.names) or any(each.id in ids for each in members):
         raise InvalidInput(
             f"no member is on the host {host!r}: its peers are out already, or it has another name. "
             "`evoring status --peers` lists the members' hosts"
         )
-    return earlier.ids
+    return ids
 
 
 def _named(members: list[Member], names: set[str]) -> list[int]:

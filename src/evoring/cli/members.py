@@ -176,8 +176,8 @@ def _chosen(
     if peer is not None or (run_file and target.dir and not run_file.endswith(".toml")):
         raise InvalidInput("give the peers' ids or --host, not both")
     with target.connect(run_file) as client:
-        members = client.ring(member=True).members
-    return run_file, sorted({id for host in hosts for id in ids_on(host, members, client.run.run_id)})
+        ring = client.ring(member=True)
+    return run_file, sorted({id for host in hosts for id in ids_on(host, ring, client.run.run_id)})
 
 
 def _members_with_addresses(run_file: str | None, target: Target, ids: list[int]) -> list[Member]:

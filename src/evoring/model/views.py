@@ -364,3 +364,4 @@ class Sample(View, frozen=True):
 class Ring(View, frozen=True):
     members: list[Member]  # in ring order
     history: list[Sample]  # the whole run, thinned to a few hundred samples; only bests that were safe to read
+    former_hosts: dict[int, str] = {}  # by id, of the latest members that have left or were retired

@@ -174,7 +174,7 @@ def of_members(node: Node, fetched: ProgressSnapshot | None = None) -> views.Rin
         views.Sample(s.elapsed_s, s.evaluations, None if s.best_score is None else s.best_score * sign, s.per_minute)
         for s in node.progress.history
     ]
-    return views.Ring([member(peer) for peer in members.config.by_id], history)
+    return views.Ring([member(peer) for peer in members.config.by_id], history, dict(members.config.former_hosts))
 
 
 def _leaders(node: Node) -> int:

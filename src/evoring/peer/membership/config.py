@@ -29,6 +29,7 @@ from evoring.peer.membership.totals import FormerTotals
 KEYS = 1 << 64
 ANCESTORS_KEPT = 32
 COMMANDS_KEPT = 256
+FORMER_HOSTS_KEPT = 512
 WITNESSES = 4
 GENERATIONS_KEPT = 16
 RETIRED_LISTED = limits.PEERS  # at least
@@ -110,6 +111,7 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     lost_zone: LostZone | None = None
     worn: tuple[tuple[str, int], ...] = ()  # by zone: how many members were retired, and have not been replaced there
     replacements: tuple[str, ...] = ()  # the zones of newcomers that came while as many members were absent
+    former_hosts: tuple[tuple[int, str], ...] = ()  # by id, of the latest former members; until another joins there
 
     @classmethod
     def unstarted(cls, roster: int) -> "Config":
@@ -264,7 +266,9 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
             else:
                 middle, widest = 0, [_turn_to_split(0, KEYS)]
             members.append(Member(id, middle, seat=seat, nonce=nonce, place=place))
-        return replace(self.with_members(members), reserved=peerset.pack(reserved), next_id=next_id)
+        hosts = {each.place.host for each in members[len(self.members) :]}
+        gone = tuple(each for each in self.former_hosts if each[1] not in hosts)
+        return replace(self.with_members(members), reserved=peerset.pack(reserved), next_id=next_id, former_hosts=gone)
 
     def changed(self, ids: Container[int], **fields: Any) -> "Config":
         return self.with_members([replace(each, **fields) if each.id in ids else each for each in self.members])
@@ -275,7 +279,9 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
         return self if members == self.members else replace(self, members=members)
 
     def without(self, ids: Container[int]) -> "Config":
-        return self.with_members([each for each in self.members if each.id not in ids])
+        gone = ((each.id, each.place.host) for each in self.members if each.id in ids and each.place.host)
+        following = self.with_members([each for each in self.members if each.id not in ids])
+        return replace(following, former_hosts=(*self.former_hosts, *gone)[-FORMER_HOSTS_KEPT:])
 
     def with_retired(self, ids: Iterable[int]) -> "Config":
         listed, earlier = (*self.retired, *ids), self.retired_earlier
