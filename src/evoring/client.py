@@ -65,7 +65,7 @@ _FINAL_ERRORS: dict[int, type[EvoringError]] = {
 
 def dashboard_link(run: Run, address: str) -> str:
     """The link that opens the dashboard of the peer at HOST:PORT. It lets its holder read, and change nothing."""
-    return f"{Endpoint.parse(address).url}/#key={viewing_key(run.api_token)}"
+    return f"{Endpoint.parse(address).url}/?key={viewing_key(run.api_token)}"
 
 
 class Tries:

@@ -146,8 +146,6 @@ class _Gate:
     def _check_access(self, request: web.BaseRequest, connection: Connection) -> Refused | None:
         if not connection.private:
             return Refused(401, "beyond loopback this peer speaks only TLS: use https://, and the run's certificate")
-        if request.path == "/":
-            return None
         scheme, _, shown = request.headers.get("Authorization", "").partition(" ")
         is_signed = scheme == "Signed" and self._is_signed(request, *shown.partition(" ")[::2])
         if scheme.lower() != "bearer":

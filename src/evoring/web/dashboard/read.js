@@ -2,7 +2,7 @@
 
 const TIMEOUT_MS = 6000;
 const CHECK_HOLDS_MS = 1000;
-const viewingKey = (sessionStorage.viewingKey = new URLSearchParams(location.hash.slice(1)).get("key") ?? sessionStorage.viewingKey);
+const viewingKey = new URLSearchParams(location.search).get("key");
 let check = { at: -Infinity };
 let peersPlace; // where the peer that served this page listens, which behind a tunnel is not the page's address
 let clockOffsetS = 0; // the peer's clock less the browser's
