@@ -8,12 +8,10 @@ A receiver that restarts has forgotten them, so an old envelope can reach it onc
 duplicate, which the Network port allows.
 """
 
-import contextlib
 import enum
 import os
 import struct
 from collections import OrderedDict
-from collections.abc import Callable
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -50,8 +48,6 @@ class Kind(enum.IntEnum):
     SEED_RELIABLE = 9
     STREAM = 10
     SEED_STREAM = 11
-    CHALLENGE = 12
-    RESPONSE = 13
 
 
 _UNBOUND = {
@@ -181,23 +177,6 @@ class Postmaster:
         self._envelopes = Envelopes(key, senders)
         self._own_address = own_address.encode()
         self.seeds = seeds
-        self._fresh_from: dict[bytes, bytes] = {}  # by salt: the header of its first response
-
-    def is_fresh(self, datagram: bytes, reply: Callable[[bytes], None]) -> bool:
-        """Whether it was sealed after its sender had answered a challenge of this process. If none has, it gets one."""
-        envelopes, salt, header = self._envelopes, datagram[SALT], datagram[: HEADER.size]
-        with contextlib.suppress(Replayed):
-            if datagram[1] == Kind.CHALLENGE:
-                if envelopes.open(datagram) is not None:
-                    reply(envelopes.seal(Kind.RESPONSE, b"", salt))
-            elif datagram[1] == Kind.RESPONSE:
-                if envelopes.open(datagram, envelopes.salt) is not None:
-                    self._fresh_from.setdefault(salt, header)
-            elif salt in self._fresh_from or envelopes.is_own(datagram):
-                return header > self._fresh_from.get(salt, b"")
-            else:
-                reply(envelopes.seal(Kind.CHALLENGE, b""))
-        return False
 
     def seal(self, address: str, payload: bytes, kind: Kind = Kind.DATAGRAM) -> bytes:
         if address in self.seeds:

@@ -78,8 +78,6 @@ class SocketNetwork(asyncio.DatagramProtocol):
         if len(data) > 1 and data[1] <= Kind.ANSWER:
             if (reply := self.handshake.receive(data)) is not None:
                 self._transmit(reply, addr)
-        elif len(data) < 2 or not self._postmaster.is_fresh(data, lambda reply: self._transmit(reply, addr)):
-            return
         elif (payload := self._postmaster.open(data)) is not None:
             if not self._postmaster.is_own(data):
                 self._resolver.heard(addr[0], data[SALT])
