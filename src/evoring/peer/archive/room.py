@@ -14,7 +14,7 @@ import enum
 import math
 from collections.abc import Awaitable
 
-from evoring.model.errors import EvaluationFailed, NoRoom, Unsure
+from evoring.model.errors import NoRoom, Unsure
 from evoring.peer.archive.budget import budget_of, charge
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore
@@ -43,7 +43,6 @@ class Verdict(enum.IntEnum):
     RESERVED_BY_OTHERS = 3
     LINK_IS_TOO_SLOW = 4
     USED_UP = 5
-    DEADLY = 6
 
 
 class Reserve(Request[Verdict], frozen=True):
@@ -68,7 +67,6 @@ class Room:
         self._writer = writer
         self._scatter = scatter
         self._reserved: dict[bytes, tuple[int, float]] = {}  # by id: how many bytes, and until when
-        self._evaluating: dict[tuple[bytes, int], float] = {}  # by id and peer: since when
         ctx.rpc.serve(Reserve, self._on_reserve)
         ctx.rpc.serve(Fullest, self._on_fullest)
 
@@ -98,8 +96,6 @@ class Room:
                 await asyncio.sleep(ASK_S)
                 continue
             await self.release(id)
-            if verdict == Verdict.DEADLY:
-                raise EvaluationFailed("three peers have just gone down while they evaluated it")
             if verdict == Verdict.LINK_IS_TOO_SLOW and now() > began + PATIENCE_S:
                 raise Unsure(
                     f"a peer that would hold {id.hex()} has too slow a link to copy its entries in 30 s; "
@@ -151,18 +147,8 @@ class Room:
             of: each for of, each in self._reserved.items() if each[1] > now() and not self._is_pinned(of)
         }
         held_bytes, _ = self._reserved.pop(id, (0, 0.0))
-        self._evaluating = {
-            key: at for key, at in self._evaluating.items() if at > now() - RESERVED_S and key != (id, sender)
-        }
         if request.size_bytes == 0 or self._is_pinned(id):
             return Verdict.GRANTED
-        if request.size_bytes is None:
-            others = {peer: at for (of, peer), at in self._evaluating.items() if of == id}
-            if sum(not self._ctx.members.is_alive(peer) for peer in others) >= 3:
-                return Verdict.DEADLY
-            if len(others) >= 3 and now() < max(others.values()) + 15:
-                return Verdict.RESERVED_BY_OTHERS
-            self._evaluating[id, sender] = now()
         size_bytes = charge(request.size_bytes or self.usual_bytes)
         others_bytes = sum(each[0] for of, each in self._reserved.items() if span_of(of) == span_of(id))
         free_bytes = self.submits_share_bytes - archive.segment_of(id).pinned_bytes
