@@ -15,6 +15,7 @@ With all three counted, one run still acknowledged 448. The first probe of 41 KB
 
 **Test.** `tests/peer/test_repairable_acknowledgements.py`.
 
-**Cost.** A full archive needs three times the speed that one segment would. Once a holder has over 1 MB, it sends a 25th of that every five minutes, whenever that has doubled, and every few seconds while its link is too slow. Submits are then refused with 503.
+**Cost.** A full archive needs three times the speed that one segment would. Once a holder has over 3 MB, it sends a 25th of that every five minutes, whenever that has doubled, and every few seconds while its link is too slow. Submits are then refused with 503.
 
-**What is left.** A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.
+**What is left.** The first 3 MB of a holder are not measured, which is too much for a link below 0.8 Mbit/s. Measuring from 1 MB on made three peers on links of 1 Mbit/s send 2.9 MB of padding in a minute, and 2.3 MB with longer pauses, against their test's limit of 1.1 MB.
+A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.

@@ -82,7 +82,7 @@ def test_a_quick_link_with_long_round_trips_is_quick_enough():
     assert follow(replace(scenario, machines=replace(scenario.machines, latency_s=0.1)), script)[1] == {None, True}
 
 
-@pytest.mark.parametrize("burst_bytes", [0, 60_000])
+@pytest.mark.parametrize("burst_bytes", [0, 140_000])
 def test_the_link_must_send_all_the_segments_that_its_peer_holds(monkeypatch, burst_bytes):
     async def with_a_burst(link, size_bytes, speed_of=Link._speed_of):
         return 1e8 if size_bytes < burst_bytes else await speed_of(link, size_bytes)

@@ -14,7 +14,7 @@ from evoring.peer.rpc.calls import Request
 from evoring.peer.waiting import now
 
 SEND_S = 25.0  # of P1's 30 s. The rest is for noticing a failure, and for the syncs
-UNMEASURED_BYTES = 1_000_000  # any link that can carry the ring's own messages sends this much in time
+UNMEASURED_BYTES = 3_000_000  # 0.8 Mbit/s sends this much in 30 s, and probes would crowd a narrower link
 PROBE_S = 1.0
 PADDING_BYTES = 500_000  # in one message
 RECEIVERS = 3
