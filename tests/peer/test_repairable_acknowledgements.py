@@ -84,8 +84,8 @@ def test_a_quick_link_with_long_round_trips_is_quick_enough():
 
 @pytest.mark.parametrize("burst_bytes", [0, 140_000])
 def test_the_link_must_send_all_the_segments_that_its_peer_holds(monkeypatch, burst_bytes):
-    async def with_a_burst(link, size_bytes, speed_of=Link._speed_of):
-        return 1e8 if size_bytes < burst_bytes else await speed_of(link, size_bytes)
+    async def with_a_burst(link, size_bytes, *more, speed_of=Link._speed_of):
+        return 1e8 if size_bytes < burst_bytes else await speed_of(link, size_bytes, *more)
 
     monkeypatch.setattr(Link, "_speed_of", with_a_burst)
 
@@ -99,3 +99,17 @@ def test_the_link_must_send_all_the_segments_that_its_peer_holds(monkeypatch, bu
 
     scenario = calm(3, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=220)
     assert 10 <= follow(scenario, script, Inheriting())[1] <= 30
+
+
+@pytest.mark.parametrize("size_bytes", [5_000_000, 1_000_000_000])
+def test_a_silent_receiver_does_not_make_a_link_slow(size_bytes):
+    async def script(stage, machines):
+        narrow(machines, 100)
+        link, loop, answers = evolving(machines)[0].writer.link, machines[0].processes[0].loop, set()
+        evolving(machines)[1].ctx.rpc._open = False
+        for _ in range(5):
+            stage.clock.post(stage.now(), loop, lambda: answers.add(link.sends_in_time(size_bytes)))
+            await asyncio.sleep(0.5)
+        return answers
+
+    assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=10), script)[1] == {None, True}

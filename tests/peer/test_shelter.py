@@ -7,6 +7,7 @@ import pytest
 from evoring.model.errors import Unsure
 from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import FullDisk, Join, Leave
+from evoring.proving.workload import Shape
 from tests.peer.test_founding import insist, play
 from tests.peer.test_narrow_uplinks import narrow
 from tests.peer.test_poor_links import acknowledged
@@ -74,3 +75,22 @@ def test_added_machines_give_every_entry_a_second_copy_before_a_third(added):
     tasks = []
     watch(scenario, begin, problem=Inheriting(), must_pass=False)
     assert not tasks[0].result()
+
+
+@pytest.mark.parametrize("bundle_bytes", [0, 50_000, 300_000])
+@pytest.mark.parametrize("last", [3, 4], ids=["from the member", "from another that waits"])
+def test_each_machine_that_waits_takes_the_entries_with_their_weights(bundle_bytes, last):
+    async def script(ask, machines):
+        await asyncio.sleep(3)
+        entries = await asyncio.gather(*(ask(0, "submit", each) for each in STRUCTURES[:10]))
+        await asyncio.sleep(34 - asyncio.get_running_loop().time())
+        assert not machines[0].processes
+        machines[4].launch([machines[3].address], "empty")
+        await asyncio.sleep(8)
+        archive = machines[last].processes[0].peer.node.archive
+        ids = [bytes.fromhex(each.id) for each in entries]
+        return [id for id in ids if not (archive.label(id) and archive.has_weights(id))]
+
+    faults = Leave(at_s=20, victims=(1, 2)), Join(at_s=22, victims=(3,)), Leave(at_s=32, victims=(0,))
+    workload = Shape(cost_s=0.5, weights_bytes=40, bundle_bytes=bundle_bytes)
+    assert play(ring(3, *faults, spare=2, workload=workload), script, must_pass=False)[1] == []

@@ -19,9 +19,10 @@ from evoring.peer.archive.link import SEND_S, UNMEASURED_BYTES
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import FETCHES, SMALL_BYTES
+from evoring.peer.copies.lending import Borrow, Return
 from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
 from evoring.peer.copies.records import intact_records
-from evoring.peer.copies.transfer import Blob, Transfer
+from evoring.peer.copies.transfer import Blob, Pull, Received, Transfer
 from evoring.peer.membership.config import Span, Version
 from evoring.peer.rpc.calls import Message, Request, Stranger
 from evoring.peer.storage.archive import Retention
@@ -67,6 +68,9 @@ class ListSegment(Request[Page], frozen=True):
     digests: dict[int, int]
 
 
+FOR_SHELTERS = AskPlace, ListSegment, Pull, Received, Borrow, Return
+
+
 @dataclass(eq=False)
 class _Walk:
     wanted: dict[bytes, Label] = field(default_factory=dict)
@@ -85,6 +89,7 @@ class Intake:
     def __init__(self, ctx: Context, archive: ArchiveStore, offers: Offers, transfer: Transfer) -> None:
         self.behind_at: dict[Span, float] = {}  # when each segment was last known to lack something that was offered
         self._ctx = ctx
+        self._began = now()
         self._archive = archive
         self._offers = offers
         self._transfer = transfer
@@ -101,10 +106,16 @@ class Intake:
     def is_taking(self, span: Span) -> bool:
         return any(span == taken for taken, _ in self._taking)
 
+    @property
+    def may_have_the_last_copies(self) -> bool:
+        """Of an applicant. A ring that has its majority would have let it in by now."""
+        has_waited = now() - self._began > SHELTER_EVERY_S
+        return has_waited and any(each.pinned_bytes for each in self._archive.segments.values())
+
     def shelter(self, address: str) -> None:
         """An applicant copies the acknowledged entries of a member that has too few peers in reach.
 
-        Without a majority it gets no id, but it can still outlive that member.
+        Without a majority it gets no id, but it can still outlive that member, and pass them on to the next applicant.
         """
         if self._ctx.is_applicant and now() >= self._shelters_at.get(address, 0.0):
             self._shelters_at[address] = math.inf

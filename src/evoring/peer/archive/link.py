@@ -8,6 +8,7 @@ that from a little, and stops at the first step that is late, so that it does no
 import asyncio
 import itertools
 import math
+from collections import Counter
 
 from evoring.peer.context import Context
 from evoring.peer.rpc.calls import Request
@@ -40,15 +41,15 @@ class Link:
         self._measuring: asyncio.Task[None] | None = None
         ctx.rpc.serve(Padding, lambda *_: True)
 
-    def sends_in_time(self, size_bytes: int) -> bool | None:
-        """None while that is being measured."""
+    def sends_in_time(self, size_bytes: int, can_wait: bool = False) -> bool | None:
+        """None while that is being measured. What `can_wait` does not load a link again that was just too slow."""
         needed, age_s = size_bytes / SEND_S, now() - self._measured_at
         if size_bytes <= UNMEASURED_BYTES or min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
             return True
         was_quick = needed <= self._bytes_per_s and age_s < TRUSTED_S
         if needed <= self._ctx.bundles.lender.bytes_per_s or (was_quick and needed * PROBE_S <= 2 * self._probe_bytes):
             return True
-        if not was_quick and age_s < max(self._rest_s, AGAIN_S[0]):
+        if not was_quick and age_s < max(self._rest_s, AGAIN_S[can_wait and self._rest_s > 0]):
             return False
         self._measuring = self._measuring or self._ctx.spawn(self._measure(math.ceil(needed * PROBE_S)))
         return None
@@ -57,30 +58,37 @@ class Link:
         step_bytes, round_trips_s = FIRST_STEP_BYTES, min(max(self._ctx.health.prompt_s, ROUND_TRIP_S), PROBE_S)
         while step_bytes < size_bytes / 2:
             in_time_s = PROBE_S * step_bytes / size_bytes + round_trips_s
-            if await self._speed_of(step_bytes) * in_time_s < step_bytes:
+            if await self._speed_of(step_bytes, in_time_s) * in_time_s < step_bytes:
                 self._bytes_per_s = 0.0
                 break
             step_bytes *= 2
         else:
-            self._bytes_per_s = await self._speed_of(size_bytes)
+            self._bytes_per_s = await self._speed_of(size_bytes, PROBE_S + round_trips_s)
         is_enough = self._bytes_per_s * PROBE_S >= size_bytes
         self._rest_s = 0.0 if is_enough else min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
         self._probe_bytes, self._measured_at, self._measuring = size_bytes, now(), None
 
-    async def _speed_of(self, size_bytes: int) -> float:
+    async def _speed_of(self, size_bytes: int, in_time_s: float) -> float:
         """It ends once enough has arrived, so that a receiver which is slow or silent does not count."""
         ctx, began, arrived_bytes, bytes_per_s = self._ctx, now(), 0, 0.0
         at_once = min(max(size_bytes // PADDING_BYTES + 1, 2 * RECEIVERS), MOST_AT_ONCE)
         receivers = list(itertools.islice(itertools.cycle(ctx.members.others(RECEIVERS)), at_once))
         padding = Padding(ctx.rng.randbytes(min(size_bytes // max(len(receivers), 1) + 1, PADDING_BYTES)))
+        answers, messages = Counter[int](), itertools.count()
+
+        def has_more_for(peer: int) -> bool:
+            has_overtaken = answers[peer] > 1 + min(answers[each] for each in receivers)
+            return next(messages) * len(padding.content) < size_bytes or has_overtaken
 
         async def send(peer: int) -> None:
             nonlocal arrived_bytes, bytes_per_s
-            while arrived_bytes < size_bytes and now() - began < 2 * PROBE_S:
+            while arrived_bytes < size_bytes and now() - began < in_time_s and has_more_for(peer):
                 if not await ctx.rpc.call(peer, padding, 2 * PROBE_S):
                     return
+                answers[peer] += 1
                 arrived_bytes += len(padding.content)
-                bytes_per_s = max(bytes_per_s, arrived_bytes / max(now() - began, 1e-3))
+                if arrived_bytes > size_bytes / 2:  # the first may have passed in a burst
+                    bytes_per_s = max(bytes_per_s, arrived_bytes / max(now() - began, 1e-3))
 
         sending = {ctx.spawn(send(peer)) for peer in receivers}
         while sending and arrived_bytes < size_bytes:

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from evoring.model import limits
 from evoring.model.errors import Unsure
-from evoring.peer.archive.intake import Intake
+from evoring.peer.archive.intake import FOR_SHELTERS, Intake
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.founding import (
     ASK_S,
@@ -81,7 +81,7 @@ class Apply(Request[ApplyReply], frozen=True):
     heard: list[MemberState]
 
 
-APPLICANTS_ANSWER = (Apply, AskFounder, KeepTicket, Meet, Welcome)
+APPLICANTS_ANSWER = (Apply, AskFounder, KeepTicket, Meet, Welcome, *FOR_SHELTERS)
 
 
 @dataclass(frozen=True)
@@ -310,10 +310,11 @@ class Joining:
             return ApplyReply(referral=ctx.rng.choice(rows).address)
         self._welcomes_paid_at = max(self._welcomes_paid_at, now()) + len(rows) / WELCOME_ROWS_PER_S
         able = ctx.members.up & ctx.config.staying - ctx.members.failing_disks
+        are_few = len(able) - bool(ctx.store.trouble) < self._register.copies
         return ApplyReply(
             Welcome(self._register.run_state, ctx.config, rows, is_latest),
             mine=None if ctx.is_applicant else ctx.members.mine,
-            lacks_holders=not ctx.is_applicant and len(able) - bool(ctx.store.trouble) < self._register.copies,
+            lacks_holders=self._intake.may_have_the_last_copies if ctx.is_applicant else are_few,
         )
 
 

@@ -168,7 +168,8 @@ class Fetcher:
         want = self._wants.setdefault(bundle.name, new)
         want.priority, want.asked_at = min(want.priority, priority), now()
         likely = dict.fromkeys([*sources[:1], *filter(self._members.is_alive, sources[1:])])
-        self._add_sources(want, [peer for peer in likely if peer != self._members.me and peer not in want.sources])
+        others = (peer for peer in likely if isinstance(peer, Stranger) or peer != self._members.me)
+        self._add_sources(want, [peer for peer in others if peer not in want.sources])
         self._begin([want])
         while now() < want.synced_by and not (now() - want.moved_at > RENEW_S and self.deadlines.hangs):
             if (await asyncio.wait([want.got], timeout=RENEW_S))[0]:
