@@ -4,6 +4,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
+- [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
@@ -532,6 +534,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
+- [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)
 - [A look at a shell script's log stops the run](tail-of-a-scripts-log-stops-the-run.md) (open)
 - [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (open)
 - [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md)

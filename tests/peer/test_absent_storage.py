@@ -2,14 +2,20 @@
 
 import asyncio
 import os
+import shutil
 import threading
+from pathlib import Path
 
 import pytest
 
+from evoring.host.bundles import shelf
 from evoring.host.history import files
 from evoring.host.history.files import Files
+from evoring.peer.ports import DiskError
 from evoring.peer.waiting import within
-from evoring.proving.faults import Kill, Partition, PowerLoss, Stop
+from evoring.proving.faults import Drain, Kill, Partition, PowerLoss, Stop, UnreadableDisk
+from evoring.proving.sim import simulate
+from evoring.proving.sim.bundles import Bundles
 from tests.host.support import on_uvloop
 from tests.host.test_bundles import kept, store
 from tests.host.test_history import add, read, session
@@ -17,7 +23,7 @@ from tests.peer.test_bundles import heavy
 from tests.peer.test_configure import follow
 from tests.peer.test_narrow_uplinks import narrow
 from tests.peer.test_passing_errors import members
-from tests.peer.watched import evolving
+from tests.peer.watched import events, evolving
 
 
 def test_rows_behind_a_hung_disk_are_offered_for_copying(tmp_path, monkeypatch):
@@ -107,3 +113,88 @@ async def test_weights_behind_a_bare_mount_point_count_as_lost_only_in_the_end(t
         assert not await port.names() and port.is_unsure(bundle.name)
         monkeypatch.setattr("evoring.host.bundles.port.UNSURE_S", 0)
         assert not await port.names() and not port.is_unsure(bundle.name)
+
+
+@pytest.fixture
+def volume(tmp_path, monkeypatch):
+    """A folder passes for a mount point while it has `lost+found`. The volume has had weights, and is unmounted."""
+    monkeypatch.setattr(shelf, "_is_a_mount_point", lambda folder: (folder / "lost+found").exists())
+    (tmp_path / "bundles/lost+found").mkdir(parents=True)
+
+    @on_uvloop
+    async def use():
+        async with store(tmp_path) as port:
+            await kept(port)
+
+    use()
+    (tmp_path / "bundles").rename(tmp_path / "volume")
+    (tmp_path / "bundles").mkdir()
+    return tmp_path / "volume"
+
+
+def test_a_mount_point_is_told_from_a_folder(tmp_path):
+    assert shelf._is_a_mount_point(Path("/proc")) and not shelf._is_a_mount_point(tmp_path)
+
+
+@on_uvloop
+async def test_nothing_is_kept_where_a_volume_that_is_mounted_late_would_hide_it(tmp_path, volume):
+    async with store(tmp_path) as port:
+        with pytest.raises(DiskError, match=r"mount it, or delete .*bundles\.volume"):
+            await kept(port, b"early")
+        port.folder.rename(tmp_path / "hidden")
+        volume.rename(port.folder)
+        await kept(port, b"late")
+        assert len(await port.names()) == 2
+
+
+@on_uvloop
+async def test_a_volume_can_be_given_up(tmp_path, volume):
+    (tmp_path / "bundles.volume").unlink()
+    async with store(tmp_path) as port:
+        await kept(port, b"new")
+
+
+@on_uvloop
+async def test_a_copy_of_a_volume_in_a_plain_folder_needs_no_mount(tmp_path, volume):
+    (volume / "lost+found").rmdir()
+    volume.rename(tmp_path / "bundles")
+    async with store(tmp_path) as port:
+        await kept(port, b"new")
+    assert not (tmp_path / "bundles.volume").exists()
+
+
+def test_a_wait_for_the_history_that_is_cancelled_as_it_ends_stays_cancelled(tmp_path, monkeypatch):
+    async def work(log):
+        await log.sizes()
+        read = asyncio.get_running_loop().create_future()
+        with monkeypatch.context() as patch:
+            patch.setattr(log, "_on_the_thread", lambda _: read)
+            waiter = asyncio.create_task(log.sizes())
+            await asyncio.sleep(0)
+        read.set_result(None)
+        waiter.cancel()
+        await asyncio.wait([waiter])
+        return waiter.cancelled()
+
+    assert session(tmp_path, work)
+
+
+@on_uvloop
+async def test_a_volume_that_comes_back_as_another_device_is_used_again(tmp_path, volume):
+    volume.rename(tmp_path / "bundles")
+    async with store(tmp_path) as port:
+        port.folder.rename(volume)
+        port.folder.mkdir()
+        with pytest.raises(DiskError):
+            await kept(port, b"away")
+        port.folder.rename(tmp_path / "hidden")
+        shutil.copytree(volume, port.folder)
+        await kept(port, b"back")
+
+
+def test_a_drained_peer_names_the_weights_that_were_away(monkeypatch):
+    monkeypatch.setattr(Bundles, "is_unsure", lambda *_: False)  # as after two minutes
+    away = UnreadableDisk(at_s=15, for_s=45, victims=(0,), share=0, bundles="absent")
+    run = simulate(heavy(duration_s=60, faults=(Stop(at_s=10), away, Drain(at_s=40, victims=(0,)))))
+    assert not run.errors and events(run, "left")
+    assert [each.fields["files"].startswith("the weights of") for each in events(run, "left_behind")] == [True]

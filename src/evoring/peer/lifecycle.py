@@ -250,7 +250,8 @@ class Lifecycle:
         told = ctx.spawn(node.census.exchange(itertools.islice(ctx.members.staying(ctx.me), TOLD_THE_COUNTS)))
         if has_left:
             islands = [f"a copy of former peer {peer}'s islands" for peer in node.replica.unreadable]
-            if files := islands + node.history.left_behind:
+            weights = [f"the weights of {count} entries"] if (count := node.archive.count_weightless()) else []
+            if files := weights + islands + node.history.left_behind:
                 ctx.log("left_behind", files=", ".join(files[:FILES_NAMED]))
             ctx.log("left", epoch=ctx.config.epoch)
             try:

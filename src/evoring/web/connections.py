@@ -246,7 +246,8 @@ class Door:
                 self._places_wanted = at_once - sum(each.is_new for each in self.connections)
                 self.changed.clear()
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self.changed.wait(), _RETRY_S)
+                    async with asyncio.timeout(_RETRY_S):
+                        await self.changed.wait()
         return True
 
     async def _open(self, connection: Connection, sock: socket.socket, remote_ip: str) -> None:

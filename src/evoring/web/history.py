@@ -60,7 +60,8 @@ class HistoryReader:
 
         with suppress(TimeoutError):
             askers: list[Awaitable[None]] = [ask_in_turn() for _ in range(PEERS_AT_ONCE)]
-            await asyncio.wait_for(asyncio.gather(*askers), GATHER_S)
+            async with asyncio.timeout(GATHER_S):
+                await asyncio.gather(*askers)
         self._stale_at = clock() + FRESH_S + FRESH_PER_PEER_S * len(status.members)
         with self._budget.timing():
             return causes.gathered(fullest_tables(tables), status.failure_causes, sorted(unheard), status.failures)

@@ -33,6 +33,7 @@ from evoring.system.bundles.format import (
 LOCKED_WITHIN_S = 600.0
 BLOCK_BYTES = 4096
 USED = ".used"  # beside the folder: a file that says that the folder has had bundles
+VOLUME = ".volume"  # likewise, that it was a mount point then
 BATCH_THREADS = 256
 _syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4))  # each takes a descriptor
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
@@ -41,6 +42,7 @@ _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)"
 class Shelf:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self._volume_mark = folder.with_suffix(VOLUME)
         self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
         self._handle: int | None = None  # follows the folder if that is moved or unmounted
         self._is_marked = False  # as used
@@ -68,8 +70,10 @@ class Shelf:
 
     def recover(self) -> list[tuple[bytes, str, int]]:
         """The first survey. The last process may have died between a rename and its sync."""
-        if found := self.survey():
+        found = self.survey()
+        if any(not suffix for _, suffix, _ in found):
             self._mark_as_used()
+            self._take_the_handle()
             sync(self.folder)
             sync(self.folder.parent)
         return found
@@ -194,15 +198,26 @@ class Shelf:
         if not self._is_marked:
             with contextlib.suppress(OSError):  # the next bundle tries again
                 self.folder.with_suffix(USED).touch(0o600)
+                if _is_a_mount_point(self.folder):
+                    self._volume_mark.touch(0o600)
+                else:
+                    self._volume_mark.unlink(missing_ok=True)
                 self._is_marked = True
 
     def _require_in_place(self) -> None:
-        if not self._is_in_place():
+        if self._is_in_place():
+            return
+        if self._lacks_its_volume():
+            raise OSError(f"{self.folder} lacks its volume; mount it, or delete {self._volume_mark} and restart")
+        if not exists(self._volume_mark):  # a volume may come back as another device
             raise OSError(f"{self.folder} has been moved or unmounted; put it back, or restart this peer")
+
+    def _lacks_its_volume(self) -> bool:
+        return exists(self._volume_mark) and not _is_a_mount_point(self.folder)
 
     def _take_the_handle(self) -> None:
         with contextlib.suppress(OSError):
-            if self._handle is None or not os.fstat(self._handle).st_nlink:
+            if (self._handle is None or not os.fstat(self._handle).st_nlink) and not self._lacks_its_volume():
                 self._handle = handle = os.open(self.folder, os.O_RDONLY)
                 weakref.finalize(self, os.close, handle)
 
@@ -211,7 +226,14 @@ class Shelf:
         first = None if self._handle is None else os.fstat(self._handle)
         if first and first.st_nlink:
             return exists(self.folder) and os.path.samestat(first, self.folder.stat())
-        return exists(self.folder) or not self.folder.is_symlink()
+        return (exists(self.folder) or not self.folder.is_symlink()) and not self._lacks_its_volume()
+
+
+def _is_a_mount_point(folder: Path) -> bool:
+    """`os.path.ismount` misses a bind mount within one file system."""
+    mounts = Path("/proc/self/mountinfo").read_bytes().splitlines()
+    escaped = re.sub(rb"[ \t\n\\]", lambda match: b"\\%03o" % match[0][0], bytes(folder.resolve()))
+    return any(line.split()[4] == escaped for line in mounts)
 
 
 def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:

@@ -108,7 +108,8 @@ class HistoryLog(History):
     async def sizes(self) -> dict[str, int]:
         limit_s = None if self._files.known_sizes() is None else STALLED_S
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._on_the_thread(self._files.read_sizes), limit_s)
+            async with asyncio.timeout(limit_s):
+                await self._on_the_thread(self._files.read_sizes)
         unwritten = self._writer.in_memory(only_unwritten=True)
         if (sizes := self._files.known_sizes()) is None:
             return await self.sizes()
@@ -125,7 +126,8 @@ class HistoryLog(History):
 
         spare = from_memory(only_unwritten=False) if NAME.fullmatch(pattern) else {}
         with suppress(TimeoutError):
-            return await asyncio.wait_for(self._on_the_thread(work), STALLED_S if spare else HUNG_S)
+            async with asyncio.timeout(STALLED_S if spare else HUNG_S):
+                return await self._on_the_thread(work)
         if not spare:
             raise Unsure("the history's disk hangs")
         return spare
@@ -139,7 +141,8 @@ class HistoryLog(History):
 
         self._try_later(work)
         try:
-            await asyncio.wait_for(self._on_the_thread(lambda: None), STALLED_S)
+            async with asyncio.timeout(STALLED_S):
+                await self._on_the_thread(lambda: None)
         except TimeoutError:
             for _ in range(len(self._backlog.blocks)):
                 self._writer.place()

@@ -164,6 +164,10 @@ class ArchiveStore:
     def has_weights(self, id: bytes) -> bool:
         return id not in self.bundles or self._ctx.bundles.has(self.bundles[id].name)
 
+    def count_weightless(self) -> int:
+        """The rows that no segment lists for lack of their bundles, and that a drain therefore passes over."""
+        return len(self._lost) + len(self.aside)
+
     def score(self, id: bytes) -> float | None:
         label = self._labels.get(id)
         return label.score if label else None

@@ -104,7 +104,8 @@ class Fleet:
         process.ending, process.asked_at = "term", time.time()
         process.popen.terminate()
         try:
-            await asyncio.wait_for(process.gone.wait(), GRACE_S + leave_within_s)
+            async with asyncio.timeout(GRACE_S + leave_within_s):
+                await process.gone.wait()
         except TimeoutError:
             self.kill(process)
 

@@ -76,7 +76,8 @@ class Gauges:
             for peer in at:
                 with contextlib.suppress(EvoringError, OSError):
                     if (me := await self._ask(peer, "peer", views.ThisPeer)) and me.voting:
-                        return (await asyncio.wait_for(self._request.ring(peer), _ANSWER_WITHIN_S)).members
+                        async with asyncio.timeout(_ANSWER_WITHIN_S):
+                            return (await self._request.ring(peer)).members
             await asyncio.sleep(0.25)
 
     async def compare_clocks(self, peers: list[int]) -> None:
@@ -97,7 +98,8 @@ class Gauges:
 
     async def _ask(self, peer: int, operation: history.Operation, view: type[V]) -> V | None:
         try:
-            answer = await asyncio.wait_for(self._request(peer, operation, None), _ANSWER_WITHIN_S)
+            async with asyncio.timeout(_ANSWER_WITHIN_S):
+                answer = await self._request(peer, operation, None)
         except (EvoringError, OSError):
             return None
         return answer if isinstance(answer, view) else None

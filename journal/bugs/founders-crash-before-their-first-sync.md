@@ -1,0 +1,13 @@
+# A ring needs `recover` if most founders crash just as it starts
+
+**Found by** the outside check's scenario `crash-during-start`, on a busy machine. It is open.
+
+**How it showed.** Three of five founders were killed after they had been counted, but before they had synced the first config. They came back within a second. The ring refused reads and did not finish, and advised `recover`, which works in simulation.
+
+**Cause.** A founder votes at once only in the process that applied. A later process finds a disk without a config, which looks just like a wiped one.
+
+**Fix.** None was built. A founder could sync its application first, and trust a disk that has only that. But a disk snapshot from before the start looks the same, and would then vote with nothing, which breaks P4. A safe fix needs a second phase of the start, in which a majority syncs the config before anybody works.
+
+**Test.** `tests/known_issues/test_crashed_founders.py`.
+
+**Cost.** None.
