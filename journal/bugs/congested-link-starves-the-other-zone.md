@@ -121,4 +121,36 @@ A trace showed that a first copy carried about twice the peer's own new results.
 | Entries with two copies wait too. Not kept, since that spends half of P1's 30 s | 12.8 s | 0 |
 
 On seeds 8 to 19, which had no part in the choice, the mean was 13.1 s, and 4 of 12 reached 15 to 18 s. Without the dropping of migrants it was 14.4 s, with 6 of 12.
-So the breach is smaller, but open. The earlier test passed for a while by its seed, and failed again after an unrelated change. It is a known issue once more, on up to 12 seeds. A second test has 0.2 MB/s, a fifth of the new results.
+So the breach was smaller, but open. The earlier test passed for a while by its seed, and failed again after an unrelated change.
+
+### A round that came before its commit
+
+Earlier traces had counted bytes. One that listed each peer's results beside its offers showed that an offer often lacked the last second's results. A round and a commit wake at the same tick, and if the round came first it sent the commit before.
+Such a peer had a second more to send, and learned of the congestion a second later. These ran on seeds 0 to 11, simulated. Each row includes those above it, and gives the mean of the greatest ages, and the seeds with 15 s or more.
+
+| Design | 0.35 MB/s | 0.2 MB/s |
+|---|---|---|
+| Before | 15.2 s; 6 | 36 s; 8 of 8 |
+| With a holder in another zone, a round first commits the new results | 10.4 s; 0 | Not run |
+| A batch whose turn has not come carries 100 bytes of a large blob, not 2 KB. Those had taken about 30 KB/s | 9.8 s; 0 | 20.2 s; 12 |
+| Leaders and further copies wait while a payload is later than usual | Not run | 18.3 s; 9 |
+| Queued children are withdrawn the moment that a payload is overdue | Not run | 15.8 s; 8 |
+| Others yield to a late first copy even if its batch set out in good time | Not run | 14.0 s; 3 |
+| "Later than usual" allows for the slack, and small blobs still go whole | Not run | 15.2 s; 7 |
+| **[No migrants are dropped](shed-migrants-take-results-with-them.md)** | 8.7 s; 0 of 24, at most 12 s | 17.1 s; 10 |
+
+At 0.25 MB/s, 3 of 12 seeds now miss. At 0.35 MB/s the ring makes 71 evaluations in the last 30 s, where it made 57.
+
+With results of 1 MB at 5 MB/s, some peer then evaluated nothing for 30 s on 7 of 8 seeds, and on 2 before. Its late further copy made a payload overdue, which began another 15 s in which such copies yield.
+The catching up now lasts four times the longest delay of a payload, and 15 s at most. On those seeds every peer makes at least 3 evaluations, and the ring 67 where it made 45. The narrower links' ages stay as they are.
+
+[These were tried too](congested-link.patch) at 0.2 MB/s, in place of the sixth row or on top of it, and not kept:
+
+| Design | Result | Why not |
+|---|---|---|
+| Entries with two copies wait for the first 15 s | 13.3 s; 1 | A repair congests a link by itself, and would lose half of P1's 30 s |
+| Batches to other zones have at most 128 KB | 13.4 s; 4 | It slows every copy to a far zone |
+| A repeated offer is answered with its running job, and not with "not yet" | 14.3 s; 4 | No gain |
+
+**So the breach is open below about a quarter of the rate of new results.** The four evaluations that are under way when the link narrows make 400 KB, so no design keeps 15 s below 27 KB/s, or 3% of that rate. Between the two, physics does not excuse it.
+The first batches carry migrants too, and peers that have caught up go on while their neighbours have not. `tests/known_issues/test_narrow_links.py` has 0.2 MB/s.

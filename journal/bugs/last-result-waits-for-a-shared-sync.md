@@ -10,7 +10,7 @@ That was half of the 0.6 s between the last evaluation and the finish. It showed
 
 **Fix.** Once a run has a reason to stop, new leaders are committed at once.
 
-**Test.** `tests/peer/test_slow_links.py`, which now finishes after 44.7 s. Its stop comes at 40 s, so it still depends on when the last evaluation begins:
-three of five other seeds begin one after 39.7 s and take 45.0 to 45.1 s.
+**Test.** `tests/peer/test_slow_links.py`. Its limit of 45 s was wrong: the stop comes at 40 s, and on 7 of 12 seeds an evaluation of 5 s begins at 39.7 s or later.
+On six seeds, it now demands that none begins after the stop has spread, and that the finish follows the last within 0.5 s. That takes 0.2 to 0.4 s.
 
 **Cost.** Each result that ends after the stop may cost its holders a sync of its own.

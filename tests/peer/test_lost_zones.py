@@ -243,9 +243,9 @@ def test_a_worn_zone_waits_until_it_gets_a_newcomer():
     deaths = (Leave(at_s=at_s, victims=victims) for at_s, victims in ((1, (0, 1, 2, 3)), (17, (8, 9)), (33, (10,))))
     run, configs = followed(zoned(12, (4, 4, 5), *deaths, Join(at_s=55, victims=(12,)), spare=1, duration_s=70))
     times = retired_at(run)
-    assert 27 < times[8] < 29 and 27 < times[9] < 29  # each when it is due, and a look may fall between the two
+    assert 27 < min(times[8], times[9]) < 29  # the other death may be found a look later
     down = {each.fields["peer"]: each.time - run.zero_s for each in reversed(events(run, "peer_down"))}
-    assert all(8 <= times[peer] - down[peer] < 9.1 and down[peer] < 22 for peer in (8, 9)), "at the first look when due"
+    assert all(8 <= times[peer] - down[peer] < 9.1 and down[peer] < 21 for peer in (8, 9)), "at the first look when due"
     assert 55 < times[10] < 65
     assert configs[-1].worn == (("zone2", 2),)
 

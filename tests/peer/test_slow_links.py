@@ -1,20 +1,25 @@
 """A burst of results must not jam a slow network for good."""
 
+import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.proving.faults import SlowDisk, Stop
+from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, events, watch
 
 
-def test_the_first_results_are_all_archived_over_links_of_ten_megabits():
+@pytest.mark.parametrize("seed", range(6))
+def test_the_first_results_are_all_archived_over_links_of_ten_megabits(seed):
+    """The stop comes at 40 s, and the finish must wait for an evaluation of 5 s that begins just before that."""
     scenario = calm(
         peers=8,
         islands=IslandSettings(count=2, population=20, founders=20),
         duration_s=30,
         workload=Shape(cost_s=5),
         settle_s=10,
+        seed=seed,
     )
     search, machines = (
         replace(scenario.search, archive=ArchiveSettings()),
@@ -22,7 +27,9 @@ def test_the_first_results_are_all_archived_over_links_of_ten_megabits():
     )
     run = watch(replace(scenario, search=search, machines=machines))
     assert len(events(run, "archived")) > 300
-    assert events(run, "finished")[0].time < run.zero_s + 45
+    last = max(run.history.all(Evaluation), key=lambda each: each.end)
+    assert last.begin < run.zero_s + 40.1
+    assert events(run, "finished")[0].time < last.end + 0.5
 
 
 def test_slow_disks_do_not_pass_for_a_full_link():

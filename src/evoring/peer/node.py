@@ -152,7 +152,6 @@ class Node:
             self.history.is_falling_behind,
             self.restart.uncopied_commits,
         )
-        self.replicator.shed_migrants = self.state.shed_migrants
         self.replica = SavedStateReplica(
             ctx, self.snapshots, self.replicator, self._adopt, self.restart.is_fetching, self.offers, self.transfer
         )

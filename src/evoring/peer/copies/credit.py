@@ -84,6 +84,7 @@ class Uplink:
     ) -> None:
         self.crossing = crossing
         self.awaits_a_first_copy: Callable[[], bool] = bool  # of this peer's results, though it may not have begun
+        self.has_a_late_first_copy: Callable[[], bool] = bool  # though its batch may have set out in good time
         self._lent_bytes_per_s = lent_bytes_per_s
         self._paths = paths  # by receiver
         self._active: Counter[Priority] = Counter()
@@ -137,7 +138,7 @@ class Uplink:
 
         def must_yield() -> bool:
             is_early = priority == Priority.LATE_COPIES and self.crossing.is_catching_up
-            return is_early or self._is_outranked(priority, [Priority.LATE_FIRST_COPY])
+            return is_early or self.has_a_late_first_copy() or self._is_outranked(priority, [Priority.LATE_FIRST_COPY])
 
         def is_second() -> bool:
             """The link may have narrowed just now, which the first copy is about to show."""

@@ -5,7 +5,8 @@ as congested as soon as anything has been on it for too long, without waiting fo
 
 The link is shared out by connection, and knows no priorities. Smaller batches would not do, since a peer has many
 connections for leaders and one for its first copy. So less urgent batches wait while a first copy is late, and leaders
-cross one batch at a time.
+cross one batch at a time. What is sent cannot be taken back, so leaders and further copies wait even while a payload
+is only *doubtful*: later than usual, and not yet overdue.
 """
 
 import asyncio
@@ -16,10 +17,12 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from evoring.peer.context import Context
 from evoring.peer.waiting import now
 
+DOUBTFUL_S = 0.05  # beyond the slack
 OVERDUE_S = 0.5
 STILL_FULL_S = 0.3  # a payload that takes longer shows that the congestion is not over
 CONGESTED_FOR_S = 10.0
 CATCH_UP_S = 15.0  # from its start, the link is left to the first copies of the whole zone
+CATCH_UP_PER_DELAY = 4  # but for less if no payload was very late, or late copies would keep yielding to themselves
 LONGEST_WAIT_S = 2.0  # of one batch, so that nothing starves or times out
 LOOK_S = 0.1
 
@@ -27,19 +30,28 @@ LOOK_S = 0.1
 class Crossing:
     def __init__(self, ctx: Context) -> None:
         self.is_remote = ctx.is_remote
+        self.on_overdue: Callable[[], None] = lambda: None
         self._members = ctx.members
+        self._health = ctx.health
+        self._doubtful_s = DOUBTFUL_S  # by the slack of when the link was last idle
         self._sent_at: list[float] = []  # of the payloads that are on the link, oldest first
+        self._longest_s = 0.0  # that a payload has taken in this congestion
         self._turns = 0  # batches under way that are not urgent
         self._congested_since = self._congested_until = -math.inf
 
     @property
     def is_congested(self) -> bool:
-        return now() < self._congested_until or bool(self._sent_at and now() - self._sent_at[0] > OVERDUE_S)
+        return now() < self._congested_until or self._oldest_s > OVERDUE_S
+
+    @property
+    def _oldest_s(self) -> float:
+        return now() - self._sent_at[0] if self._sent_at else 0.0
 
     @property
     def is_catching_up(self) -> bool:
         """With what was made before the congestion showed. A peer cannot see whether its neighbours still are."""
-        return now() < self._congested_since + CATCH_UP_S
+        delay_s = max(self._longest_s, self._oldest_s)
+        return now() < self._congested_since + min(CATCH_UP_PER_DELAY * delay_s, CATCH_UP_S)
 
     @contextlib.contextmanager
     def carrying(self, receiver: int) -> Iterator[None]:
@@ -48,11 +60,18 @@ class Crossing:
             yield
             return
         if not self.is_congested:
-            self._congested_since = now()  # if it turns out to be
+            self._congested_since, self._longest_s = now(), 0.0  # if it turns out to be
+        if not self._sent_at:
+            self._doubtful_s = DOUBTFUL_S + self._health.slack_for(receiver)
         self._sent_at.append(sent_at := now())
-        yield
+        overdue = asyncio.get_running_loop().call_later(OVERDUE_S + LOOK_S / 10, self.on_overdue)
+        try:
+            yield
+        finally:
+            overdue.cancel()
         if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
             self._congested_until = now() + CONGESTED_FOR_S
+            self._longest_s = max(self._longest_s, now() - sent_at)
         self._sent_at.remove(sent_at)
 
     @contextlib.asynccontextmanager
@@ -60,13 +79,16 @@ class Crossing:
         self, receiver: int, one_at_a_time: bool, must_yield: Callable[[], bool], is_second: Callable[[], bool]
     ) -> AsyncIterator[bool]:
         """For a batch that is not urgent. Gives False if its turn did not come, and it may only be a token."""
-        ends = now() + LONGEST_WAIT_S
+        ends, doubts_until = now() + LONGEST_WAIT_S, now() + OVERDUE_S
 
         def may_go() -> bool:
-            if self.is_remote(receiver) and is_second() and now() < ends - LONGEST_WAIT_S / 2:
+            if not self.is_remote(receiver):
+                return True
+            if is_second() and now() < ends - LONGEST_WAIT_S / 2:
                 return False
-            is_contested = self.is_congested and self.is_remote(receiver)
-            return not is_contested or not (must_yield() or (one_at_a_time and (self._turns or self.is_catching_up)))
+            if self.is_congested:
+                return not (must_yield() or (one_at_a_time and (self._turns or self.is_catching_up)))
+            return not (one_at_a_time and self._oldest_s > self._doubtful_s and now() < doubts_until)
 
         while not may_go() and now() < ends:
             await asyncio.sleep(LOOK_S)

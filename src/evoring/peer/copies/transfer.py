@@ -39,6 +39,7 @@ REPEAT_S = 0.1
 LONGEST_REPEAT_S = 1.0
 REPORT_TRIES = 8
 SMALL_BATCH_BYTES = 1500  # such a batch is not reported, and is sent again if its pull is repeated
+CRUMB_BYTES = 100
 CUT_BLOBS = 8  # that each end keeps in memory between two batches
 CUT_BLOB_KEPT_S = 30.0
 
@@ -214,7 +215,7 @@ class Transfer:
         priority, reported = source.priority(wanted), self._serving[pull.number][1]
         async with contextlib.AsyncExitStack() as held:
             held.enter_context(self.uplink.used_by(priority))
-            if not await held.enter_async_context(self.uplink.turn(priority, receiver)):
+            if not (has_turn := await held.enter_async_context(self.uplink.turn(priority, receiver))):
                 pull = replace(pull, room_bytes=TOKEN_BYTES)
             async with source.reads:
                 batch = Batch([], has_failed=True)
@@ -223,7 +224,7 @@ class Transfer:
                     batch = batch if reported.done() else await self._read(source, pull, wanted, priority)
                 source.reading_since.remove(began)
                 await held.enter_async_context(self._out.slot(receiver))
-            resolve(reply, batch)
+            resolve(reply, batch := batch if has_turn else _trimmed(batch))
             if is_large := _size_of(batch) > SMALL_BATCH_BYTES:
                 held.enter_context(self.uplink.crossing.carrying(receiver))
                 await self._until_reported(reported, receiver, _size_of(batch), priority, pull.timeout_s)
@@ -258,6 +259,14 @@ class Transfer:
 
 def _size_of(batch: Batch) -> int:
     return sum(len(blob.content) for blob in batch.blobs)
+
+
+def _trimmed(token: Batch) -> Batch:
+    """A part of a blob is of no use yet, and only keeps the pull alive. Many such parts would fill a narrow link."""
+    if not token.is_cut:
+        return token
+    *whole, cut = token.blobs
+    return Batch([*whole, replace(cut, content=cut.content[:CRUMB_BYTES])], is_cut=True)
 
 
 def _joined(chunks: list[Blob]) -> Blob:

@@ -23,9 +23,8 @@ is neither failing nor very slow. A side without a majority waits only for the f
 for none (P7). Work that earlier sessions left uncopied counts too, or each restart would allow another 15 s.
 Holders whose offers time out on a full link are waited for once none of their copies is current.
 
-While the link to the other zones is congested, it begins none if those lack results that are 1 s old, and
-drops the migrants that they lack (P9). While its own link has a queue and no copy is current, it begins none either,
-and keeps the lists of leaders off that link.
+While the link to the other zones is congested, it begins none if those lack results that are 1 s old (P9).
+While its own link has a queue and no copy is current, it begins none either, and keeps lists of leaders off that link.
 """
 
 import asyncio
@@ -111,8 +110,6 @@ class Replicator:
         self.is_running = False
         self.hurry = AutoResetEvent()
         self.on_room: Callable[[], None] = lambda: None  # it has run out, or has changed since it did
-        self.shed_migrants: Callable[[set[bytes]], bool] = lambda copied: False
-        self._shed_at = -math.inf
         self.settled_claims = 0  # as in the newest version that is safe on another peer
         self._ctx = ctx
         self._snapshots = snapshots
@@ -151,6 +148,8 @@ class Replicator:
         ctx.bundles.lender.priority_of_copy = self.priority_of
         ctx.rpc.is_reserved = self._waits_behind_a_queue
         uplink.awaits_a_first_copy = lambda: self._uncopied_since < math.inf and self._has_a_sound_holder()
+        uplink.has_a_late_first_copy = lambda: Priority.LATE_FIRST_COPY in map(self.priority_of, self._sending)
+        uplink.crossing.on_overdue = self._review_the_room
         ctx.rpc.serve(Holding, self._on_holding)
 
     @property
@@ -321,7 +320,7 @@ class Replicator:
             return self.committed
         offered = self._sending[holder][0]
         latest = self._committed.time if self._committed else -math.inf
-        is_outdated = latest - offered.time > OUTDATED_S or offered.time < self._shed_at <= latest
+        is_outdated = latest - offered.time > OUTDATED_S
         return self.committed if is_outdated and holder not in self._redirected else offered.snapshot
 
     def priority_of(self, holder: int) -> Priority:
@@ -508,11 +507,11 @@ class Replicator:
     async def _send_round(self, every_s: float | None = None) -> None:
         """Without a period, to every holder. Even an unchanged state is committed, to show that it is current."""
         last = self._committed
-        if self._sheds_migrants() or every_s == BEAT_S:
+        if every_s == BEAT_S:
             await asyncio.wait([self.commit()], timeout=2 * COMMIT_WAIT_S)
         elif self._committing is not None:
             await asyncio.wait([self._committing], timeout=COMMIT_WAIT_S)
-        elif last is None or now() - last.time > CURRENT_S:
+        elif last is None or now() - last.time > CURRENT_S or (every_s and self._would_cross_a_round_late(last)):
             await asyncio.wait([self.commit()], timeout=COMMIT_WAIT_S)
         holders = self.holders()
         taken = self._committed
@@ -529,16 +528,9 @@ class Replicator:
             if is_due or (every_s == BEAT_S and not self._push(peer, taken.snapshot)):
                 self._sending[peer] = (taken, self._ctx.spawn(self._send(peer, taken)))
 
-    def _sheds_migrants(self) -> bool:
-        """Other peers keep those, and on a congested link they would hold up the first copy of this one's results."""
-        if not self._uplink.crossing.is_congested or not self._awaits_another_zone():
-            return False
-        remote = [each for peer, each in self._confirmed.items() if self._ctx.is_remote(peer)]
-        first = self._kept_first()
-        copy = max(remote, key=lambda each: each.taken_at, default=None) if first is None else self._confirmed[first]
-        if has_shed := copy is not None and self.shed_migrants(copy.manifest.refs()):
-            self._shed_at = now()
-        return has_shed
+    def _would_cross_a_round_late(self, last: _Taken) -> bool:
+        """A round shares its tick with the commit of its results, and may come first (P9)."""
+        return last.batches < self._batches and self._awaits_another_zone()
 
     def _push(self, holder: int, snapshot: SavedState) -> bool:
         """Unless the delta is too large to go without credit."""

@@ -37,7 +37,6 @@ from evoring.peer.search.unsaved import count_of, counting, made_since
 from evoring.peer.storage.leaders import Rank
 
 JOB_BITS = 28  # for the numbers that a session uses between two commits
-LATEST_MIGRANTS = 64
 MOST_FINISHED = 50_000  # while the disk takes no commit
 
 
@@ -70,7 +69,6 @@ class State:
         self.set_aside: dict[bytes, tuple[int, Record]] = {}  # by ref, with their islands: until their weights are here
         self.unsynced: dict[int, float] = {}  # by job: since when its result has waited for its bundle's sync
         self._spooled: deque[tuple[int, Bundle]] = deque()  # of results, each with the last step that lacks it
-        self._migrants: deque[bytes] = deque(maxlen=LATEST_MIGRANTS)  # refs, of those whose weights are in the record
         self._ctx = ctx
         self._tallies = Tallies()
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
@@ -123,22 +121,9 @@ class State:
         self.pruned += pruned
 
     def add_migrant(self, record: Record) -> None:
-        if not self.islands.add_migrant(record):
-            return
-        if bundle := record.bundle:
+        if self.islands.add_migrant(record) and (bundle := record.bundle):
             self.borrowed.add(bundle.name)
             self._ctx.bundles.in_use.set()
-        else:
-            self._migrants.append(record.ref)
-
-    def shed_migrants(self, copied: set[bytes]) -> bool:
-        """Drops the latest migrants, but for those with these refs. Whether there were any."""
-        records = self.islands.records
-        shed = [records[ref] for ref in self._migrants if ref in records and ref not in copied]
-        self._migrants.clear()
-        for record in shed:
-            self.islands.drop(record)
-        return bool(shed)
 
     def note_spooled(self, bundle: Bundle | None) -> None:
         if bundle:
