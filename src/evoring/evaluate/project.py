@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
-from evoring.evaluate import audit, ledger, writers
+from evoring.evaluate import audit, ledger, tables
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
@@ -34,6 +34,7 @@ from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 HELD = "evaluations wait, since "  # so begins the error of a call that no repeat can mend
 QUIET_TURNS = 20  # in a row, or as many as take SLOW_REFERENCE_S, after which calls run side by side again
+GLANCE_S = 2.0  # of quiet turns, with the waits for them, end those that are only for a look at a log
 FOREIGN_FILES, MOST_LOOKS = 8, 100_000
 _EDITED = (
     "the problem reads {}, which the run's snapshot has otherwise or lacks. Undo that change; the snapshot's files are "
@@ -69,6 +70,7 @@ class Project:
         self.waiting: Callable[[], AbstractContextManager[object]] = nullcontext  # for a turn
         self.on_edit: Callable[[], None] | None = None  # called once, as soon as this call has read an edited file
         self.foreign: set[str] = set()  # files that the problem has read, and that the user may have added
+        self.subject = b""  # the id of the structure that is being evaluated
         self._store = os.path.join(os.fsdecode(plan.store), "")
         self._tree, self._ledger = Tree(settings, plan), ledger.Ledger(os.fsdecode(plan.ledger))
         self._turns, self._claim = Turns(self._tree.root), Claim.of_this_machine(self._tree.root)
@@ -81,6 +83,7 @@ class Project:
         self.runs_programs = self._wants_a_turn = False
         self._takes_turns: bool | None = None  # None: the ledger knows
         self._quiet_turns = 0.0  # as a share of those that end the turns
+        self._queued_at = 0.0
         self._reads_code = self._ledger.read(ledger.READS_CODE)
         self._may_be_first = True
         self._programs = 0
@@ -94,6 +97,7 @@ class Project:
 
     def begin(self, kind: Kind) -> None:
         """Waits until the call may run."""
+        self._queued_at = time.monotonic()
         while True:
             if self._takes_turns is None and kind is Kind.EVALUATION:
                 self._takes_turns = bool(self._ledger.read(ledger.TURNS))
@@ -122,8 +126,8 @@ class Project:
                 self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
                 self._call.between, self._call.read_between = self._activity.between, self._activity.read_between
                 self._call.idle_since_ns = self._activity.ended_ns
-                audit.removals.clear()
-                audit.call_began_ns, self._programs = file_clock_ns(), _ended_programs()
+                audit.begin_call(file_clock_ns())
+                self._programs = _ended_programs()
                 return
 
     @contextmanager
@@ -206,13 +210,15 @@ class Project:
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
         self._find_held(call, traffic)
         if call.is_a_load:
-            self._logs.update(name for name in map(self._name_of, writers.logs) if name and call.is_a_log(name))
+            self._logs.update(name for name in map(self._name_of, tables.logs) if name and call.is_a_log(name))
         self._helpers.are_possible |= call.is_a_load and _ended_programs() != self._programs
         call.has_helpers = self._helpers.after_a_call(not (call.runs_programs or all(map(call.has_used, traffic))))
         found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
             if not self._wants_a_turn:  # the reader may have been another evaluator
                 return self._ask_for_turns(stale, needs_a_new_process=True)
+            if not self._stale.is_proved(call, stale, self.subject, self._pins.is_swept):
+                return Verdict(True)
             return Verdict(True, _STALE.format(_in_words(stale)), is_a_failure=True)
         if found.edited:
             return Verdict(True, HELD + _EDITED.format(_in_words(found.edited), _in_words({self._store})))
@@ -279,6 +285,8 @@ class Project:
             return True
         if not file.is_opened and call.own.has_made(name):  # a folder, whose files may have come and gone unseen
             return not os.path.isfile(self._tree.path_of(name))
+        if file.is_only_found and not call.may_have_made_its_folder(name) and os.path.isfile(self._tree.path_of(name)):
+            return False
         return call.may_have_used(name) and (file.is_read_after or self._claim.has_rivals())
 
     def _judge_load(self, call: Call, shared: set[str], has_met_writes: bool) -> Verdict | None:
@@ -305,6 +313,10 @@ class Project:
             self._note_quiet(call)
             return None
         self._quiet_turns = 0.0
+        if not all(call.is_a_log(name) or name.endswith(".log") for name in written):
+            self._ledger.remove(ledger.GLANCE)
+        elif not self._ledger.read(ledger.TURNS):
+            self._ledger.write(ledger.GLANCE, "yes")
         if self._wants_a_turn:
             if not self._takes_turns:
                 self._ask_for_turns(written, is_read)
@@ -332,6 +344,8 @@ class Project:
             self._ledger.remove(ledger.WARNED)
         if self._takes_turns:
             self._quiet_turns += 1 / QUIET_TURNS + call.seconds / SLOW_REFERENCE_S
+            if self._ledger.read(ledger.GLANCE):
+                self._quiet_turns += (time.monotonic() - self._queued_at) / GLANCE_S
             if self._quiet_turns >= 1 or not self._ledger.read(ledger.TURNS):
                 self._takes_turns, self._quiet_turns = False, 0.0
                 self._ledger.remove(ledger.TURNS)
