@@ -3,8 +3,11 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
+import time
+from collections import deque
 from contextlib import ExitStack, closing
 from unittest.mock import patch
 
@@ -156,3 +159,33 @@ def test_scores_that_joiners_gave_without_a_setting_of_the_program_are_not_retur
             launchers("join", shutil.copy(tmp_path / "project/invitation", tmp_path), *HERE, dir=tmp_path / "far")
         said = caller.communicate(timeout=PATIENCE_S)[1]
     assert "have scored otherwise than the calling program" in said.splitlines()[-1]
+
+
+def test_a_spent_budget_stops_the_evaluations_while_the_ring_lacks_the_majority_to_take_it(tmp_path):
+    """The wait is longer than the timeout of an evaluation."""
+
+    def calls():
+        return (tmp_path / "calls").stat().st_size
+
+    term = f'open("{tmp_path}/calls", "ab", 0).write(b"x")'
+    with ExitStack() as held:
+        launchers, port = held.enter_context(closing(Launchers(tmp_path))), reserve("127.0.0.1", 0, held)
+        opened = {"term": term, "listen": f"127.0.0.1:{port}", "invitation": "invitation", "timeout_s": 3}
+        caller = held.enter_context(subprocess.Popen(**command(tmp_path, evaluations=10**6, **opened)))
+        held.callback(caller.kill)
+        until((tmp_path / "project/invitation").exists, "the invitation")
+        joiner = launchers("join", shutil.copy(tmp_path / "project/invitation", tmp_path), *HERE, dir=tmp_path / "far")
+        until(lambda: joiner.ask("m0", Client.this_peer).voting, "the joiner to vote")
+        caller.send_signal(signal.SIGINT)
+        caller.wait(PATIENCE_S)
+        launchers.close()
+
+        streams = {"stdout": subprocess.PIPE, "stderr": held.enter_context((said := tmp_path / "said").open("w"))}
+        caller = held.enter_context(subprocess.Popen(**command(tmp_path, evaluations=2, **opened), **streams))
+        held.callback(caller.kill)
+        until(lambda: "evoring recover --confirm" in said.read_text(), "the remedy")
+        counts = deque([calls()], maxlen=6)
+        until(lambda: time.sleep(1) or counts.append(calls()) or counts.count(counts[0]) == 6, "5 s with no evaluation")
+        ask("recover", "--confirm", "--dir", tmp_path / "project/ring")
+        assert json.loads(caller.communicate(timeout=PATIENCE_S)[0])[0] >= 2
+    assert "failed" not in said.read_text()

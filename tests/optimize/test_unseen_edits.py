@@ -71,11 +71,12 @@ def test_the_user_can_vouch_for_the_edit_that_a_new_parameter_needs(capfd):
     assert len(minimize(lambda p: p["x"] + p["y"], space | {"y": Float(0, 1)}, **options).top) == 10
 
 
-def test_the_user_can_vouch_for_a_peak_of_memory_that_depends_on_the_calling_program():
+@pytest.mark.parametrize("version", [None, "1"])
+def test_the_user_can_vouch_for_a_peak_of_memory_that_depends_on_the_calling_program(version):
     def loss(x):
         return x, int(Path("/proc/self/statm").read_text().split()[0]) // 10**6
 
-    options = {"objectives": ["loss", "size"], "workers": 1, "dir": "a"}
+    options = {"objectives": ["loss", "size"], "workers": 1, "dir": "a", "version": version}
     minimize(loss, Float(0, 1), evaluations=4, **options)
     with mmap.mmap(-1, 1 << 33, mmap.MAP_PRIVATE, prot=0):
         with pytest.raises(InvalidInput, match="only a measurement") as refusal:

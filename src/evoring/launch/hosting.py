@@ -111,6 +111,7 @@ class Hosting:
         self._written: Contacts | None = None
         self._epoch, self._look_at = 0, 0.0
         self._advice = ""
+        self.is_overdue = False  # the wanted rules are met, and members are absent
 
     def look(self, client: Client, status: Status, wanted: StopRules | None = None) -> None:
         """The ring may lack the majority to take the `wanted` rules. Raises Unsure."""
@@ -122,7 +123,8 @@ class Hosting:
             is_known = all(each.http for each in members if each.up or not (others.peers or each.id in ours))
             self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known
         absent = [each for each in status.absent if each not in ours]
-        is_due = bool(absent) and any(_would_finish(client, status, each) for each in (status.stop, wanted) if each)
+        self.is_overdue = bool(absent and wanted and _would_finish(client, status, wanted))
+        is_due = self.is_overdue or (absent and _would_finish(client, status, status.stop))
         advice = self._remedy(absent, status) if is_due else ""
         if advice not in ("", self._advice):
             self._report(advice)

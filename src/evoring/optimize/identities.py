@@ -19,7 +19,7 @@ from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.labels import Labels
 
 Identity = dict[str, str]
-_VOUCHER = re.compile("same-as-[0-9a-f]{8}")
+_VOUCHER = re.compile("(?:(.*) )?(same-as-[0-9a-f]{8})")
 
 
 class _Named(msgspec.Struct):
@@ -27,7 +27,10 @@ class _Named(msgspec.Struct):
 
 
 def voucher_for(run: Run) -> str:
-    """The version by which a user says that what evoring is unsure of is as it was in this run."""
+    """The version by which a user says that what evoring is unsure of is as it was in this run.
+
+    It may follow a version of the user's own.
+    """
     return f"same-as-{run.run_id[:8]}"
 
 
@@ -38,8 +41,9 @@ class Identities:
         self, function: Callable[..., Any], encoding: Encoding, noisy: bool, version: str | None, seed: int | None
     ) -> None:
         self._function, self._encoding, self._noisy = function, encoding, noisy
-        self.voucher = version if version and _VOUCHER.fullmatch(version) else ""
-        self._version = None if self.voucher else version
+        vouched = _VOUCHER.fullmatch(version or "")
+        self.voucher = vouched[2] if vouched else ""
+        self._version: str | None = vouched[1] if vouched else version
         self._rest = encoding.description | ({} if seed is None else {"seed": str(seed)})
 
     @functools.cached_property

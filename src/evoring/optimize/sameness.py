@@ -76,9 +76,13 @@ def _difference_in_some(folder: RingFolder, run: Run, request: Request, note: Ca
     if not samples:
         return _mended(run, rows[:1], 1) if rows and _has_ended(folder, request) else None
     found = other_scores(run, request, samples, () if request.voucher == voucher_for(run) else traits)
-    if found == OTHER_TRAITS and request.prints:
-        return f'{found} (if that is only a measurement, as of memory, version="{voucher_for(run)}" goes on with it)'
-    return found
+    return _with_remedy(found, run)
+
+
+def _with_remedy(found: str | None, run: Run) -> str | None:
+    version = f"{run.identity['version']} {voucher_for(run)}" if "version" in run.identity else voucher_for(run)
+    remedy = f'if that is only a measurement, as of memory, version="{version}" goes on with it'
+    return f"{found} ({remedy})" if found == OTHER_TRAITS else found
 
 
 def _difference_in_any(
@@ -105,7 +109,7 @@ def _difference_in_any(
     found = other_scores(run, request, samples, traits)
     if not found and infeasible and can_repeat(run, request, sum(row.cost_s for row in infeasible)):
         found = _mended(run, infeasible, request.workers)
-    return found and f"{doubt}, and {found}"
+    return found and f"{doubt}, and {_with_remedy(found, run)}"
 
 
 def can_repeat(run: Run, request: Request, cost_s: float) -> bool:
