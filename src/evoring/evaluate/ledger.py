@@ -20,11 +20,14 @@ from evoring.evaluate.contents import State
 MOST_NAMES = 1000
 WHOLE = "whole"  # the folder has once held the whole snapshot, and so is the project itself
 TURNS, LOADS_IN_TURN = "turns", "loads-in-turn"  # evaluations, or loads, write these files in the project
+GLANCE = "glance"  # those turns are only for logs that something has read, which may have been the user
 SCRATCH = "scratch"  # the names of files through which evaluation after evaluation passes its data
+STALE = "stale"  # the structures that were repeated for an unseen read of such a file, with the number of each repeat
 PRODUCTS = "products"  # the names of undeclared files that the problem was seen to write
 LOGS = "logs"  # the names of files to which an evaluation has appended through Python, while nothing read them
+SHELL_LOGS = "shell-logs"  # likewise, files of the snapshot to which a shell has sent its output
 USUAL = "usual"  # a slash, and the names of the snapshot's files that every evaluation so far may have read
-SOUGHT = "sought"  # the names of files that a call has looked for, and done without
+SOUGHT = "sought"  # the names of files that a call has looked for, and done without. With a slash: a command named it
 UNTRIED = "untried"  # no evaluation has shown yet whether they write, so the first runs alone if it can
 WARNED = "warned"  # a slow evaluation has met a change, and is made again beside the others: the time of that
 READS_CODE = "reads-code"  # whether the last evaluation read Python files unseen, as `python -I` does

@@ -41,7 +41,7 @@ from evoring.evaluate.trial import Interrupted, Trials
 from evoring.evaluate.values import values_of
 from evoring.evaluate.writers import Writers
 from evoring.model.candidate import Infeasible, Origin, Problem, Pruned
-from evoring.model.record import Record, Subject, Traits
+from evoring.model.record import Record, Subject
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
 T = TypeVar("T")
@@ -148,9 +148,9 @@ class Worker:
         elif isinstance(request, protocol.Leave):
             self._is_spent = True
 
-    def _begin_evaluation(self) -> None:
+    def _begin_evaluation(self, id: bytes) -> None:
         """It may wait for a turn, which is no part of the timeout."""
-        self._inputs.enter(Kind.EVALUATION)
+        self._inputs.enter(Kind.EVALUATION, id)
         if self._noisy_scratch:
             self._noisy_scratch.begin()
 
@@ -281,7 +281,7 @@ class Worker:
     ) -> protocol.Scored | protocol.Raised:
         trials, tries = self._trials, 0
         while True:
-            self._begin_evaluation()
+            self._begin_evaluation(id)
             began, tries = time.monotonic(), tries + 1
             self._channel.words[RUNNING_JOB] = job
             trials.begin(id, structure if may_prune else None)
@@ -306,10 +306,8 @@ class Worker:
                 # A second try that resumed behind the step that failed would give a fitness where there is none.
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or bool(weights.job.fault) or blame.is_a_disk_fault(error)
-                raised = blame.judge(
-                    error, self._raised(job, trials.fail(error, keep and not verdict), began, self._previous)
-                )
-                raised = msgspec.structs.replace(raised, id=id)
+                raised = self._raised(job, trials.fail(error, keep and not verdict), began, self._previous)
+                raised = msgspec.structs.replace(blame.judge(error, raised), id=id)
             trials.subject = None
             self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()
@@ -338,20 +336,15 @@ class Worker:
                 result.traits,
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
-            if not (shared or inputs != self._passed_inputs or self._may_be_wild(score, result.traits)):
+            is_suspect = bool(shared) or score > self._taker.figures[LIMIT] or self._later.may_be_wild(result.traits)
+            self._later.note(result.traits if inputs == self._passed_inputs else None)
+            if inputs == self._passed_inputs and not is_suspect:
                 return scored
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
-            if record := self._await_verdict(scored, shared):
+            if record := self._await_verdict(scored, shared, is_suspect):
                 return protocol.settled(scored, record)
-
-    def _may_be_wild(self, score: float, traits: Traits | None) -> bool:
-        stands_out = score > self._taker.figures[LIMIT]
-        if traits:
-            stands_out |= self._later.may_be_wild(traits)
-            self._later.note(traits)
-        return stands_out
 
     def _sealed(
         self, id: bytes, structure: bytes, parents: list[Parent], result: problem.Checked, began_at: float
@@ -380,10 +373,13 @@ class Worker:
         """The last result. A repeat has no checkpoints, and `rescore` needs weights to excuse a difference."""
         return not (self._trials.has_resumed or (lacks_weights and hasattr(self._problem, "rescore")))
 
-    def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...]) -> Record | None:
+    def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...], is_suspect: bool) -> Record | None:
+        doubted = protocol.Doubted(result, result.inputs, shared)
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             self._spool.append(protocol.encode(result))
-        self._channel.tell(protocol.Doubted(result, result.inputs, shared))
+        elif not is_suspect:
+            self._spool.append(protocol.encode(doubted))
+        self._channel.tell(doubted)
         if record := self._answer_until(protocol.Resume).record:
             self._passed_inputs = result.inputs
         return record
@@ -397,7 +393,7 @@ class Worker:
 
     def _reproduce(self, claimed: Record, *parents: Record, scale: float) -> protocol.Scored | protocol.Raised:
         while True:
-            self._begin_evaluation()
+            self._begin_evaluation(claimed.id)
             outcome = self._repeat(claimed, parents, scale, began := time.monotonic())
             verdict, self._trials.subject = self._end_call(isinstance(outcome, protocol.Raised)), None
             self._after_user_code(began)
