@@ -4,6 +4,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
@@ -463,6 +464,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)
+- [`minimize(listen=...)` took one value for a copy of the environment](one-variable-passes-for-a-copy.md)
+- [An unchanged `minimize` that logged with loguru never resumed](logger-keeps-minimize-from-resuming.md)
 - [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md) (partly open)
 - [Minimizing the pitch error found the worst network](minimizing-pitch-finds-the-worst-network.md)
 - [A new method or setting was no change](name-that-comes-or-goes.md)

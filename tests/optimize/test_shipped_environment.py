@@ -56,3 +56,10 @@ def test_a_package_that_one_option_imports_is_among_the_runs(tmp_path):
 
     imports = shipment(Task(loss, Float(0, 1), {}, False, tmp_path), []).imports
     assert with_packages(a_run(), imports).reference.requirements["cmaes"].startswith("cmaes==")
+
+
+@pytest.mark.parametrize("name", ["SCRATCH_DIR", "MY_SCRATCH"])
+def test_a_single_value_is_sent_although_its_name_holds_the_variables(monkeypatch, tmp_path, name):
+    monkeypatch.setenv("SCRATCH", "/fast/disk")
+    function = eval(f"lambda x: {name}", {"__name__": "__main__", name: "/fast/disk"})
+    assert shipment(Task(function, Float(0, 1), {}, False, tmp_path), []).files

@@ -16,7 +16,7 @@ from typing import Any, SupportsFloat
 
 import msgspec
 
-from evoring.evaluate.seeding import Seeded
+from evoring.evaluate.seeding import Seeded, rescored
 from evoring.evaluate.traits import later_figures, measured
 from evoring.evaluate.weights import is_here, job, pack, source_of, with_bundle
 from evoring.model import limits
@@ -189,7 +189,7 @@ def score(
     candidates = list(map(_candidate, parents))
     old = candidates.pop(0) if parents and parents[0].id == id else None
     if old and hasattr(problem, "rescore"):
-        result = problem.rescore(old)
+        result = rescored(problem.rescore, old)
     else:
         result = problem.evaluate(_decode_structure(structure), candidates)
     if job.fault:

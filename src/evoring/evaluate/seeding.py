@@ -5,10 +5,13 @@ is not believed: the data or the problem may have changed. User code gets copies
 """
 
 import hashlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from copy import deepcopy
 from pathlib import Path
 from random import Random
+from typing import Any
+
+from msgspec.structs import replace
 
 from evoring.model.candidate import Candidate, Problem, Result, Structure, canonical
 from evoring.model.errors import InvalidInput
@@ -21,6 +24,16 @@ _CHILDREN = 0.5  # of the islands' first members; the rest are random, or the ru
 def without_seeds(identity: Mapping[str, str]) -> dict[str, str]:
     """The identity of the problem alone."""
     return {key: text for key, text in identity.items() if key != IDENTITY_KEY}
+
+
+def rescored(rescore: Callable[[Candidate], Any], old: Candidate) -> Any:
+    """What `rescore` leaves out stays as it was. Objectives and a niche that it lacks are an error."""
+    if not isinstance(result := rescore(old), Result):
+        return result
+    if result.files is None and type(result.weights) is bytes and not result.weights:
+        result = replace(result, weights=old.weights, files=old.files)
+    violation = old.violation if result.violation is Result(0).violation else result.violation
+    return replace(result, metrics=result.metrics or old.metrics, violation=violation)
 
 
 class Seeded:
@@ -56,7 +69,7 @@ class Seeded:
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         encoded = canonical(structure)
         if encoded in self._by_structure and hasattr(self._problem, "rescore"):
-            result: Result = self._problem.rescore(deepcopy(self._by_structure[encoded]))
+            result: Result = rescored(self._problem.rescore, deepcopy(self._by_structure[encoded]))
             return result
         # To the ring a seed's child is a random structure, with no parents. But one that inherits names its parent.
         return self._problem.evaluate(

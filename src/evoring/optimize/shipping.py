@@ -125,7 +125,8 @@ def _refuse_variables(path: str, named: set[str], at_start: list[bytes]) -> None
 
         def is_held(name: bytes, value: bytes) -> bool:
             """PATH's value alone gives away a copy whose names have been changed or dropped."""
-            before = b"" if name == b"PATH" and b":" in value else re.escape(name) + b".{1,16}?"
+            word = rb"%b(?<![A-Z_]%b)(?!\w)" % (re.escape(name), re.escape(name))  # and no part of a global's name
+            before = b"" if name == b"PATH" and b":" in value else word + b".{1,16}?"
             after = b"(?!/)" if before and value.startswith(b"/") else b""  # that would be a path below the folder
             return len(value) >= SECRET_BYTES and bool(re.search(before + re.escape(value) + after, packed, re.DOTALL))
 

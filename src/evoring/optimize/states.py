@@ -17,11 +17,17 @@ from contextlib import suppress
 from types import FunctionType, MappingProxyType
 from typing import Any
 
+from evoring.evaluate.audit import is_installed
 from evoring.evaluate.contents import data_digest
 from evoring.evaluate.stateless import STATELESS
+from evoring.optimize.digests import reduced
 
 _CONTAINERS = dict, list, tuple, set, frozenset
 _ADDRESS = "_stop_words_id"  # in scikit-learn's vectorizers
+_REPORTERS = {
+    "loguru._handler.Handler", "rich.progress.Task",
+    "torch.utils.tensorboard.writer.SummaryWriter", "tensorboardX.writer.SummaryWriter",
+}  # fmt: skip
 _RESULTS = {  # the classes among the STATELESS that do hold a value, and where
     "concurrent.futures._base.Future": "_result",
     "multiprocessing.pool.ApplyResult": "_value",
@@ -115,7 +121,22 @@ def state_of(value: Any, noisy: bool) -> list[object] | None:
         return [value.fget, value.fset]
     if isinstance(value, functools.partial) and hasattr(value, "__wrapped__"):
         return [value.func, value.args, value.keywords]
-    return _of_a_library(value)
+    return _of_a_library(value) if (parts := _of_a_reporter(value)) is None else parts
+
+
+def _of_a_reporter(value: Any) -> list[object] | None:
+    """Those that differ at each start. Any other must keep its label, or its folder would not be found again."""
+    if not is_installed(getattr(sys.modules.get(type(value).__module__), "__file__", None) or ""):
+        return None
+    kinds = {f"{each.__module__}.{each.__name__}" for each in type(value).__mro__}
+    if "tqdm.std.tqdm" in kinds and hasattr(value, "start_t"):
+        return [value.iterable]
+    if "rich._log_render.LogRender" in kinds and (parts := reduced(value)):
+        return [*parts[:2], vars(value) | {"_last_time": None}, *parts[3:]]
+    with suppress(OSError):
+        if kinds & _REPORTERS or ("tempfile.TemporaryDirectory" in kinds and not os.listdir(value.name)):
+            return []
+    return None
 
 
 def _is_global(generator: object) -> bool:

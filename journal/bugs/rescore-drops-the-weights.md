@@ -1,0 +1,13 @@
+# A fork emptied the weights of every result if `rescore` gave only a score
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** `rescore` returned `Result(fitness)`, as its documentation allowed. A fork that scored again imported every entry with empty weights, and said that the old folders could go. Seeds lost theirs likewise.
+
+**Cause.** Its result was taken for the whole record.
+
+**Fix.** Forks and seeds call it through one function, which keeps the weights or files, the metrics and the violation that it leaves out. Missing objectives or a missing niche still fail the evaluation, since those of the new run may be others.
+
+**Test.** `tests/ring/test_rescoring_keeps_the_rest.py`.
+
+**Cost.** Kept metrics are those of the old evaluation. To clear a violation, `rescore` must give `violation=0`.
