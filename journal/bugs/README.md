@@ -464,8 +464,6 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)
-- [`minimize(listen=...)` took one value for a copy of the environment](one-variable-passes-for-a-copy.md)
-- [An unchanged `minimize` that logged with loguru never resumed](logger-keeps-minimize-from-resuming.md)
 - [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md) (partly open)
 - [Minimizing the pitch error found the worst network](minimizing-pitch-finds-the-worst-network.md)
 - [A new method or setting was no change](name-that-comes-or-goes.md)
@@ -539,6 +537,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (open)
 - [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md)
 - [A file that a program writes once, after other evaluations have missed it, stops the run](file-that-a-program-writes-once-holds-the-run.md) (open)
+- [`minimize(listen=...)` took one value for a copy of the environment](one-variable-passes-for-a-copy.md)
+- [An unchanged `minimize` that logged with loguru never resumed](logger-keeps-minimize-from-resuming.md)
 - [A problem that only reads a SQLite database in WAL mode cannot be run twice or updated](sqlite-index-joins-the-snapshot.md)
 - [A fork of a finished ring waited for the folders of machines that had joined it](fork-ignores-the-gathered-result.md)
 - [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
