@@ -6,6 +6,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
+- [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
@@ -540,6 +541,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (open)
 - [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md)
 - [A file that a program writes once, after other evaluations have missed it, stops the run](file-that-a-program-writes-once-holds-the-run.md) (open)
+- [`minimize(listen=...)` took one value for a copy of the environment](one-variable-passes-for-a-copy.md)
+- [An unchanged `minimize` that logged with loguru never resumed](logger-keeps-minimize-from-resuming.md)
 - [A problem that only reads a SQLite database in WAL mode cannot be run twice or updated](sqlite-index-joins-the-snapshot.md)
 - [A fork of a finished ring waited for the folders of machines that had joined it](fork-ignores-the-gathered-result.md)
 - [A disk that was freed filled up with a log that could not be written back](log-cannot-be-written-back.md)
