@@ -4,6 +4,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md)
+- [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
@@ -179,6 +181,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [An installed package took the place of the project's own](installed-package-replaces-the-projects.md)
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
 - [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md)
 - [The history of a restored folder counted as lost until its first start](restored-history-counts-as-lost.md)
@@ -530,6 +533,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A problem that builds its program as it loads was refused](program-that-the-load-builds-is-refused.md)
 - [A look at a shell script's log stops the run](tail-of-a-scripts-log-stops-the-run.md) (open)
 - [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (open)
 - [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md)
@@ -707,6 +711,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
+- [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
+- [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)
 - [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md) (partly open)
 - [A smaller side held back work until it knew that it was one](smaller-side-waits-for-its-copies.md)
 - [A peer with empty islands and no new structure bred and claimed without a rest](a-stuck-peer-breeds-flat-out.md)

@@ -3,8 +3,9 @@
 import pytest
 
 from tests.host.support import on_uvloop
-from tests.host.test_changed_project import NO_FANOTIFY
+from tests.host.test_changed_project import NO_FANOTIFY, user
 from tests.host.test_evaluator import collect
+from tests.host.test_fork_server import scores
 from tests.host.test_one_observation import with_a_user
 from tests.host.test_other_data import put
 from tests.host.test_who_used_a_file import WAIT, during, job
@@ -86,3 +87,28 @@ async def test_a_repeat_goes_ahead_of_the_waiting_jobs(home):
         assert await outcome(pool, "1") == 1
         pool.submit([job(100, "Path('x').write_text('1'), Path('x').read_text()"), job(101, "2")])
         assert [each.job for each in await collect(pool, 2)] == [100, 101]
+
+
+@pytest.mark.parametrize("use", ["__import__('pytest').X", "shell(os.sys.executable + ' -c \"import pytest\"')"])
+@pytest.mark.parametrize("file", ["pytest/__init__.py", "pytest.py"])
+@pytest.mark.parametrize(("key", "pattern"), [("inputs", "{}"), ("ignore", "{}"), ("ignore", "pyt*")])
+@on_uvloop
+async def test_a_package_that_the_snapshot_leaves_out_hides_its_installed_namesake(home, key, pattern, file, use):
+    put(home / file, "print(X := 7)")
+    with a_pool(home, **{key: (pattern.format(file.partition("/")[0]),)}) as pool:
+        assert await outcome(pool, use) == 7
+
+
+@on_uvloop
+async def test_a_module_that_is_added_later_hides_none(home):
+    with a_pool(home, ignore=("plots",)) as pool:
+        put(home / "fnmatch.py", "1 / 0"), put(home / "re.py", "1 / 0")
+        assert await outcome(pool, "shell(os.sys.executable + ' -c \"import re, fnmatch; print(1)\"')") == 1
+
+
+@pytest.mark.parametrize("slots", [1, 3])
+@on_uvloop
+async def test_a_load_may_build_anew_a_program_that_the_snapshot_has(home, slots):
+    user(home, build := "install /bin/cat sim")
+    with a_pool(home, f"shell({build!r})", slots) as pool:
+        assert await scores(pool, *["shell('./sim a')", "1 / 0"] * 4) == [1] * 4

@@ -259,11 +259,19 @@ def _caller() -> object:
 def _script_at(path: str) -> str:
     """A shell script is a command that is kept in a file. Any other file gives no text."""
     with suppress(OSError, ValueError):
-        if os.path.isfile(path) and (path.endswith(".sh") or os.access(path, os.X_OK)):
+        if os.path.isfile(path) and (path.endswith(".sh") or (os.access(path, os.X_OK) and not _was_compiled(path))):
             with open(Unwatched(path), "rb") as file:
                 if _SHELL.match(text := file.read(SCRIPT_BYTES)) or path.endswith(".sh"):
                     return os.fsdecode(text)
     return ""
+
+
+def _was_compiled(path: str) -> bool:
+    """By the snapshot's copy. A look at the file itself would pass for the problem's read before it builds it anew."""
+    project, store, _ = map(os.getenv, sitecustomize.PLACES)
+    with suppress(OSError), open(Unwatched(f"{store}/{os.path.relpath(path, project)}"), "rb") as copy:
+        return copy.read(4) == b"\x7fELF"
+    return False
 
 
 class _Environment(type(os.environ)):  # type: ignore[misc]

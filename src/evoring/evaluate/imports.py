@@ -3,23 +3,32 @@
 They keep the paths of the real files, so that whatever they find by `__file__` is in the working folder.
 """
 
+import glob
 import os
 import sys
 from importlib.machinery import PathFinder
 
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.startup import sitecustomize
+from evoring.model.search import ProblemSettings
 
 _NEEDED = "evoring", "msgspec", "__main__", "encodings", "sitecustomize"
 
 
-def redirect_imports(plan: Plan) -> None:
+def redirect_imports(settings: ProblemSettings, plan: Plan) -> None:
     places = [os.fsdecode(each) for each in (plan.project, plan.store, plan.ledger)]
     os.environ.update(zip(sitecustomize.PLACES, places, strict=True))
+    paths = map(settings.path_of, (*settings.inputs, *settings.outputs))
+    patterns = *plan.left_out, *(glob.escape(os.path.relpath(each, settings.path_of("."))) for each in paths)
+    os.environ[sitecustomize.LEFT_OUT] = "\n".join(filter(_may_be_code, patterns))
     # numba stamps its cache with the real file's time, and would give the snapshot's code to the edited module.
     os.environ["NUMBA_CACHE_DIR"] = os.path.join(places[2], "numba")
     sitecustomize.import_from_snapshot(*places)
     _forget_namesakes(places[1])
+
+
+def _may_be_code(pattern: str) -> bool:
+    return not pattern.startswith("..") and os.path.splitext(pattern)[1] in ("", ".py", ".pyc", ".so", ".*")
 
 
 def _forget_namesakes(store: str) -> None:

@@ -94,7 +94,7 @@ class Inputs:
             raise InvalidInput(f"cannot read all of its inputs, {', '.join(settings.inputs)}")
         if self.project:
             os.environ["PWD"] = folder
-            redirect_imports(plan)
+            redirect_imports(settings, plan)
         self._loader = os.getpid()
         self._scripts = Scripts(self._note_reported)
         self.keep_reads_in = self._scripts.keep_reads_in

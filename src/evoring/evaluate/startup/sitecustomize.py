@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 
 VARIABLE = "EVORING_USES"  # the path of the log, its identity, and the path of the checkpoints' own log
 PLACES = "EVORING_PROJECT", "EVORING_SNAPSHOT", "EVORING_LEDGER"  # the arguments of `import_from_snapshot`
+LEFT_OUT = "EVORING_LEFT_OUT"  # patterns, one a line, for the modules that the snapshot lacks on purpose
 IMPORT = "evoring.import"  # an audit event, with a module's real file and the time of its last change
 STAMPER = "numba.core.caching"  # it reads a module only to stamp a cache, of which each snapshot has its own
 _OWN = b"[3,"  # so begins the ledger's note on a file that the problem writes
@@ -200,7 +201,7 @@ def _finder(folder: str, copy: str) -> Any:
 
 
 def _hides_another(module: str, path: str, folder: str) -> bool:
-    """A module that the snapshot lacks takes no other's place. A stranger's, in a folder like /tmp, is never run."""
+    """A module that came after the snapshot hides no other. A stranger's, in a folder like /tmp, is never run."""
     status = os.stat(folder)
     if status.st_mode & 0o022 and os.stat(path).st_uid not in (os.getuid(), status.st_uid):
         return True
@@ -211,7 +212,14 @@ def _hides_another(module: str, path: str, folder: str) -> bool:
         each for each in elsewhere if each.startswith((sys.prefix, sys.base_prefix)) or is_among_packages(each)
     ]
     other = None if "." in module else PathFinder.find_spec(module, elsewhere)
-    return bool(other and other.origin)
+    if not (other and other.origin):
+        return False
+    if not (is_among_packages(other.origin) or hasattr(sys.modules.get("fnmatch"), "fnmatchcase")):
+        return True  # the next import might need this very module
+    from fnmatch import fnmatchcase
+
+    name = os.path.relpath(os.path.realpath(folder) + path[len(folder) :], os.environ.get(PLACES[0]))
+    return not any(fnmatchcase(f"/{name}/", f"*/{each}/*") for each in os.environ.get(LEFT_OUT, "").splitlines())
 
 
 if __name__ == "sitecustomize":
