@@ -45,7 +45,7 @@ class Peers:
 
     def planted(self, slot: int) -> Path:
         """A structure in this file is the next that the slot breeds."""
-        return self.folder / f"planted-{slot}.json"
+        return self.folder / "planted" / f"{slot}.json"
 
     def resident_bytes(self, slot: int) -> int:
         pages = Path(f"/proc/{self._processes[slot].pid}/statm").read_text().split()[1]

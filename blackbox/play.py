@@ -28,6 +28,7 @@ LONGEST_S = 330
 def search_file(setup: Setup, origin: float) -> str:
     return f"""
 [problem]
+outputs = ["planted"]
 factory = "fitness:Rising"
 direction = "{"maximize" if setup.sign > 0 else "minimize"}"
 {"noisy = true" * setup.noisy}

@@ -22,7 +22,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A lost entry may return as the worse of two results | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
 | 14 s of notice are too few to hand over a full history | Open: the code was read, but nothing was run |
-| A kill loses a result that waits for changed data to be hashed | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_held_results.py)). That result has not been counted or acknowledged |
+| A kill loses a result that waits for changed data to be hashed | Open: reproduced, with no fix tried ([test](../tests/ring/test_held_results.py)). That result has not been counted or acknowledged |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
 | Leavers leave fewer copies if a member that stays is down or full | Open. With a member down, the leavers' folders brought all entries back. A full one was not tried |
@@ -164,7 +164,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | `recover` gives only a least number of lost entries | No fix possible: no peer that is left had heard of them |
 | A stalled disk or a poor link lowers `exact_to` | No bug: P8 says so |
 | A small run has no exact rank after all disks were lost | No bug: nothing says how many leaders there were |
-| A fork with other `steps` never calls its niches complete | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_forked_niches.py)). It needs a second stored flag |
+| A fork with other `steps` never calls its niches complete | Open: reproduced, with no fix tried ([test](../tests/ring/test_forked_niches.py)). It needs a second stored flag |
 | A coarsely rounded time gets a slower machine refused | Open, not tried |
 | Rounding on another processor gets a right machine refused | Open, not tried |
 | An address in a pickle keeps `minimize` from resuming | Open, not tried. The guarantees state it |

@@ -15,7 +15,8 @@ NAMES = (f"planted-{number}" for number in count())
 
 async def find(ring: Ring, slot: int, score: float) -> None:
     """Returns just after the fitness function has."""
-    name, draft = next(NAMES), ring.peers.folder / "draft"
+    name, draft = next(NAMES), ring.peers.planted(slot).with_suffix(".draft")
+    draft.parent.mkdir(exist_ok=True)
     draft.write_text(json.dumps({"name": name, "f": score}))
     draft.rename(ring.peers.planted(slot))
 

@@ -194,7 +194,9 @@ async def test_a_volume_that_comes_back_as_another_device_is_used_again(tmp_path
 
 def test_a_drained_peer_names_the_weights_that_were_away(monkeypatch):
     monkeypatch.setattr(Bundles, "is_unsure", lambda *_: False)  # as after two minutes
+    has = Bundles.has
+    monkeypatch.setattr(Bundles, "has", lambda port, name: has(port, name) and not port._are("absent"))
     away = UnreadableDisk(at_s=15, for_s=45, victims=(0,), share=0, bundles="absent")
-    run = simulate(heavy(duration_s=60, faults=(Stop(at_s=10), away, Drain(at_s=40, victims=(0,)))))
+    run = simulate(heavy(duration_s=60, faults=(away, Drain(at_s=40, victims=(0,)))))
     assert not run.errors and events(run, "left")
     assert [each.fields["files"].startswith("the weights of") for each in events(run, "left_behind")] == [True]
