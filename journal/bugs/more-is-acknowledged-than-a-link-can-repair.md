@@ -13,6 +13,7 @@ The speed of ordinary copies was rejected as the only measure, by reading. Small
 The first fix counted one segment. A model that tested the core then had 309 entries acknowledged, which took a link 62 s, since the last peer of three has the last copy of three segments.
 With all three counted, one run still acknowledged 448. The first probe of 41 KB can pass within the burst that a rate limiter allows, and once showed 4.8 MB/s on a link of 0.5 MB/s. Hence the limit of twice the size.
 As more peers now measure, a probe also sends nothing more once it is late, and more than its size only to a receiver that has overtaken another. After one that was too low, only a submit has it repeated within 24 s.
+A promotion waits up to half a second for a probe. Refusing it meanwhile took a finish on slow disks over 30 s, on two seeds of three.
 
 **Test.** `tests/peer/test_repairable_acknowledgements.py`.
 

@@ -41,18 +41,24 @@ class Link:
         self._measuring: asyncio.Task[None] | None = None
         ctx.rpc.serve(Padding, lambda *_: True)
 
-    def sends_in_time(self, size_bytes: int, can_wait: bool = False) -> bool | None:
-        """None while that is being measured. What `can_wait` does not load a link again that was just too slow."""
+    def sends_in_time(self, size_bytes: int, rest_s: float = 0.0) -> bool | None:
+        """None while that is being measured. A link that was too slow is left alone for at least `rest_s`."""
         needed, age_s = size_bytes / SEND_S, now() - self._measured_at
         if size_bytes <= UNMEASURED_BYTES or min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
             return True
         was_quick = needed <= self._bytes_per_s and age_s < TRUSTED_S
         if needed <= self._ctx.bundles.lender.bytes_per_s or (was_quick and needed * PROBE_S <= 2 * self._probe_bytes):
             return True
-        if not was_quick and age_s < max(self._rest_s, AGAIN_S[can_wait and self._rest_s > 0]):
+        if not was_quick and age_s < max(self._rest_s, AGAIN_S[0], rest_s * (self._rest_s > 0)):
             return False
         self._measuring = self._measuring or self._ctx.spawn(self._measure(math.ceil(needed * PROBE_S)))
         return None
+
+    async def admits_leaders(self, size_bytes: int) -> bool:
+        """It waits for a measurement, since a refusal would cost their other holders a round of syncs."""
+        if self.sends_in_time(size_bytes, AGAIN_S[1]) is None and self._measuring:
+            await asyncio.wait([self._measuring], timeout=PROBE_S / 2)
+        return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
 
     async def _measure(self, size_bytes: int) -> None:
         step_bytes, round_trips_s = FIRST_STEP_BYTES, min(max(self._ctx.health.prompt_s, ROUND_TRIP_S), PROBE_S)

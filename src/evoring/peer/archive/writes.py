@@ -200,7 +200,7 @@ class Writer:
         new_bytes = sum(each.size_bytes for each in held if each.retention == Retention.LEADER)
         if held and request.retention == Retention.PINNED and self._register.awaited:
             size_bytes = archive.pinned_bytes_with(held[0].id) + new_bytes
-            if not self.link.sends_in_time(size_bytes, can_wait=True):
+            if not await self.link.admits_leaders(size_bytes):
                 return []
         promoted = await archive.promote([each.id for each in held], request.retention)
         if self._ctx.members.stays(self._ctx.me):
