@@ -99,3 +99,5 @@ Both have an expected failure in `tests/known_issues/test_notice_on_starved_core
 - **Leavers that are killed before one epoch is agreed take the majority with them.** No design can do without one round to a majority.
 - **On a starved core, a peer that could not leave overruns its grace.** In every run of the table, all seven were still running at its end, on the earlier code too. The last copy may take 3 s, and on a core that was merely full, seven peers took 2 s to exit.
   Cutting that copy to 1 s let 9 of 54 simulated leavers exit in time at 14 times, where none had, and none of seven real ones beside 12 loops. It was not kept, since it takes time from the last copy of a machine that is about to go.
+  A later trace at 14 times showed what that time buys: when their time to leave ended, eight of nine had their last results on no peer that stays.
+  [Waiting for only one such copy](wave-on-starved-cores.patch) let two of the nine exit in time, and was not kept either. The others could keep the grace only by giving up that copy.

@@ -7,11 +7,15 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from evoring.model.candidate import Result, structure_id
-from evoring.model.record import Traits, seal
+from evoring.model.candidate import Result, canonical, structure_id
+from evoring.model.record import Bundle, Traits, seal
 from evoring.model.search import IslandSettings
 from evoring.peer.search.earlier import EarlierResults
 from evoring.peer.search.islands import OPEN, Islands
+from evoring.proving.faults import Leave
+from evoring.proving.workload import submission
+from tests.peer.test_bundles import heavy, rest
+from tests.peer.test_configure import follow
 
 ID = structure_id(0)
 LEADER = seal(ID, b"0", (), Result(1.0))
@@ -34,3 +38,18 @@ def test_a_submit_takes_the_feasible_result_though_a_violating_one_scores_more(k
 
     peers = [peer(0), peer(1)]
     assert asyncio.run(peers[0].find(ID)) == LEADER
+
+
+@pytest.mark.parametrize("faults", [(), (Leave(at_s=1, victims=(4,)),)], ids=["all up", "one down"])
+def test_a_submit_is_evaluated_if_the_only_result_is_a_migrant_whose_weights_are_gone(faults):
+    async def script(stage, machines):
+        nodes = await rest(machines, 0)
+        structure, gone = submission(1), Bundle(bytes(16), 1_000_000, is_folder=False)
+        record = seal(structure_id(structure), canonical(structure), (), Result(1000.0), bundle=gone)
+        nodes[2].state.add_migrant(record)
+        assert await nodes[0].earlier.find(record.id) == record
+        answer = await machines[0].request("submit", structure)
+        names = [nodes[peer].archive.bundles[record.id].name for peer in answer.holders]
+        return [machines[peer].medium.files.is_whole(name) for peer, name in zip(answer.holders, names, strict=True)]
+
+    assert follow(heavy(5, duration_s=30, faults=faults), script)[1] == [True] * 3

@@ -12,8 +12,9 @@ from collections.abc import Callable
 from evoring.model import limits, views
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Unsure
 from evoring.model.record import Record
+from evoring.peer.copies.bundles import Got
 from evoring.peer.copies.priority import Priority
-from evoring.peer.copies.stock import at_hand
+from evoring.peer.copies.stock import at_hand, fetch_weights
 from evoring.peer.node import Node
 from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.search.claims import Known, replicas
@@ -83,7 +84,7 @@ class Submit:
             earlier = await node.earlier.find(id)
             refuse_if_stopping(node)
             with node.breeder.submits.holding_up_the_finish():
-                result = earlier or await self._evaluate()
+                result = earlier if earlier and not await self._has_lost_weights(earlier) else await self._evaluate()
                 if result.violation:
                     raise EvaluationFailed(f"it breaks a constraint by {result.violation:g}, so it is not archived")
                 async with at_hand(node.ctx, result, Priority.ENTRIES):
@@ -94,6 +95,11 @@ class Submit:
             node.room.release(id)
             raise
         return result
+
+    async def _has_lost_weights(self, earlier: Record) -> bool:
+        """A migrant outlives its weights. As for the result itself, a silent peer is waited for only for a leader."""
+        got = Got.HERE if earlier.violation else await fetch_weights(self._node.ctx, earlier, Priority.ENTRIES)
+        return got == Got.LOST or (got == Got.ABSENT and not self._node.index.get(self._id))
 
     async def _evaluate(self) -> Record:
         while self._is_wanted():

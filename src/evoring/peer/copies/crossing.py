@@ -67,12 +67,12 @@ class Crossing:
         overdue = asyncio.get_running_loop().call_later(OVERDUE_S + LOOK_S / 10, self.on_overdue)
         try:
             yield
+            if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
+                self._congested_until = now() + CONGESTED_FOR_S
+                self._longest_s = max(self._longest_s, now() - sent_at)
         finally:
             overdue.cancel()
-        if self.is_congested and now() - sent_at > STILL_FULL_S and self._members.is_alive(receiver):
-            self._congested_until = now() + CONGESTED_FOR_S
-            self._longest_s = max(self._longest_s, now() - sent_at)
-        self._sent_at.remove(sent_at)
+            self._sent_at.remove(sent_at)
 
     @contextlib.asynccontextmanager
     async def turn(

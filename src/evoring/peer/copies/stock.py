@@ -51,13 +51,17 @@ def likely_sources(ctx: Context, record: Record) -> list[int]:
     return peers
 
 
+async def fetch_weights(ctx: Context, record: Record, priority: Priority) -> Got:
+    if not (bundle := record.bundle):
+        return Got.HERE
+    return await ctx.bundles.obtain(bundle, ctx.members.others(2) + likely_sources(ctx, record), priority)
+
+
 @contextlib.asynccontextmanager
 async def at_hand(ctx: Context, record: Record, priority: Priority = Priority.LEADERS) -> AsyncIterator[None]:
     """Has any record's bundle on this disk for the length of the block, as for a download. Raises Unsure."""
-    with ctx.bundles.holding([bundle := record.bundle]):
-        if bundle and (
-            got := await ctx.bundles.obtain(bundle, ctx.members.others(2) + likely_sources(ctx, record), priority)
-        ):
+    with ctx.bundles.holding([record.bundle]):
+        if got := await fetch_weights(ctx, record, priority):
             why = "this peer's disk fails, or has no room for" if got == Got.NO_ROOM else "no peer in reach has"
             raise Unsure(f"{why} the weights of {record.id.hex()}")
         yield
