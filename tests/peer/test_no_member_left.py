@@ -6,6 +6,7 @@ import pytest
 
 from evoring.model.errors import Unsure
 from evoring.model.search import ArchiveSettings
+from evoring.peer.change.next_config import Application
 from evoring.proving.faults import Drain, Join, Leave, Recover
 from tests.peer.test_founding import play
 from tests.peer.watched import calm, events
@@ -60,3 +61,20 @@ def test_a_newcomer_that_stands_in_lists_all_that_it_has_though_no_rank_is_exact
     )
     _, top = play(scenario, script)
     assert (len(top.candidates), top.exact_to) == (10, 0)
+
+
+def test_an_application_that_was_made_before_its_process_stood_in_is_not_granted():
+    async def script(_, machines):
+        await asyncio.sleep(45)
+        node = machines[0].processes[0].peer.node
+        applicant = node.joining._seated()
+        late = Application(None, applicant.seat, applicant.nonce, node.ctx.config.next_id)
+        await asyncio.sleep(35)
+        node = machines[0].processes[0].peer.node
+        node.ctx.spawn(node.joining._coordinator.ask(late))
+        await asyncio.sleep(5)
+        return node.ctx.config
+
+    gone = Leave(at_s=30, victims=MEMBERS), Join(at_s=32, victims=FORMER, disk="intact")
+    _, config = play(after_a_change_of_all_members(*gone, Recover(at_s=50, victims=(0,))), script)
+    assert len(config.members) == 3

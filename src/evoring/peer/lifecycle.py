@@ -220,7 +220,7 @@ class Lifecycle:
         stood_in = not self._is_newcomer and await until_readable(lambda: ctx.store.get(STANDS_IN, int)) == ctx.me
         stands_in = stood_in or (self._admitted is not None and self._admitted.stands_in)
         if member := ctx.config.by_id.get(ctx.me):
-            seat = node.joining.seat_for_the_row(member)
+            seat = node.joining.seat_for_the_row(member, stands_in)
             ctx.members.mine = replace(ctx.members.mine, granted=member.nonce, seat=seat, stands_in=stands_in)
         if not await until_readable(lambda: node.detector.load(self._is_newcomer)):
             self.give_way()

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.peer.change.founding import as_received
-from evoring.peer.change.next_config import Application, Seen, next_config
+from evoring.peer.change.next_config import Application, Seen, has_a_stand_in, next_config
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
@@ -246,7 +246,7 @@ class Coordinator:
         """By gossip alone, which costs no round."""
         config, run_state, up, wishes = self._ctx.config, self._register.run_state, self._ctx.members.up, self._wishes()
         exiting = up & peerset.of(peer for peer, wish in wishes.items() if wish >= Wish.LEAVE)
-        seen = Seen(wishes, up, up, up, exiting, self._applications, long_down=self._long_down(), places=self._places)
+        seen = Seen(wishes, up, up, up, exiting, self._applying(), long_down=self._long_down(), places=self._places)
         is_due = next_config(config, run_state, seen) is not config
         return is_due or not run_state.agreement.is_at_rest
 
@@ -266,7 +266,7 @@ class Coordinator:
             agreed,
             caught_up,
             exiting,
-            self._applications,
+            self._applying(),
             totals,
             self._long_down(),
             self._places,
@@ -274,6 +274,10 @@ class Coordinator:
         config = next_config(committed.config, committed.run_state, seen)
         is_left_to_newcomers = config.stop is None and config.everyone - committed.config.everyone
         return replace(config, stop=as_received(self._ctx.run_file.stop)) if is_left_to_newcomers else config
+
+    def _applying(self) -> list[Application]:
+        stand_ins = [row for row in self._ctx.members.table() if row.stands_in and row.peer in self._ctx.config.by_id]
+        return [each for each in self._applications if not has_a_stand_in(each.seat, stand_ins)]
 
     def _removable(self) -> PeerSet:
         going = peerset.of(peer for peer, wish in self._wishes().items() if wish == Wish.GO)

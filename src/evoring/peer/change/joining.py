@@ -34,7 +34,7 @@ from evoring.peer.change.founding import (
     KeepTicket,
     digest_of,
 )
-from evoring.peer.change.next_config import Application
+from evoring.peer.change.next_config import ROW_SEATS, Application, has_a_stand_in
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config, Member
 from evoring.peer.membership.failure_detector import PING_S, WhereAmI
@@ -226,7 +226,8 @@ class Joining:
         own = {each.id: seat for seat, each in by_seat.items() if self._was_here(each, rows.get(each.id))}
         if ids := own.keys() - self._taken:
             return replace(me, seat=own[max(ids)])
-        return replace(me, seat=next(seat for seat in _seats_from(me.seat) if seat not in by_seat))
+        free = (seat for seat in _seats_from(me.seat) if seat not in by_seat)
+        return replace(me, seat=next(seat for seat in free if not has_a_stand_in(seat, rows.values())))
 
     def _was_here(self, member: Member, row: MemberState | None) -> bool:
         me, host = self._me, row.host if row else ""  # one that was never heard from has none
@@ -235,9 +236,10 @@ class Joining:
         has_moved_in = row is not None and row.seat != 0 and row.seat == self.seat_for_the_row(member)
         return host in ("", me.host) and (member.seat in _seats_from(me.seat) or has_moved_in)
 
-    def seat_for_the_row(self, member: Member) -> int:
+    def seat_for_the_row(self, member: Member, stands_in: bool = False) -> int:
         """The config has the seat at which it joined. If it runs at another, its row says so."""
-        return self._me.seat % (1 << 32) if member.seat and member.seat not in _seats_from(self._me.seat) else 0
+        is_elsewhere = (member.seat or stands_in) and member.seat not in _seats_from(self._me.seat)
+        return self._me.seat % ROW_SEATS if is_elsewhere else 0
 
     def _on_run_state(self) -> None:
         if self._is_applying and self.id is not None:

@@ -4,7 +4,7 @@ A wish stays in its peer's row until it is met, and an applicant keeps applying.
 this, or how often, and one call grants all that can be granted.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from evoring.model import limits
 from evoring.peer.change import lost_zones
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Member, Newcomer
-from evoring.peer.membership.members import Wish
+from evoring.peer.membership.members import MemberState, Wish
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.membership.place import NOWHERE, Place
 from evoring.peer.membership.totals import Account
@@ -22,6 +22,7 @@ from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message
 
 LEAST_VOTERS = 3
+ROW_SEATS = 1 << 32  # a row has only the low bits of a seat
 
 
 class Application(Message, frozen=True):
@@ -109,6 +110,11 @@ def can_vote_alone(voters: PeerSet, able: PeerSet) -> bool:
 def removing(config: Config, peers: Sequence[int], retired: Sequence[int], totals: Mapping[int, Account]) -> Config:
     following = replace(config.without(set(peers)).with_retired(retired), former=config.former.credited(totals, peers))
     return lost_zones.after_retiring(config, following, peerset.of(retired))
+
+
+def has_a_stand_in(seat: int, rows: Iterable[MemberState]) -> bool:
+    """An application from there was made before `recover` gave that process an id, and nobody would start a second."""
+    return any(row.stands_in and row.up and row.seat == seat % ROW_SEATS for row in rows)
 
 
 def _is_fresh(application: Application, config: Config) -> bool:
