@@ -132,6 +132,18 @@ async def test_checkpoints_go_only_after_a_long_wait_for_the_disk(home, monkeypa
         await until(lambda: pool.ended_trials)
 
 
+@pytest.mark.parametrize(("saved_bytes", "is_doubted"), [(100, False), (2 * blame.PROBE_BYTES, True)])
+@on_uvloop
+async def test_a_disk_that_stays_full_puts_only_large_checkpoints_in_doubt(home, monkeypatch, saved_bytes, is_doubted):
+    monkeypatch.setattr("evoring.evaluate.outcomes.CHECKPOINTS_PATIENCE_S", -1.0)
+    no_room = "import tempfile; tempfile.TemporaryFile = lambda **_: open('/dev/full', 'wb')"
+    saves = f"(evoring.trial().dir / 'a').write_bytes(bytes({saved_bytes}))"
+    with a_pool(home) as pool:
+        pool.submit([job(0, code=f"{saves}; {no_room}; {FILLS}")])
+        (failure,) = await asyncio.wait_for(pool.outputs(), 60)
+    assert (failure.began, failure.may_be_at_fault) == (False, is_doubted)
+
+
 @on_uvloop
 async def test_a_peer_that_stops_during_an_outage_leaves_no_failure_to_the_next(home):
     """The worker has left after its failure, and the next has not started, so none can take the failure back."""

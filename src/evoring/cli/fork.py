@@ -158,10 +158,17 @@ def _is_known_to_score_alike(run: Run, old: Run) -> bool:
     is_unseen = run.problem.noisy and max(run.reference.seconds, old.reference.seconds) >= SLOW_REFERENCE_S
     if is_unseen or not old.reference.hashes or undeclared_files(run) or undeclared_files(old):
         return False
-    has_same_packages = all(
-        old.reference.packages.get(name, each) == each for name, each in run.reference.packages.items()
-    )
-    return has_same_packages and _fitness_of(run) == _fitness_of(old)
+    return _fitness_of(run) == _fitness_of(old) and _has_same_packages(run, old)
+
+
+def _has_same_packages(run: Run, old: Run) -> bool:
+    """One that the code imports, and that the old run did not note, may have had any version."""
+    from evoring.evaluate.packages import imports_of, requirements_of
+
+    versions, pins = old.reference.packages, old.reference.requirements
+    imported = imports_of(run) & run.reference.requirements.keys() if run.problem.has_project else set()
+    are_same = all(versions.get(name, each) == each for name, each in run.reference.packages.items())
+    return are_same and imported <= {*versions, *pins} and requirements_of(pins).items() <= pins.items()
 
 
 def _has_read_undeclared(old: Run, folders_in: Path | None) -> bool:

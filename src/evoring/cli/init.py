@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from evoring.cli.reading import with_record_of_split
 from evoring.evaluate import snapshot
-from evoring.evaluate.updates import latest, operator_key
+from evoring.evaluate.updates import latest, operator_key, with_packages
 from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
@@ -51,6 +51,7 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
 
 def new_run(search: Search, peers: int | None, old: Run | None = None, file: Path | None = None) -> Run:
     """`old` is the run that it is a fork of. What the search's `file` leaves open is fitted to large candidates."""
+    from evoring.evaluate.packages import imports_of, requirements_of
     from evoring.results.reference import with_reference
 
     search = replace(search, problem=with_record_of_split(search.problem, old))
@@ -61,6 +62,8 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
         except InvalidInput as error:
             warn(f"{error}. So `evoring update` cannot change this run's code")
     run = with_reference(run, say)
+    if run.problem.has_project:  # for a fork to compare; `join` demands only those that an evaluation has imported
+        run = with_packages(run, {}, requirements_of(imports_of(run)))
     return with_fitted(run, settings_in(file), say) if file else run
 
 

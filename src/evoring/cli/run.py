@@ -209,7 +209,7 @@ def _see_through(
     try:
         with supervisor.running():
             with Board() as board:
-                progress = _Progress(board, listening.is_open)
+                progress = _Progress(board, supervisor, listening.is_open)
                 try:
                     ring.follow(stop, progress.show, progress.wait, changes)
                 except _HeldTooLong as hold:
@@ -257,7 +257,8 @@ class _HeldTooLong(Exception):
 
 
 class _Progress:
-    def __init__(self, board: Board, has_joiners: bool = False) -> None:
+    def __init__(self, board: Board, supervisor: Supervisor, has_joiners: bool) -> None:
+        self._supervisor = supervisor
         self._board, self._has_joiners = board, has_joiners  # those go on in their own copies
         self._evaluations, self._moved = 0, time.monotonic()
         self._linked = False
@@ -283,7 +284,19 @@ class _Progress:
                 "and the same command then resumes"
             )
 
+    def _end_a_held_start(self) -> None:
+        """Peers whose first check is held form no ring, so only their events show it."""
+        cause = ""
+        for failures in self._supervisor.last_failures():
+            if not failures or failures[0].time - failures[-1].time < HOLD_S or HELD not in failures[0].error:
+                return
+            cause = failures[0].error
+        if cause:
+            raise _HeldTooLong(f"{cause}. The run stops, with nothing lost, and the same command then resumes")
+
     def wait(self, reason: str) -> None:
+        if time.monotonic() - self._answered > HOLD_S and not self._has_joiners:
+            self._end_a_held_start()
         if time.monotonic() - self._answered > QUIET_START_S:
             self._board.show_text(f"Waiting for the peers ({reason})")
 

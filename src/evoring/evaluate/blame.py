@@ -15,6 +15,7 @@ from evoring.evaluate.protocol import TRIALS, Raised
 
 DISK_FAULTS = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.ESTALE, errno.EROFS)
 PROBE_BYTES = 1024 * 1024
+_BLOCK_BYTES = 4096
 _CAUSES = 10
 # Native libraries and programs pass on only the words.
 _FULL = os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT), "database or disk is full"
@@ -23,7 +24,9 @@ _FULL = os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT), "database or disk 
 def judge(error: BaseException, raised: Raised) -> Raised:
     if raised.infeasible or raised.blames_machine or raised.lacks or not is_a_disk_fault(error):
         return raised
-    return replace(raised, blames_machine=True, may_be_at_fault=not _disk_fails())
+    return replace(
+        raised, blames_machine=True, may_be_at_fault=not _disk_fails(), may_fill_the_disk=_has_saved_much(raised.id)
+    )
 
 
 def is_a_disk_fault(error: BaseException | None) -> bool:
@@ -36,6 +39,18 @@ def is_a_disk_fault(error: BaseException | None) -> bool:
             return True
         error = error.__cause__ or error.__context__
     return False
+
+
+def _has_saved_much(id: bytes) -> bool:
+    """Otherwise the small write would fail without this structure's checkpoints too."""
+    trials, size_bytes = os.environ.get(TRIALS), 0
+    try:
+        for path in Path(trials).glob(f"{id.hex()}*/**/*") if trials else ():
+            if (size_bytes := size_bytes + max(path.lstat().st_size, _BLOCK_BYTES)) >= PROBE_BYTES:
+                break
+    except OSError:
+        return False  # the disk itself fails
+    return size_bytes >= PROBE_BYTES
 
 
 def _disk_fails() -> bool:

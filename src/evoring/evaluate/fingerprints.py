@@ -24,6 +24,7 @@ VOLATILE = frozenset((  # these differ from one launch to the next
 ))  # fmt: skip
 
 Fingerprints = tuple[bytes, ...]
+OWN_PACKAGES = frozenset(("evoring", "msgspec", "typing_extensions"))
 
 
 def changed(inputs: Fingerprints, known: Fingerprints) -> bool:
@@ -44,7 +45,7 @@ def is_torn(inputs: Fingerprints) -> bool:
 
 def versions() -> dict[str, str]:
     """Of the packages that this process has imported. An installed one that does not tell its own has an empty one."""
-    names = sys.modules.keys() - sys.stdlib_module_names - {"evoring", "msgspec", "typing_extensions"}
+    names = sys.modules.keys() - sys.stdlib_module_names - OWN_PACKAGES
     modules = {name: getattr(sys.modules[name], "__dict__", {}) for name in sorted(names) if name.isidentifier()}
     return {
         name: str(each.get("__version__", ""))

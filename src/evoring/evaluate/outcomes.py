@@ -68,7 +68,7 @@ class Outcomes:
             now = asyncio.get_running_loop().time()
             if now - self._pool.first_disk_faults.setdefault(job.ids[0], now) > CHECKPOINTS_PATIENCE_S:
                 self._pool.ended_trials.append(job.ids[0])
-                raised = replace(raised, may_be_at_fault=True)
+                raised = replace(raised, may_be_at_fault=raised.may_be_at_fault or raised.may_fill_the_disk)
         if raised.lacks and self._check:
             self._check.bundles.doubt(raised.lacks)
         self.fail(failure_of(raised))

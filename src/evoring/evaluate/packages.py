@@ -3,26 +3,48 @@
 import functools
 import importlib
 import os
+import re
 import shlex
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterable
 from contextlib import suppress
 from importlib import metadata
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.fingerprints import versions
+from evoring.evaluate import snapshot
+from evoring.evaluate.fingerprints import OWN_PACKAGES, versions
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
 
+_IMPORT = re.compile(r"""(?m)(?:^|[;:])[ \t]*(?:from (\w+)\S* import|import ([\w., ]+))|import_module\(["'](\w+)""")
 _distributions = functools.cache(metadata.packages_distributions)  # it reads the list of every installed file
 
 
-def requirements_of(packages: Mapping[str, str]) -> dict[str, str]:
+def requirements_of(packages: Iterable[str]) -> dict[str, str]:
     """By module, for those that pip has installed."""
-    return {name: f"{each.name}=={each.version}" for name in packages if (each := _distribution(name))}
+    names = sorted(set(packages) - OWN_PACKAGES)
+    return {name: f"{each.name}=={each.version}" for name in names if (each := _distribution(name))}
+
+
+def imports_of(run: Run) -> set[str]:
+    """The packages that the problem's modules import anywhere, perhaps only for some structures.
+
+    It goes by their text, since parsing a large project would cost a launcher much time and memory.
+    """
+    folder, files = snapshot.store(run, Path(run.folder)), dict[str, list[str]]()
+    for name in (name for name, entry in run.project.files.items() if entry and name.endswith(".py")):
+        files.setdefault(Path(name.removesuffix("/__init__.py")).stem, []).append(name)
+    own = {Path(part).stem for names in files.values() for name in names for part in Path(name).parts}
+    words, found = set(re.findall(r"\w+", f"{run.problem.factory} {run.problem.options}")), set[str]()
+    while named := [name for stem in files.keys() & words for name in files.pop(stem)]:
+        for text in ((folder / name).read_text(errors="replace") for name in named):
+            words.update(re.findall(r"\w+", text))
+            found.update(re.findall(r"(?:^|,) *(\w+)", ",".join(map("".join, _IMPORT.findall(text)))))
+    return found - own - sys.stdlib_module_names
 
 
 def with_packages(run: Run, modules: list[str]) -> Run:

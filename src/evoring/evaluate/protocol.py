@@ -265,6 +265,7 @@ class Raised(Message, frozen=True):
     id: bytes = b""  # of the structure, if it was being evaluated
     lacks: Bundle | None = None  # a parent's, which was missing or damaged, and so interrupted the job
     subject: Subject | None = None  # only in a spool
+    may_fill_the_disk: bool = False  # with its own checkpoints
 
 
 Request = Start | Amend | Leave | Reproduce | Invent | Inspect | Hash | Resume

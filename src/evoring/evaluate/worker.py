@@ -307,7 +307,7 @@ class Worker:
                 keep = isinstance(error, Pruned) and inputs == self._passed_inputs
                 keep = keep or bool(weights.job.fault) or blame.is_a_disk_fault(error)
                 raised = self._raised(job, trials.fail(error, keep and not verdict), began, self._previous)
-                raised = msgspec.structs.replace(blame.judge(error, raised), id=id)
+                raised = blame.judge(error, msgspec.structs.replace(raised, id=id))
             trials.subject = None
             self._after_user_code(began)
             shared = self._scratch.shared() if self._scratch else ()

@@ -1,5 +1,6 @@
 """What one process of a peer prints and logs, read sparingly: thousands of peers may share one file server."""
 
+import itertools
 import os
 import shutil
 import time
@@ -19,6 +20,11 @@ _MILESTONES = {
     b'"event":"finished"': "The run has finished.",
     b'"event":"continued"': "The run goes on.",
 }
+
+
+class Failure(msgspec.Struct):
+    time: float
+    error: str
 
 
 class Output:
@@ -56,8 +62,19 @@ class Output:
         return _size(self._events) != self._events_start
 
     def saw(self, event: str) -> bool:
+        return f'"event":"{event}"' in self._own_events()
+
+    def last_failures(self) -> list[Failure]:
+        """The failed evaluations that no other event has followed, latest first."""
+        lines = reversed(self._own_events().split("\n")[1:-1])
+        failed = itertools.takewhile(lambda line: '"event":"evaluation_failed"' in line, lines)
+        with suppress(msgspec.DecodeError):
+            return [msgspec.json.decode(line, type=Failure) for line in failed]
+        return []
+
+    def _own_events(self) -> str:
         start = self._events_start if _size(self._events) >= self._events_start else 0  # or it was rotated
-        return f'"event":"{event}"' in _tail(self._events, start)
+        return _tail(self._events, start)
 
     def _news(self, with_milestones: bool) -> list[str]:
         """A first start is no news."""

@@ -17,6 +17,7 @@ from typing import BinaryIO
 from evoring.host.folder import id_in
 from evoring.launch.fence import gone_on
 from evoring.launch.folder import PeerName, RingFolder
+from evoring.launch.output import Failure
 from evoring.launch.slot import Slot
 from evoring.launch.takeover import await_vacancy
 from evoring.launch.unsaved import unsaved
@@ -71,6 +72,9 @@ class Supervisor:
         """A process logs its first event once it has loaded the problem, which may take long."""
         loading = {slot.peer for slot in self._slots if slot.child and not slot.output.has_events}
         return {peer: address for peer, address in self.http_addresses().items() if peer not in loading}
+
+    def last_failures(self) -> Iterator[list[Failure]]:
+        return (slot.output.last_failures() for slot in self._slots if not slot.ended)
 
     def still_members(self) -> dict[int, str]:
         """Once peers that were to leave have been stopped: the ids of those that did not, each with what it said."""

@@ -1,0 +1,15 @@
+# A fork kept the scores of a package's old version
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A package that affects a few structures was upgraded, and the run was forked. The fork kept the old scores, so 17 of 17 such leaders were wrong by 50, and their ranks were called exact.
+
+**Cause.** The fork compared only `__version__`, and only of what `init`'s few evaluations had imported.
+
+**Fix.** The run file also notes pip's version of each package that the problem's modules import anywhere. A fork compares pip's versions too, and scores again if the old run did not note such a package.
+
+**Test.** `tests/ring/test_fork_after_pip.py`.
+
+**Cost.** `init` reads the problem's modules once more. A fork of an earlier release's run scores again if its code has an import that `init` did not reach. The dependencies of such a package are not compared, nor is one that only some structures import by a computed name.
+
+**Tried and failed.** The first form parsed the whole project, as `update` does. It passed the same tests, but every `init` would have paid for that, so the imports are found in the text.
