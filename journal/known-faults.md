@@ -2,7 +2,7 @@
 
 After 0.4.0, a model listed every fault that the README and this journal admitted. This page says what became of each. Faults that were found later are in [bugs](bugs/README.md) and the [known issues](../README.md#known-issues).
 
-"Not tried" means that nobody has reported an attempt to reproduce or fix it since, so it may be gone. The reasons for "no bug" and "no fix possible" are arguments from the earlier records and the manual, and were not tested again.
+"Not tried" means that nobody has reported an attempt to reproduce or fix it since, so it may be gone. The reasons for "no bug" and "no fix possible" are arguments from the earlier records and the manual, unless the row names a run or a test. "Not reproduced" closes nothing: it says what was tried.
 
 ## Lost data
 
@@ -13,23 +13,23 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Lists of leaders fill a slow link | [Fixed](bugs/small-leaders-fill-the-uplink.md) in simulation |
 | New results have no copy during a large drain | [Fixed](bugs/drain-leaves-copies-behind.md) |
 | A program's log keeps only its last lines | [Fixed](bugs/tidying-loses-the-lines-of-logs.md) |
-| A file that a program rewrites costs checkpoints | Open ([test](../tests/known_issues/test_undeclared_data.py)) |
+| A file that a program rewrites costs checkpoints | Fixed for a shell's redirection. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
 | So does a file that is added beside undeclared data | Open ([test](../tests/known_issues/test_undeclared_data.py)) |
 | A restart says `resumed` without work that no disk took | No fix possible: that work leaves no trace |
-| History is lost if a zone is wiped just after zones are renamed | Open, not tried |
+| History is lost if a zone is wiped just after zones are renamed | No bug: P9 holds once the copies have moved. In five simulated renamings that took at most a second, and `missing_files` in `status` was above 0 whenever rows were seen in one zone only |
 | Two machines that vanish at once take rows of the history | No bug: the manual promises two copies |
 | Copies are old for a while after a partition heals | No bug: P2 says so, and the link sets the time |
 | A lost entry may return as the worse of two results | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
-| 14 s of notice are too few to hand over a full history | Open: the code was read, but nothing was run |
-| A kill loses a result that waits for changed data to be hashed | Open: reproduced, with no fix tried ([test](../tests/ring/test_held_results.py)). That result has not been counted or acknowledged |
+| 14 s of notice are too few to hand over a full history | Not reproduced. Three of six real peers with 150 to 194 MB of history left together in 7.9 s over loopback, and all 66,000 rows remained |
+| A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That has no test |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
 | Leavers leave fewer copies if a member that stays is down or full | Open. With a member down, the leavers' folders brought all entries back. A full one was not tried |
 | Repair takes over 30 s on a slow link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md). It remains if the link slows later or the ring shrinks, and for the leaders that a finish archives |
 | A segment keeps two copies while all stand-ins are slow | [Fixed](bugs/slow-disks-are-given-spare-copies.md) |
 | A damaged block in one copy of the history is not mended | [Fixed](bugs/damaged-block-is-never-mended.md) |
-| `start_from` takes one machine's share of an unfinished search, and says so | Open: the code was read, but nothing was run |
+| `start_from` takes one machine's share of an unfinished search, and says so | No bug: the other results stay on their machines, and the warning says how to gather them ([test](../tests/optimize/test_share_of_a_ring.py)) |
 | An earlier release's fork passes for wholly imported | No fix possible: the disks that remain [do not show](bugs/upgrade-misjudges-a-forks-import.md#what-is-left) whether a leaver had `--from`, and to doubt every leaver would refuse whole forks |
 
 ## Wrong answers
@@ -37,7 +37,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Fault | Outcome |
 |---|---|
 | A change to a noisy later objective mixes results | Open ([test](../tests/known_issues/test_later_objectives.py)) |
-| Machines are not compared on such an objective | Open, not tried |
+| Machines are not compared on such an objective | Open: reproduced on real peers, with no fix tried ([test](../tests/known_issues/test_unseen_differences.py)) |
 | Ranks without weights are called exact | [Fixed](bugs/exact-ranks-without-weights.md) |
 | A program that skips links misses data | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
 | `find` sees the sizes and times of links | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
@@ -47,7 +47,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A result has no row after a kill | [Fixed](bugs/kill-costs-rows-of-the-history.md), except just after a commit, which is reported |
 | The exported average is worse than the best network | [Fixed](bugs/average-is-worse-than-the-best.md) |
 | Founders on disk snapshots show an older best | No fix possible: nothing in reach shows a later time |
-| Four disk snapshots during one recovery lower the best | Open, not tried. The guarantees state it |
+| Four disk snapshots during one recovery lower the best | Open, with no fix tried. [The model](../tests/agreement/test_agreement.py) still finds that chain, and the guarantees state it |
 | Ranks are exact without the leaders that a majority's lost disks had | No fix possible: no record of them is left |
 | A noisy run accepts a wrong machine that differs in no file | Open ([test](../tests/known_issues/test_fitness.py)) |
 | A machine that goes wrong counts until its next check | No fix possible: only a second evaluation shows it |
@@ -58,9 +58,9 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | `1.200` among decimal commas is read as thousands | No fix possible: the text is the same. The column is [now named](bugs/ambiguous-cells-are-guessed.md) |
 | A restored `minimize` has no record of its function | [Fixed](bugs/restored-minimize-lacks-its-files.md), and a missing record is now a doubt |
 | A noisy winner may have few feasible repeats | [Fixed](bugs/noisy-winner-is-seldom-feasible.md) |
-| A list lacks a leader that only unreachable peers know | Open, not tried. The guarantees state it |
-| Counts are short just after the finish | Open: the code was read, but nothing was run |
-| Some evaluations of a group that is down go uncounted | Open: the code was read, but nothing was run |
+| A list lacks a leader that only unreachable peers know | Not reproduced. In three simulations, four of seven peers were wiped, and the rest were killed as soon as those had caught up. No exact rank was wrong, and none was called exact where no survivor had the index |
+| Counts are short just after the finish | Not reproduced. In four simulations, four of nine peers were killed within 0.5 s of the finish, and all others gave the exact count |
+| Some evaluations of a group that is down go uncounted | Open: reproduced by retiring one of the group, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). The count is right again once the others are back |
 | `lost_entries` counts an entry that an absent stand-in holds | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)). A stand-in would have to report before it takes a copy |
 | A file that the function had asked for is added unseen | [Fixed](bugs/file-that-was-asked-for.md), [also beyond the first 64](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
@@ -81,7 +81,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |
 | A submit is acknowledged with the worse of two results | No bug: [P3 and P8 allow it](bugs/submit-during-a-restart-replaces-a-result.md) |
-| Counts lack a state that turns up after 16 restarts | Open, not tried |
+| Counts lack a state that turns up after 16 restarts | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). Its results are kept |
 | Lost rows are called rotated | [Fixed](bugs/rotated-history-is-blamed-on-a-crash.md) for rows between newer segments. The rest is open, with no test |
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
@@ -105,14 +105,14 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A drain waits while one of three members that stay is down | Open: a deadline would leave two copies. `status` [now says so](bugs/drain-does-not-say-what-it-waits-for.md) |
 | After a crash, a peer needs up to 16 MB before it writes | [Fixed](bugs/log-cannot-be-written-back.md), except on copy-on-write file systems |
 | One absent voter holds up reads after a power cut | No bug: it may have the only copy of the best |
-| One bare majority in 2,000 refuses reads | Open, not tried. The guarantees state it |
+| One bare majority in 2,000 refuses reads | No bug: the guarantees state it, and [the best would fall](../tests/peer/test_committee.py) if that majority answered. For 306 of 600 peers the odds are 1 in 2,266 |
 | The standing order stops after half of two zones is lost | No bug: that keeps partitions from removing zone after zone |
 | A fork's import waits while nothing evaluates | No bug: going on would drop old results in an outage. `status` names the cause and the remedy ([test](../tests/ring/test_fork_that_fails.py)) |
 | A late task lingers for the whole of `--linger-s` | No bug: the option asks for that. An earlier exit [kept runs from finishing](bugs/late-task-outstays-a-continued-run.md) |
 | A download fails if the only holder of a second result dies | [Fixed](bugs/holders-keep-different-tied-results.md) once repair has compared the holders, which takes seconds |
-| A parent's weights are gone in a later call | Open, not tried |
-| A right peer exits if it finds only an earlier, wrong one | Open, not tried |
-| Under Kubernetes, a fast allocation kills the container | Open, not tried |
+| A parent's weights are gone in a later call | No bug: [the manual](../docs/weights.md) says to read them before the call returns. On a real peer they were still right 40 s later |
+| A right peer exits if it finds only an earlier, wrong one | No fix possible: neither of two peers can tell which has the right file. It was reproduced, and the message names the setting that differs |
+| Under Kubernetes, a fast allocation kills the container | Open, not tried: it needs a Kubernetes node |
 | `plot` fails near 1e308 | [Fixed](bugs/plot-lacks-its-prediction.md) |
 
 ## Security
@@ -120,13 +120,13 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Fault | Outcome |
 |---|---|
 | A folder from before 0.3.0 trusts another run's database | No fix possible: that database names no run |
-| Strangers who hold all connections delay clients | Open, not tried |
-| A deadly submit that `curl` repeats takes down six peers or more | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_deadly_loop.py)) |
-| A dashboard's link gives its key to whoever has the port | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_dashboard_link.py)). With `https://`, every local dashboard would begin with a browser's warning |
-| A process on a tunnel's port sees a dashboard's answers | Open, not tried |
+| Strangers who hold all connections delay clients | No bug: a client is delayed, and then served. Beside 420 stalled connections its first answer took 0.5 s. A flood was not run again |
+| A deadly submit that `curl` repeats takes down six peers or more | Open. [A fix failed](bugs/one-submit-crashes-every-peer.md#a-loop-that-moves-on-at-once), as it refused a harmless submit ([test](../tests/known_issues/test_deadly_loop.py)) |
+| A dashboard's link gives its key to whoever has the port | Open. [A fix failed](bugs/dashboard-link-gives-its-key-away.md), and none is possible while the link is plain HTTP and outlives its peer ([test](../tests/known_issues/test_dashboard_link.py)) |
+| A process on a tunnel's port sees a dashboard's answers | No fix possible over plain HTTP: such a process is a tunnel, and the same relay plays both in [the tests](../tests/web/test_relayed_dashboard.py). An open page gives it no key |
 | Plain HTTP gives the token to whoever has the port | No fix possible: the other client sends it while no peer is there. evoring's own client checks first, and the manual uses `https://` throughout |
-| Messages can be replayed to a restarted peer | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_replays.py)). It discloses nothing, and the promises allow for repeated messages |
-| The refusal for another secret can be forged | Open, not tried |
+| Messages can be replayed to a restarted peer | Open. [A fix failed](bugs/restarted-peer-takes-replays.md), as it needs a handshake ([test](../tests/known_issues/test_replays.py)). Replays to a real peer changed no answer |
+| The refusal for another secret can be forged | No fix possible while a peer with the wrong secret is told why: the two share no key. Only someone on the path can do it, and [not to a peer that is in a ring](../tests/host/test_network.py) |
 | The secret opens recorded traffic | No bug: the manual says so |
 | An imported certificate authority is trusted for every site | No bug: the manual says not to import it. Limiting its names would refuse `curl` and Prometheus, since `init` does not know the hosts |
 
@@ -134,7 +134,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| An added file makes a noisy run refuse a sound machine | Open, not tried |
+| An added file makes a noisy run refuse a sound machine | Not reproduced, with a glob, with a listing, or with a glob beside a program. Native code was not tried |
 | Most of 97 real peers missed 15 s of notice | [Fixed](bugs/leavers-wait-for-third-copies.md) in a simulation of 24 peers, and not run again on real ones |
 | A peer overruns a grace of 6 s | [Fixed](bugs/failed-leaver-overruns-its-grace.md). On a starved core, a peer still overruns one of 10 s ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | Peers on slow disks miss their notice | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) |
@@ -143,7 +143,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | So does half of a ring with weights of 100 MB | Open ([test](../tests/known_issues/test_heavy_wave.py)) |
 | On full cores, too few ranks are exact | Open ([test](../tests/known_issues/test_full_core.py)) |
 | On full cores, reads are refused | Open ([test](../tests/known_issues/test_full_core.py)) |
-| `get` names a dead holder | Open, not tried |
+| `get` names a dead holder | Open on overloaded cores, with no test of its own. In a calm simulated ring it did so for 0.7 s after a kill, and for 3.1 s after a loss of power |
 | On full cores, the ring is not back to normal in 30 s | Open ([test](../tests/known_issues/test_full_core.py)) |
 | A start with full archives overloads a machine | Open, not tried |
 | A slow launch on a smaller side idles for over 10 s | [Fixed](bugs/restart-waits-for-the-other-side.md), unless the peer is cut off alone ([test](../tests/known_issues/test_slow_launch.py)) |
@@ -153,9 +153,9 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A measured peak of memory keeps `minimize` from resuming | Open ([test](../tests/known_issues/test_measured_memory.py)). The `version` that the error names now lets it resume |
 | `front` and `niches` are incomplete after a burst | [Fixed](bugs/tiny-bundles-wait-for-round-trips.md) |
 | `status` misses a stuck import during the finish | [Fixed](bugs/hung-import-is-called-healthy.md) for an evaluator that hangs. A hang elsewhere is open, with no test |
-| A limit on a measured time gets a right machine refused | Open, not tried |
+| A limit on a measured time gets a right machine refused | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_sound_machines.py)) |
 | No rank is exact just after a new best | [Fixed](bugs/new-best-voids-a-list.md) |
-| Ties fit fewer leaders into a tight budget | Open, not tried |
+| Ties fit fewer leaders into a tight budget | Open, not tried. It breaks no promise, and a fix would change the order of stored ranks |
 | Tables of failures and digests grow without limit | Open, not tried |
 | Peers stay done after their limit is raised | No bug: [no evaluation follows "done"](bugs/raised-limit-per-peer-leaves-done-peers-idle.md) |
 | Each side of a partition spends the rest of the budget | No fix possible: each sees the same as if the other were dead |
@@ -164,16 +164,16 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | `recover` gives only a least number of lost entries | No fix possible: no peer that is left had heard of them |
 | A stalled disk or a poor link lowers `exact_to` | No bug: P8 says so |
 | A small run has no exact rank after all disks were lost | No bug: nothing says how many leaders there were |
-| A fork with other `steps` never calls its niches complete | Open: reproduced, with no fix tried ([test](../tests/ring/test_forked_niches.py)). It needs a second stored flag |
-| A coarsely rounded time gets a slower machine refused | Open, not tried |
-| Rounding on another processor gets a right machine refused | Open, not tried |
-| An address in a pickle keeps `minimize` from resuming | Open, not tried. The guarantees state it |
-| With syncs of 5 s, a stop takes a minute | Open, not tried |
-| Peers of a finished ring use up their grace | Open: the code was read, but nothing was run |
+| A fork with other `steps` never calls its niches complete | Fixed ([test](../tests/ring/test_forked_niches.py)) |
+| A coarsely rounded time gets a slower machine refused | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_sound_machines.py)) |
+| Rounding on another processor gets a right machine refused | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_sound_machines.py)) |
+| An address in a pickle keeps `minimize` from resuming | No fix possible: an address looks like any other number. No score mixes, and [a `version` lets it resume](../tests/optimize/test_hidden_changes.py) |
+| With syncs of 5 s, a stop takes a minute | Open: it took 51 s in a simulation, and no further fix was tried ([test](../tests/known_issues/test_slow_ending.py)) |
+| Peers of a finished ring use up their grace | No fix possible: a member that is down looks like a cut, and [leaving early lost entries](bugs/notice-in-a-finished-ring-exits-0-without-leaving.md) in a cut |
 | `drain --host` cannot be repeated | [Fixed](bugs/drain-of-own-machine-fails.md) |
-| A peer commits nothing while it checks its database | Open, not tried |
-| Changes of ownership repeat up to 0.5% of evaluations | Open, not tried |
-| [Targets of speed and memory](../docs/performance.md) are missed | Open, not tried |
+| A peer commits nothing while it checks its database | No bug at the sizes tried: SQLite's check of 377 MB took 1 s from memory, and earlier 2.6 s, where P2 allows 15 s. A slow disk was not tried |
+| Changes of ownership repeat up to 0.5% of evaluations | Open, as a missed target: a simulated `mass-rejoin` repeated 0.27% and dropped none. P3 allows repeats |
+| [Targets of speed and memory](../docs/performance.md) are missed | Open, not tried: these are no promises |
 | Evaluators use up the user's inotify instances | Open. Each evaluator of a plain project holds one, as measured with four. The manual [says what to allow](../docs/inputs.md) |
 
 ## Checkers and tests
@@ -185,7 +185,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | The checker asks less than the promises | [Partly fixed](bugs/checker-excused-too-much.md). It still excuses over 40% packet loss, for example |
 | It takes some facts from the ring itself | Open, not tried |
 | It judges little after a split into two rings | Open, not tried |
-| It may ask too much of leavers whose heirs are new | Open, not tried |
+| It may ask too much of leavers whose heirs are new | Open: seed 441000489 still fails, and it is not settled whether the ring or the checker is wrong ([test](../tests/known_issues/test_new_heirs.py)) |
 | A kill can take a decision from a drill's logs | Open, not tried |
 | Tests with deadlines were eased | [Partly fixed](changed-tests.md): the grace is 6 s again, and two more limits are restored. They still run in memory |
 | The guarantees gained two exceptions after failing runs | Open. Both are still there |
@@ -203,20 +203,20 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 |---|---|
 | An exact list lacked a result in three runs | [Fixed](bugs/exact-list-lacks-a-restoring-peers-results.md) beyond the first 5 s of a peer's restore, which P8 allows. The outside check counts from the launch, so `all-full-then-killed` can still fail on busy cores |
 | An hour of churn had a growing disk, and lists with no exact rank | Open, not tried |
-| A drill dropped 2 of 1.3 million children | Open, not tried |
-| A ledger may forget an outranked life too early | Open, not tried |
+| A drill dropped 2 of 1.3 million children | Not reproduced in a simulated `mass-rejoin` of 64 peers. The drill needs many machines, and was not run again |
+| A ledger may forget an outranked life too early | Not reproduced. In four simulations a peer came back on three old disks, once while cut off. It reported each loss, and no count was too high |
 | A replica may grant a late duplicate of a refused claim | [Fixed](bugs/late-duplicate-of-a-refused-claim.md) |
-| Six failing seeds pass for no known reason | Open, not tried |
+| Six failing seeds pass for no known reason | Not reproduced: all six pass on `07b10964`. The generator has changed since they failed, so that shows little |
 | Repair of over 256 bundles on slow disks may take over 30 s | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)) |
-| On a full core, an exact list may lack a result | Open, not tried |
+| On a full core, an exact list may lack a result | No fix possible: a peer cannot tell a starved evaluator that has its result from one that is still evaluating. See [what one run showed](bugs/full-core-stays-full.md#a-late-result-passed-for-a-new-one) |
 | A large drain is slow, and leaves unnamed bundles | Open ([test](../tests/known_issues/test_large_drain.py)) |
-| Peers missed their notice on idle links | Open, not tried |
+| Peers missed their notice on idle links | Not reproduced: seeds 440700698 and 441001041 pass on `07b10964`. Their likely cause is [fixed](bugs/leavers-wait-for-third-copies.md) |
 | A peer on a slow uplink idled although its copies were current | Open, not tried |
 | Allowances once added up to 1,038 of 1,000 | Not reproduced in 8 simulated joins, sampled every 2 ms. Each made exactly its budget |
 | A drill counted 1,314 of 1,315 evaluations | Open, not tried |
 | 17 ids without a process became members | Open, not reproduced |
 | A peer crashed after an early Ctrl-C | Not reproduced in 230 early interrupts. They showed a missed signal, which is [fixed](bugs/early-signal-is-dropped.md) |
-| A newcomer gave way to a twin on a full disk | Not replayed. Its likely cause is [fixed](bugs/applicant-gives-way-to-a-twin-on-a-full-disk.md) |
+| A newcomer gave way to a twin on a full disk | Not reproduced: seed 9507332 passes on `07b10964`. Its likely cause is [fixed](bugs/applicant-gives-way-to-a-twin-on-a-full-disk.md) |
 | Native code may miss a file that was tidied away | Gone with [the private folders](real-folder.md) |
 | A peer's memory may not level off | Open, not tried |
 | A calm peer needs more CPU than in 0.3.0 | Open, not tried |
@@ -231,39 +231,39 @@ The models that made and tested the fixes named these.
 | Data that is added after a killed first call of a noisy `minimize` goes unseen | [Fixed](bugs/killed-first-call-forgets-its-listings.md) |
 | A worse result takes an entry's row while `bundles/` is away | [Fixed](bugs/worse-result-takes-a-row-for-good.md) |
 | Two live runs in one copy of a project replace each other's files | [Fixed](bugs/two-runs-in-one-working-copy.md) |
-| `update` takes a state file that only a program writes for data, which holds the run until that file is in `ignore` | Open, not tried |
+| `update` takes a state file that only a program writes for data, which holds the run until that file is in `ignore` | Not reproduced in five runs of a real peer, noisy or not, whose script wrote such a file |
 | Other processes' writes in the project can make a problem that starts programs repeat evaluations, or take turns | Open, except for [a peer's own event log](bugs/event-log-in-the-project-costs-evaluations.md) |
-| Turns wait for another run in that folder, and for a frozen evaluator | Open, not tried |
+| Turns wait for another run in that folder, and for a frozen evaluator | A frozen evaluator [holds up no other](../tests/host/test_who_used_a_file.py). Waiting for another run is no bug: both use the same files |
 | A running peer notices only at its next start that its machine has a new address | Open, not tried |
 | With no free inodes, `top` and `front` were once exact without a result whose weights the disk had refused | Open, not reproduced in one try with four real peers and `top`. The full peer counted none of its refused evaluations |
 | `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
 | In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | [Fixed](bugs/complete-list-after-a-lost-elite.md). No test covers a finder that leaves, or a read of stopped folders |
-| `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Open, not tried |
+| `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Not reproduced in one run |
 | `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | Open: reproduced, with no fix tried and no test |
 | The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
 | If the problem starts programs, some added files and edited modules reach its scores unnoticed | Open ([test](../tests/known_issues/test_project_folder.py)) |
-| Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: the code was read, but nothing was run |
+| Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: reproduced with a pipe, with no fix tried ([test](../tests/known_issues/test_unseen_differences.py)) |
 | `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless the evaluation also runs a program. The rest is open, with no test |
-| During slow evaluations, a program's read of a shared `*.log` passes for the user's | Open: the code was read, but nothing was run |
+| During slow evaluations, a program's read of a shared `*.log` passes for the user's | Not reproduced with evaluations of 11 s on two evaluators. Each got its own line of a new log, and none got a score if the log was in the snapshot |
 | A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
 | A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md). By reading, it is open for an edit before the first evaluation that reads the file has ended, for a database, and for a file that was made during the call |
 | A fork of a finished ring waits for the folders of machines that had joined it | [Fixed](bugs/fork-ignores-the-gathered-result.md) for `run --from`. `launch --from`, and a fork's run file with `--listen`, still need those folders |
-| A part of an import counts as read if one machine names a backup and another names old folders | Open: the code was read, but nothing was run |
-| The only joiner of a ring of two seemed to exit about 60 s after the finish | Open, not tried |
+| A part of an import counts as read if one machine names a backup and another names old folders | [Fixed](bugs/fork-mixes-a-backup-with-folders.md) |
+| The only joiner of a ring of two seemed to exit about 60 s after the finish | No bug, though it does: the first machine stops its peers about 1 s after the finish. A joiner cannot tell that from their crash, and waits 60 s to tell them of the finish |
 | `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | Open: 3 of 5 other seeds take 45.0 to 45.1 s |
 
 ## Where the documents disagree
 
-A list of the promises showed 20 contradictions. One was [a bug](bugs/first-machine-gives-up-unasked.md), and five were matters of wording. Of the other 14, these six remain. Each needs a change to the product, or a decision on what to promise.
+A list of the promises showed 20 contradictions. One was [a bug](bugs/first-machine-gives-up-unasked.md), and five were matters of wording. These six were settled last.
 
-| One place says | Another says |
-|---|---|
-| Only absent peers' last work, a fork's import and a partition exceed the budget | `start_from` can exceed it by five evaluations |
-| `holders` may be 30 s old | The known issues call a holder that died 4 s ago a bug |
-| Every change is safe to repeat | One with `--host` is refused if another user or machine repeats it |
-| A full disk is not held against a structure | In the code, its failure counts after an hour, or a minute if something waits |
-| A fork never mixes old and new scores | A change that evoring misses gives wrong scores, with no error |
-| `history()` has every evaluation | A lost machine can take 15 s of rows, and old rows are deleted for room. A kill's rows are now [made again](bugs/kill-costs-rows-of-the-history.md) |
+| One place said | Another said | Outcome |
+|---|---|---|
+| Every change is safe to repeat | One with `--host` is refused if another user repeats it | [Fixed](bugs/drain-of-own-machine-fails.md) |
+| A full disk is not held against a structure | Its failure counts after an hour | [Fixed](bugs/lasting-full-disk-fails-structures.md). It counts only if the structure may need more room than there is |
+| `holders` may be 30 s old | A holder that died 4 s ago is a bug | The reference now promises the 4 s |
+| Of imports, only a fork's exceeds the budget | `start_from` can exceed it by five evaluations | Those count towards the budget, and exceed only one that has no room for them. The behaviour is unchanged, and the reference now names this import too |
+| A fork never mixes old and new scores | A change that evoring misses gives wrong scores | The promise stands, and [one such miss is fixed](bugs/fork-keeps-an-old-packages-scores.md). The manual now links to the changes that need `--rescore` |
+| `history()` has every evaluation | A lost machine can take 15 s of rows, and old rows are deleted for room | The behaviour is unchanged. It warns of missing rows, and its page now says so |
 
 The documents now agree on the other eight. In the first four, the behaviour is unchanged, and the [guarantees](../docs/guarantees.md) state it as an exception.
 

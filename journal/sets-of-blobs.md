@@ -41,6 +41,8 @@ Replacing the CRC was rejected. It would triple the cost of each check on the lo
 
 A repair waits for two: the one under way at the receiver, and its own. That needs reads that never wait for a sync, promotions that run beside the pull, and room for a whole segment that is not yet synced. A quick disk gets only 8 MB of that room, since votes wait for the same transactions. It grows to 200 MB once a sync has taken 1.5 s. So the 30 s hold up to about 13 s a sync.
 
+The first of the two cannot be saved within one database, since SQLite has one writer at a time and a commit holds that place until its sync returns. A second file for repairs would move the limit to about 26 s a sync, if the disk served both at once. That was not built.
+
 ## Results
 
 On real processes that shared three cores, with slept evaluations and slept syncs, one run each:

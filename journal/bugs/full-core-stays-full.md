@@ -34,7 +34,10 @@ Three runs at the same time on neighbouring cores, with slept evaluations, an in
 ## A late result passed for a new one
 
 In two runs an exact list lacked a result that was 5.0 and 5.1 s old. A result's 1.5 s counted from when the peer heard of it, and an evaluator at nice 10 can wait long for a full core. A crowded peer now counts from the end of the
-evaluation, and has a late result synced at once. A result that is still with its evaluator after 1.7 s cannot be seen at all; no run showed that.
+evaluation, and has a late result synced at once. A result that is still with its evaluator after 1.7 s cannot be seen at all.
+
+In a later run of `crowded-reads` on a shared core, seven exact lists lacked three results that the fitness function had logged 5.0 to 6.0 s before. By their `cost_s` in the history, the starved evaluators returned from that function only 2.6 to 3.0 s after it had written its line.
+So no list was over 3.3 s behind a finished evaluation. The outside check counts from the line, and calls that a breach. An evaluator that starves just after the return would cause a true one, and looks the same to its peer.
 
 ## What is left
 

@@ -11,3 +11,6 @@
 **Test.** `tests/ring/test_run.py`.
 
 **Cost.** One command after such a loss.
+
+**What is left.** With two of three folders put back from older copies, a real ring went on and kept its best, since it hears every peer first. With all three put back, it went on with the older best.
+Such a folder has the same bytes as one that was moved when it was the newest, so refusing it would refuse every moved or copied folder too.

@@ -27,3 +27,10 @@
 **Tried and failed.** A model that tested the fix had two harmless submits refused. One was a training job whose machine was killed six times, though it advanced between all of them. An attempt that had reported a new step was then struck out. The other ran beside six different deadly structures, as a suspect was kept apart only from other suspects. Now the attempt that would be a structure's last runs alone, and the submits behind it wait. Running every suspect alone was rejected: after two preemptions, one long job would hold up all others.
 
 But a step was new by one machine's checkpoints, so each peer's first attempt was free. A model that tested the fix took down 10 of 10 peers with a submit that reports one epoch first. The members now tell each other the furthest step before a crash, and only an attempt that passes it is struck out. So the first crash always counts.
+
+## A loop that moves on at once
+
+This is open (`tests/known_issues/test_deadly_loop.py`).
+
+**Tried and failed.** In `7b912678`, a structure's holders noted which peers had reserved room for it. Once three of those were down within a minute, the next got 422. That passed the test, with no restart needed.
+But on seven real peers, a harmless submit whose peers were killed three times then failed with 422 too, where it had been acknowledged. Only the crashed peer's disk shows whether the evaluation was advancing, or ran beside others.
