@@ -464,6 +464,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)
+- [A noisy `minimize` mixed the scores of old and edited code in child Pythons](minimize-misses-a-programs-code.md) (partly open)
 - [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md) (partly open)
 - [Minimizing the pitch error found the worst network](minimizing-pitch-finds-the-worst-network.md)
 - [A new method or setting was no change](name-that-comes-or-goes.md)

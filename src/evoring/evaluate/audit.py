@@ -81,6 +81,7 @@ _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
 has_connected = False  # to a server, which may use files for it
 has_passed_variables = False  # to a program, as a copy of the environment is
+modules: set[str] = set()  # the sources that child Pythons have reported to import
 patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
 removals: set[str] = set()  # the paths and patterns that this call's commands give to `rm`
 redirected: dict[str, bool] = {}  # by path: whether this call's commands name it only to send their output there
@@ -156,7 +157,9 @@ def reported(event: str, name: str, flags: int) -> tuple[Use, str] | None:
     use = _mode(flags) if event == "open" else _REPORTED.get(event, Use.REMOVE)
     if use is Use.LIST:
         patterns.add("*")
-    return (use, path) if (path := _path_of(use, name)) else None
+    if (path := _path_of(use, name)) and use is Use.READ and path.endswith(".py") and len(modules) < MOST_WORDS:
+        modules.add(path)
+    return (use, path) if path else None
 
 
 def _path_of(use: Use, name: Any) -> str | None:

@@ -5,6 +5,7 @@ It covers the working folder, and the files and folders that a command names. It
 
 import fnmatch
 import os
+import re
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
@@ -21,6 +22,7 @@ MOST_FOLDERS = 200  # below each, nearest first
 MOST_FILES, MOST_LINKS = 20_000, 1000  # that are looked at one by one
 _CLOSED_AFTER_READING = 0x10
 _KINDS = _CLOSED_AFTER_READING | CLOSED_AFTER_WRITING | MODIFIED | MOVED_HERE
+_BYTECODE = re.compile(r"(.*/)__pycache__/([^./]+)\..*")
 _MARKS = {"pyvenv.cfg", "conda-meta", "launcher.lock", "peer.db"}  # of a folder that is a tool's
 
 
@@ -30,6 +32,7 @@ class Done:
 
     read_first: set[str] = field(default_factory=set)
     passed: set[str] = field(default_factory=set)  # read after a write
+    imported: set[str] = field(default_factory=set)  # sources whose bytecode was used
     writes: Counter[str] = field(default_factory=Counter)  # how often each changed file was closed after writing
 
 
@@ -63,10 +66,17 @@ class Programs:
         for path, kinds in self._watch.events():
             if not path or kinds & IS_A_FOLDER or f"{path}/".startswith(self._declared):
                 continue
-            if kinds & _CLOSED_AFTER_READING:
+            if source := _BYTECODE.fullmatch(path):
+                done.imported.add(f"{source[1]}{source[2]}.py")
+            elif kinds & _CLOSED_AFTER_READING:
                 (done.passed if path in done.writes else done.read_first).add(path)
             else:
                 done.writes[path] += bool(kinds & CLOSED_AFTER_WRITING)
+        caches = {f"{os.path.dirname(each)}/__pycache__" for each in done.read_first if each.endswith(".py")}
+        for cache in filter(os.path.isdir, caches - self._watched):  # a program has just made it
+            self._watch_bytecode(self._watch, cache)
+            done.imported.update(_BYTECODE.sub(r"\1\2.py", each) for each in _matches(f"{cache}/*.pyc"))
+        done.read_first |= done.imported - done.passed
         # Nothing shows whether a new target was read.
         done.read_first.update(link for link, state in self._links.items() if state != state_of(link))
         return done
@@ -93,9 +103,15 @@ class Programs:
         for path, files in () if top in self._watched else folders_below(top, self._declared):
             self._watched.add(path)
             watch.add(path, _KINDS)
+            self._watch_bytecode(watch, f"{path}/__pycache__")
             for name in files[: MOST_FILES - len(self.found)]:
                 self._find(os.path.join(path, name))
         self._watched.add(top)
+
+    def _watch_bytecode(self, watch: Watch, cache: str) -> None:
+        if os.path.isdir(cache):
+            self._watched.add(cache)
+            watch.add(cache, _KINDS)
 
     def _find(self, path: str) -> None:
         self.found[path] = state_of(path)

@@ -40,7 +40,7 @@ TRIES = 3  # of one evaluation, which all read a changed file. After fewer, the 
 MOST_STAMPS = 2000  # from then on, files that only native code reads get none
 LAST_WRITE_NS = 2_000_000_000  # an evaluation may write for so long after the launcher's last sign of life
 _RESTLESS = "?"  # follows the stamp of such a file, which may also go
-_STATES, CHANGED = "states-of-files", "changed-files"  # logs
+_STATES, _MODULES, CHANGED = "states-of-files", "states-of-modules", "changed-files"  # logs
 _UNUSED = Used(set(), set(), set(), set())
 _READS, _WRITES = (Use.READ, Use.UPDATE, Use.CONNECT), (Use.WRITE, Use.APPEND, Use.REPLACE, Use.REMOVE)
 
@@ -58,7 +58,9 @@ class Reads:
         self._natives = Natives(scratch, settings.path_of(".")) if settings.noisy else None
         self.was_overtaken = self._has_been_overtaken = False
         self._recent = deque[dict[str, State | None]](maxlen=TRIES)  # what programs have read
-        self._shared = Stamper(scratch)
+        self._shared, self._modules = Stamper(scratch), Stamper(scratch, _MODULES)
+        self._callers_modules = {getattr(each, "__dict__", {}).get("__file__") for each in list(sys.modules.values())}
+        self._imported: set[str] = set()  # by this evaluation's programs
         self._has_copied = self._has_forked = False
         os.register_at_fork(after_in_parent=lambda: setattr(self, "_has_forked", True))
         audit.listen(self._note)
@@ -72,9 +74,11 @@ class Reads:
             self._natives.begin()
 
     def end(self) -> list[str]:
-        """Gives the changed data that a noisy evaluation may have read unseen by Python. Its score must not count.
+        """Gives the changed data that a noisy evaluation may have read unseen by Python. Its score must not count."""
+        return self._changed_data() + (self._changed_modules() if self._is_noisy else [])
 
-        A file that changes behind its first reader may be a log, or data. Then the evaluation `was_overtaken`, and a
+    def _changed_data(self) -> list[str]:
+        """A file that changes behind its first reader may be a log, or data. Then the evaluation `was_overtaken`, and a
         repeat is right for both. Since a log does that each time, it holds only once.
         """
         self._began_ns, done, self.was_overtaken = 0, self._programs.done(), False
@@ -93,6 +97,7 @@ class Reads:
             self._log_a_use(path, path in written)
         unseen = (done.read_first | done.passed) - self._read - written if done else set()
         unseen |= {*held, *itertools.islice(natively - held, max(0, MOST_STAMPS - len(self._shared.stamps)))}
+        self._imported = done.imported if done else set()
         self._recent.append({path: state_of(path) for path in unseen})
         overtaken = used.overtaken & natively
         for path in done.read_first & done.writes.keys() & unseen & self._programs.found.keys() if done else ():
@@ -140,13 +145,28 @@ class Reads:
         if not (name := self._names.name_of(path)):
             return False
         if (first := self._shared.stamps.get(name)) is None:
-            if state_of(path) and self._is_no_log(path) and self._is_data(path):
+            if state_of(path) and self._is_no_log(path) and (self._is_data(path) or self._is_programs_code(path)):
                 self._shared.add({name: _stamp(path)})
         elif not _is_restless(first):
             if (stamp := _stamp(path, latest := self._shared.latest[name])) != latest:
                 self._shared.add({name: stamp})
             return not _are_same(first, stamp)
         return False
+
+    def _is_programs_code(self, path: str) -> bool:
+        """The user reads and edits sources all the time, so it takes the use of bytecode, or a read each time."""
+        if not (self._is_noisy and path.endswith(".py")) or audit.is_installed(path) or path in self._opened:
+            return False
+        return path in self._imported or sum(path in each for each in self._recent) == TRIES
+
+    def _changed_modules(self) -> list[str]:
+        """The peers pass over what the caller has imported, as its forks have that. A child Python imports it anew."""
+        self._modules.look()
+        if new := audit.modules - self._modules.stamps.keys():
+            audit.modules.difference_update(new)
+            self._modules.add({path: _stamp(path) for path in new & self._callers_modules})
+            self._modules.look()
+        return [path for path, stamp in self._modules.stamps.items() if not _fits(path, stamp)]
 
     def _is_no_log(self, path: str) -> bool:
         """It is older than the call, or it was so and has come to rest while evaluations keep reading it."""
@@ -189,8 +209,8 @@ class Reads:
 class Stamper:
     """The log of one call, as the launcher or a fork has read it."""
 
-    def __init__(self, scratch: Path) -> None:
-        self._log, self._tail = scratch / _STATES, logs.Tail(scratch / _STATES)
+    def __init__(self, scratch: Path, name: str = _STATES) -> None:
+        self._log, self._tail = scratch / name, logs.Tail(scratch / name)
         self.stamps: Stamps = {}
         self.latest: Stamps = {}
 
