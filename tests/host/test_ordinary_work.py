@@ -3,7 +3,7 @@
 import pytest
 
 from tests.host.support import on_uvloop
-from tests.host.test_changed_project import NO_FANOTIFY, user
+from tests.host.test_changed_project import LIBC, NO_FANOTIFY, user
 from tests.host.test_evaluator import collect
 from tests.host.test_fork_server import scores
 from tests.host.test_one_observation import with_a_user
@@ -75,7 +75,7 @@ async def test_an_edited_module_that_an_isolated_python_reads_only_now_and_then_
 @on_uvloop
 async def test_another_programs_new_folder_costs_no_evaluation_without_fanotify(home, monkeypatch, others):
     before_any_python(home, monkeypatch, NO_FANOTIFY)
-    with a_pool(home, outputs=("out/",)) as pool:
+    with a_pool(home, LIBC, outputs=("out/",)) as pool:
         (home / "disk").mkdir()
         assert await outcome(pool, "1") == await during(pool, home, f"{WAIT}, 1", others) == 1
     assert (home / "out/calls").read_text() == "x"
@@ -112,3 +112,14 @@ async def test_a_load_may_build_anew_a_program_that_the_snapshot_has(home, slots
     user(home, build := "install /bin/cat sim")
     with a_pool(home, f"shell({build!r})", slots) as pool:
         assert await scores(pool, *["shell('./sim a')", "1 / 0"] * 4) == [1] * 4
+
+
+@pytest.mark.parametrize(
+    ("loading", "calls"), [("import hashlib, json, ssl", "x"), ("import numpy", "xx"), (LIBC, "xx")]
+)
+@on_uvloop
+async def test_without_fanotify_only_native_code_may_have_used_a_strangers_file(home, monkeypatch, loading, calls):
+    before_any_python(home, monkeypatch, NO_FANOTIFY)
+    with a_pool(home, loading, outputs=("out/",)) as pool:
+        assert await outcome(pool, "1") == await during(pool, home, f"{WAIT}, 1", "echo > rows; cat rows") == 1
+    assert (home / "out/calls").read_text() == calls

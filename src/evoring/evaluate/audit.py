@@ -31,6 +31,7 @@ _REMOVALS = re.compile(r"(?<![^\s;&|(/])rm\s([^\n;|&`)<>]*)")
 _DEAF = re.compile(r"python[\d.]*(?: +-\w+)*? +-[bBdOPqsuv]*[EIS]")  # such a Python does not load `sitecustomize`
 _REDIRECTION = re.compile(r"(?<![<>])>>? *([\w./-]+)")
 _CONNECTIONS = "socket.connect", "socket.bind", "socket.sendto"
+_NATIVE = "ctypes.dlopen", "sqlite3.connect"
 _GLOBS = {"glob.glob": 0, "pathlib.Path.glob": 1, "pathlib.Path.rglob": 1}  # the argument that holds the pattern
 _GO_BETWEENS = "os", "collections.abc", "_collections_abc"  # they read for their caller
 _DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
@@ -81,6 +82,7 @@ _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
 has_connected = False  # to a server, which may use files for it
 has_passed_variables = False  # to a program, as a copy of the environment is
+has_native_code = False  # that may use files with no audit event. Python's own modules and msgspec do not
 patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
 removals: set[str] = set()  # the paths and patterns that this call's commands give to `rm`
 redirected: dict[str, bool] = {}  # by path: whether this call's commands name it only to send their output there
@@ -90,7 +92,12 @@ call_began_ns = 0  # by the clock of files
 
 def listen(listener: Callable[[Use, str], None]) -> None:
     """The listener gets an absolute path or a variable's name, just before each use."""
+    global has_native_code
     if not _listeners:
+        files = [
+            (name, vars(each).get("__file__")) for name, each in sys.modules.copy().items() if type(each) is type(sys)
+        ]
+        has_native_code |= any(_is_native(name, file) for name, file in files)
         sys.addaudithook(_hook)
         os.environ.__class__ = _Environment
     _listeners.append(listener)
@@ -133,8 +140,15 @@ def is_installed(path: str) -> bool:
     return f"{path}/".startswith(_INSTALLED) or "/site-packages/" in f"{path}/"
 
 
+def _is_native(module: str, file: object) -> bool:
+    is_known = module in sys.stdlib_module_names or module.startswith("msgspec.")
+    return module in ("_dbm", "_gdbm", "_tkinter") or (not is_known and str(file).endswith(".so"))
+
+
 def _hook(event: str, arguments: tuple[Any, ...]) -> None:
-    global has_connected, has_passed_variables
+    global has_connected, has_passed_variables, has_native_code
+    if event in _NATIVE or (event == "import" and _is_native(*arguments[:2])):
+        has_native_code = True
     if event in _CONNECTIONS or (event == "ctypes.dlsym" and arguments[1] == "socket"):
         has_connected = True
     elif event in _GLOBS:

@@ -1,7 +1,7 @@
 """Learns from fanotify which files this very process has read or made in some folders, by native code as well.
 
 An unprivileged listener is told its own process id, and no other. That takes Linux 5.13, and some containers and file
-systems refuse it. The answer is then that it may have used any file.
+systems refuse it. The answer is then that it may have used any file, if it has loaded native code.
 """
 
 import ctypes
@@ -10,6 +10,7 @@ import os
 import struct
 from collections.abc import Iterator
 
+from evoring.evaluate import audit
 from evoring.evaluate.watch import CREATED, IS_A_FOLDER, READ
 
 _INIT = 0x1 | 0x2 | 0xC00  # FAN_CLOEXEC, FAN_NONBLOCK and FAN_REPORT_DFID_NAME
@@ -42,7 +43,7 @@ class Openings:
 
     def may_have_missed(self, name: str) -> bool:
         """A new folder is used before it can be watched."""
-        return self._has_gaps or any(map(self.has_made, name.split("/")[:-1]))
+        return (self._has_gaps and audit.has_native_code) or any(map(self.has_made, name.split("/")[:-1]))
 
     def has_made(self, name: str) -> bool:
         return bool(self._kinds.get(os.path.basename(name), 0) & CREATED)
