@@ -164,12 +164,21 @@ class ArchiveStore:
     def has_weights(self, id: bytes) -> bool:
         return id not in self.bundles or self._ctx.bundles.has(self.bundles[id].name)
 
+    def count_weightless(self) -> int:
+        """The rows that no segment lists for lack of their bundles, and that a drain therefore passes over."""
+        return len(self._lost) + len(self.aside)
+
     def score(self, id: bytes) -> float | None:
         label = self._labels.get(id)
         return label.score if label else None
 
     def segment_of(self, id: bytes) -> Segment:
         return self.segments.get(self._config.span_of(id)) or Segment()
+
+    def pinned_bytes_with(self, id: bytes) -> int:
+        """Of its segment and this peer's usual ones, all of which may come to have their last copy here."""
+        spans = {self._config.span_of(id), *self._ctx.members.spans_held(self._register.copies)}
+        return sum(self.segments[span].pinned_bytes for span in spans & self.segments.keys())
 
     def first_that_fit(self, ids: Sequence[bytes], room_bytes: int) -> list[bytes]:
         """At least one, if any is here."""
