@@ -184,6 +184,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A new evaluator rewrote prepared data under running evaluations](reload-rewrites-prepared-data.md) (partly open)
 - [An installed package took the place of the project's own](installed-package-replaces-the-projects.md)
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
 - [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md)

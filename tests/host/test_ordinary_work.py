@@ -123,3 +123,28 @@ async def test_without_fanotify_only_native_code_may_have_used_a_strangers_file(
     with a_pool(home, loading, outputs=("out/",)) as pool:
         assert await outcome(pool, "1") == await during(pool, home, f"{WAIT}, 1", "echo > rows; cat rows") == 1
     assert (home / "out/calls").read_text() == calls
+
+
+@pytest.mark.parametrize("path", ["out/prepared", "../prepared"])
+@pytest.mark.parametrize(
+    "prepare", ["f = open('{}', 'w'); time.sleep(0.3); f.write('1'); f.close()", "shell('(sleep 0.3; echo 1) > {}')"]
+)
+@on_uvloop
+async def test_a_new_evaluator_prepares_no_file_while_others_read_it(home, prepare, path):
+    read = f"min((time.sleep(0.02), float(open('{path}').read() or 0))[1] for _ in range(10))"
+    with a_pool(home, prepare.format(path), slots=2, outputs=("out/",)) as pool:
+        assert await scores(pool, "1 / 0", *[read] * 10) == [1] * 10
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "Path(__import__('tempfile').mkdtemp(dir='..'), 'x').write_text('1')",
+        "print(1, file=self.__dict__.setdefault('log', open(f'out/{os.getpid()}', 'w')))",
+        "open('out/lock', 'w'); open('out/log', 'a').write('x')",
+    ],
+)
+@on_uvloop
+async def test_loads_with_only_files_of_their_own_are_made_once(home, write):
+    with a_pool(home, f"{write}; open('out/loads', 'a').write('x')", slots=2, outputs=("out/",)):
+        assert (home / "out/loads").read_text() == "xx"

@@ -16,3 +16,11 @@ async def test_a_table_keeps_its_rows_when_another_machine_loads_the_problem_in_
         with a_pool(home, "self.table = open('table', 'w')", outputs=("table",)) as pool:
             await scores(pool, f"self.table.write('{machine}')")
     demand((rows := (home / "table").read_text()) == "12", rows)
+
+
+@known("nothing watches the outputs, and no command names the file")
+@on_uvloop
+async def test_a_program_of_the_load_prepares_no_output_while_others_read_it(home):
+    read = "min((time.sleep(0.02), float(open('out/x').read() or 0))[1] for _ in range(200))"
+    with a_pool(home, "shell('cd out; (sleep 1; echo 1) > x')", slots=2, outputs=("out/",)) as pool:
+        demand((found := await scores(pool, "1 / 0", read, read)) == [1, 1], found)

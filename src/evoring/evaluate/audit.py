@@ -10,6 +10,7 @@ import re
 import site
 import sys
 import sysconfig
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from types import FrameType
@@ -84,6 +85,7 @@ has_connected = False  # to a server, which may use files for it
 has_passed_variables = False  # to a program, as a copy of the environment is
 has_native_code = False  # that may use files with no audit event. Python's own modules and msgspec do not
 patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
+temporary: deque[str] = deque(maxlen=MOST_WORDS)  # the latest paths that `tempfile` has made up, each with a slash
 removals: set[str] = set()  # the paths and patterns that this call's commands give to `rm`
 redirected: dict[str, bool] = {}  # by path: whether this call's commands name it only to send their output there
 has_deaf_python = False  # this call has started one that reads the project's modules, and does not report that
@@ -151,6 +153,8 @@ def _hook(event: str, arguments: tuple[Any, ...]) -> None:
         has_native_code = True
     if event in _CONNECTIONS or (event == "ctypes.dlsym" and arguments[1] == "socket"):
         has_connected = True
+    elif event in ("tempfile.mkstemp", "tempfile.mkdtemp"):
+        temporary.append(os.path.abspath(os.fsdecode(arguments[0])) + "/")
     elif event in _GLOBS:
         *folders, last = os.fsdecode(arguments[_GLOBS[event]]).split("/")
         patterns.update({*folders} - {"**"} | {last or "*"} if len(patterns) < MOST_WORDS else "*")

@@ -356,6 +356,8 @@ class Inputs:
         self._note_file(use, path, lambda _: is_chosen)
 
     def _note_file(self, use: Use, path: str, is_chosen: Callable[[str], bool]) -> None:
+        if self.project and self._loading is not None and ("/." not in path or is_chosen(path)):  # no library's cache
+            self.project.preparations.note(use, path)
         if self._files.is_machines(path, is_chosen) or not (name := self._files.name_of(path)):
             return
         if use in (Use.WRITE, Use.APPEND, Use.REPLACE):

@@ -27,6 +27,7 @@ from evoring.evaluate.frozen import Frozen
 from evoring.evaluate.helpers import Helpers
 from evoring.evaluate.pins import Pins
 from evoring.evaluate.plan import Plan
+from evoring.evaluate.preparations import Preparations
 from evoring.evaluate.stale import StaleFiles
 from evoring.evaluate.tree import Tree
 from evoring.evaluate.turns import Claim, Turns
@@ -78,6 +79,7 @@ class Project:
         self._activity = Activity(self._tree)
         self._pins = Pins(plan, self._tree, self._ledger)
         self._stale = StaleFiles(plan, self._ledger)
+        self.preparations = Preparations(self._tree.root, settings.factory)
         self._call: Call | None = None
         self._kind, self._pid = Kind.LOAD, os.getpid()
         self.runs_programs = self._wants_a_turn = False
@@ -101,10 +103,8 @@ class Project:
         while True:
             if self._takes_turns is None and kind is Kind.EVALUATION:
                 self._takes_turns = bool(self._ledger.read(ledger.TURNS))
-            wants = (
-                self._ledger.read(kind.value) if kind is Kind.LOAD else kind is Kind.EVALUATION and self._takes_turns
-            )
-            self._kind, self._wants_a_turn = kind, bool(wants)
+            loads_in_turn = kind is Kind.LOAD and (self._ledger.read(kind.value) or self.preparations.are_expected)
+            self._kind, self._wants_a_turn = kind, bool(self._takes_turns if kind is Kind.EVALUATION else loads_in_turn)
             if has_lock := kind is Kind.EVALUATION and self._is_first() and self._turns.try_alone():
                 self._wants_a_turn = True
             else:
@@ -239,7 +239,7 @@ class Project:
             if call.runs_programs and not (verdict or found.doubted or has_failed):
                 self._note_code_read("yes" if self._pins.has_read_code_unseen(call, traffic) else "no")
         elif self._kind is Kind.LOAD:
-            verdict = self._judge_load(call, written | used if has_failed else used, bool(written))
+            verdict = self._judge_load(call, written, used, has_failed)
         else:
             verdict = None
         is_doubted = found.doubted or (found.contested and self._kind is not Kind.BREEDING)
@@ -289,14 +289,16 @@ class Project:
             return False
         return call.may_have_used(name) and (file.is_read_after or self._claim.has_rivals())
 
-    def _judge_load(self, call: Call, shared: set[str], has_met_writes: bool) -> Verdict | None:
+    def _judge_load(self, call: Call, written: set[str], used: set[str], has_failed: bool) -> Verdict | None:
+        shared, prepared = written | used if has_failed else used, self.preparations.after_the_load(has_failed)
+        prepared = {path for path in prepared if self._name_of(path) is None}
         if self._wants_a_turn:
             if shared and not call.is_alone:
                 return Verdict(True, HELD + _NO_TURNS.format(_in_words(shared)))
-            if not has_met_writes:
+            if not (written or prepared):
                 self._ledger.remove(ledger.LOADS_IN_TURN)
-        elif shared:
-            return self._ask_for_turns(shared, needs_a_new_process=True)
+        elif shared or prepared:
+            return self._ask_for_turns(shared | prepared, needs_a_new_process=True)
         return None
 
     def _note_code_read(self, answer: str) -> None:
