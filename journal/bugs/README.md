@@ -721,6 +721,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
+- [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)
 - [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md) (partly open)

@@ -186,3 +186,12 @@ def test_an_export_wipes_no_log_or_table_of_the_run(tmp_path):
     assert all(
         rows.count("\n") >= 20 and (tmp_path / name).read_text().startswith(rows) for name, rows in before.items()
     )
+
+
+def test_run_says_once_that_evaluations_have_begun_to_take_turns(tmp_path):
+    search = write_search(tmp_path, "duration_s = 8")
+    edit(
+        tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + LEAVES.format("parents and os.system('date > late')")
+    )
+    said = evoring("run", search, "--peers", 2, "--dir", tmp_path / "ring").stderr
+    assert said.count("run one at a time, since late changed") == 1

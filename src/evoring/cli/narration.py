@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
+from evoring.launch.output import TAKING_TURNS
 from evoring.system.terminal import plain
 
 REPEAT_AFTER_S = 600.0
@@ -17,8 +18,7 @@ _LINES = {
     "fitness_checking": "Checking that this machine reproduces the run's results.",
     "fitness_waits": "That check waits for results from a peer at one of the --join addresses.",
     "updated": "Taking up the project's snapshot {snapshot}.",
-    "taking_turns": "Evaluations here run one at a time, since {files} changed in the project while they ran. "
-    "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`.",
+    "taking_turns": TAKING_TURNS,
     "variables_differ": "Warning: the problem reads {names}, which had another value when the run began. If the "
     "fitness depends on that, this machine's scores are wrong; `problem.environment` would have refused it.",
     "applying": "Looking for a ring to join. If none has been started, `evoring start` does that.",

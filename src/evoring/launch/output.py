@@ -14,6 +14,10 @@ SOONEST_LOOK_S = 0.5
 LATEST_LOOK_S = 10.0
 TAIL_BYTES = 256 * 1024
 LOG_BYTES = 16 * 1024 * 1024
+TAKING_TURNS = (
+    "Evaluations here run one at a time, since {files} changed in the project while they ran. "
+    "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`."
+)
 _MILESTONES = {
     b'"event":"joined"': "Joined the ring.",
     b'"event":"finished"': "The run has finished.",
@@ -28,6 +32,7 @@ class Output:
         self._log, self._events = log, events
         self._log_start, self._events_read = _size(log), _size(events)
         self._events_start = self._events_read
+        self.turns = ""  # the warning, once a look has shown that its evaluations take turns
         self._trimmed = ""  # the end of what was cut from the log
         self._began = time.monotonic()
         self._next_look = self._began + SOONEST_LOOK_S
@@ -76,6 +81,8 @@ class Output:
                     if b'"event":"restart"' in line:
                         report = msgspec.json.decode(line, type=RestartReport)
                         messages += [] if report.outcome == "new" else [report.message]
+                    elif b'"event":"taking_turns"' in line:
+                        self.turns = TAKING_TURNS.format(files=msgspec.json.decode(line).get("files"))
         return messages
 
     def _trim_log(self) -> None:

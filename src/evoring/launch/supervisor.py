@@ -149,8 +149,11 @@ class Supervisor:
                 return
 
     def _relay(self, slot: Slot) -> None:
+        turns = slot.output.turns
         for message in slot.output.look(with_milestones=isinstance(slot.peer, str)):  # it gets its id from the ring
             self._report(f"peer {slot.peer}: {message}")
+        if slot.output.turns != turns and sum(each.output.turns == slot.output.turns for each in self._slots) == 1:
+            self._report(slot.output.turns)
 
     def _on_exit(self, slot: Slot, code: int) -> None:
         slot.child = None
