@@ -184,6 +184,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A new evaluator rewrote prepared data under running evaluations](reload-rewrites-prepared-data.md) (partly open)
 - [An installed package took the place of the project's own](installed-package-replaces-the-projects.md)
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
 - [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md)
@@ -469,6 +470,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)
+- [A noisy `minimize` mixed the scores of old and edited code in child Pythons](minimize-misses-a-programs-code.md) (partly open)
 - [`minimize` missed a new filter of warnings](minimize-misses-settings-of-libraries.md) (partly open)
 - [Minimizing the pitch error found the worst network](minimizing-pitch-finds-the-worst-network.md)
 - [A new method or setting was no change](name-that-comes-or-goes.md)
@@ -720,6 +722,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
+- [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)
 - [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md) (partly open)
