@@ -15,9 +15,11 @@ With all three counted, one run still acknowledged 448. The first probe of 41 KB
 As more peers now measure, a probe also sends nothing more once it is late, and more than its size only to a receiver that has overtaken another. After one that was too low, only a submit has it repeated within 24 s.
 A promotion waits up to half a second for a probe. Refusing it meanwhile took a finish on slow disks over 30 s, on two seeds of three.
 
+A further tester had 611 acknowledged, since a neighbour behind the same uplink answered the probes. They now go to the peers that share least with the sender, and one receiver of three cannot pass a probe alone.
+
 **Test.** `tests/peer/test_repairable_acknowledgements.py`.
 
 **Cost.** A full archive needs three times the speed that one segment would. Once a holder has over 3 MB, it sends a 25th of that every five minutes, whenever that has doubled, and every few seconds while its link is too slow. Submits are then refused with 503.
 
 **What is left.** The first 3 MB of a holder are not measured, which is too much for a link below 0.8 Mbit/s. Measuring from 1 MB on made three peers on links of 1 Mbit/s send 2.9 MB of padding in a minute, and 2.3 MB with longer pauses, against their test's limit of 1.1 MB.
-A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.
+Peers that share an uplink each count on all of it, and two near peers can still pass a probe if no zone names their site. A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.

@@ -113,3 +113,23 @@ def test_a_silent_receiver_does_not_make_a_link_slow(size_bytes):
         return answers
 
     assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=10), script)[1] == {None, True}
+
+
+@pytest.mark.parametrize(("peers", "zones"), [(4, False), (8, True)])
+def test_neighbours_behind_the_same_uplink_do_not_vouch_for_it(monkeypatch, peers, zones):
+    def only_near(rpc, peer, request, *rest, call=Rpc.call, **more):
+        if isinstance(request, Padding) and peer >= peers / 2:
+            return asyncio.ensure_future(asyncio.sleep(1.9, True))
+        return call(rpc, peer, request, *rest, **more)
+
+    async def script(stage, machines):
+        link, loop, answers = evolving(machines)[0].writer.link, machines[0].processes[0].loop, set()
+        for _ in range(40):
+            stage.clock.post(stage.now(), loop, lambda: answers.add(link.sends_in_time(5_000_000)))
+            await asyncio.sleep(0.5)
+        return answers
+
+    monkeypatch.setattr(Rpc, "call", only_near)
+    scenario = calm(peers, ISLANDS, workload=QUICK, warm_up=0, duration_s=25)
+    ring = replace(scenario.ring, sites=2, zones=zones)
+    assert follow(replace(scenario, ring=ring), script)[1] == {None, False}

@@ -3,9 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.candidate import Infeasible
+from evoring.model.candidate import Infeasible, Result
+from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings
+from evoring.peer.search.better import BetterResults
 from evoring.proving.workload import Shape
+from tests.peer.test_census import ask
 from tests.peer.test_configure import follow, sleep
 from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
@@ -89,3 +92,19 @@ def test_a_large_result_has_time_to_cross_a_slow_link():
 
     scenario = calm(3, ISLANDS, ArchiveSettings(copies=1, size=2), workload=Shape(cost_s=1), duration_s=60)
     assert follow(scenario, script, Inheriting())[1] == 6_000_000
+
+
+def test_a_better_result_takes_no_archived_row_while_a_holder_is_out_of_reach():
+    async def script(stage, machines):
+        async def offer(api):
+            node = api.node
+            better = BetterResults(node.ctx, node.state.islands, node.archive, node.writer, node.index)
+            held = api.node.archive.label(id)
+            await better._keep(seal(id, b"1", (), Result(held.score + 1)), held, 0)
+            return api.node.archive.label(id) == held
+
+        id = bytes.fromhex((await machines[0].request("submit", poor(1)[0])).id)
+        evolving(machines)[2].ctx.rpc._open = False
+        return await ask(stage, machines[0], offer)
+
+    assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=30), script, Inheriting())[1]

@@ -74,26 +74,40 @@ class Link:
         self._rest_s = 0.0 if is_enough else min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
         self._probe_bytes, self._measured_at, self._measuring = size_bytes, now(), None
 
+    def _furthest(self) -> list[int]:
+        """Padding for a peer on this machine, or in this zone, does not cross the link that copies must."""
+        members = self._ctx.members
+        placed = [peer for peer in members.alive() if peer in members.positions and peer != members.me]
+        mine = [members.me] * (members.me in members.positions)
+        shared = {peer: members.placement.shared(peer, mine) for peer in placed}
+        least = min(shared.values(), default=0)
+        return members.others(RECEIVERS, (peer for peer in members.alive() if shared.get(peer, least) == least))
+
     async def _speed_of(self, size_bytes: int, in_time_s: float) -> float:
-        """It ends once enough has arrived, so that a receiver which is slow or silent does not count."""
+        """It ends once enough has arrived, so that a receiver which is slow or silent does not count.
+
+        One of three never suffices, since it may be behind the same uplink though no zone says so.
+        """
         ctx, began, arrived_bytes, bytes_per_s = self._ctx, now(), 0, 0.0
         at_once = min(max(size_bytes // PADDING_BYTES + 1, 2 * RECEIVERS), MOST_AT_ONCE)
-        receivers = list(itertools.islice(itertools.cycle(ctx.members.others(RECEIVERS)), at_once))
+        receivers = list(itertools.islice(itertools.cycle(self._furthest()), at_once))
         padding = Padding(ctx.rng.randbytes(min(size_bytes // max(len(receivers), 1) + 1, PADDING_BYTES)))
-        answers, messages = Counter[int](), itertools.count()
+        sent, answers, needed = Counter[int](), Counter[int](), size_bytes / len(padding.content)
 
         def has_more_for(peer: int) -> bool:
             has_overtaken = answers[peer] > 1 + min(answers[each] for each in receivers)
-            return next(messages) * len(padding.content) < size_bytes or has_overtaken
+            has_had_enough = len(set(receivers)) == RECEIVERS and sent[peer] >= needed / 2
+            return not has_had_enough and (sent.total() < needed or has_overtaken)
 
         async def send(peer: int) -> None:
             nonlocal arrived_bytes, bytes_per_s
             while arrived_bytes < size_bytes and now() - began < in_time_s and has_more_for(peer):
+                sent[peer] += 1
                 if not await ctx.rpc.call(peer, padding, 2 * PROBE_S):
                     return
                 answers[peer] += 1
                 arrived_bytes += len(padding.content)
-                if arrived_bytes > size_bytes / 2:  # the first may have passed in a burst
+                if answers.total() > math.ceil(needed / 2):  # the first may have passed in a burst
                     bytes_per_s = max(bytes_per_s, arrived_bytes / max(now() - began, 1e-3))
 
         sending = {ctx.spawn(send(peer)) for peer in receivers}

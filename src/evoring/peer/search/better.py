@@ -89,4 +89,7 @@ class BetterResults:
             if not held.is_archived:
                 await self._archive.put([record], {record.id: held.retention}, sender=maker)
             elif await self._archive.obtain(record, held.retention, maker) == Got.HERE:
-                await self._writer.write(record, submitted=True, others_wait=False)
+                nearest = list(self._writer.nearest(record.id))
+                holders = (await self._writer.raise_retention([held], nearest, held.retention)).get(record.id, ())
+                if len(holders) == len(nearest) and self._writer.has_enough_peers():  # or the maker tells of it again
+                    await self._writer.write(record, submitted=True, others_wait=False)
