@@ -97,9 +97,6 @@ class LossCounter:
     def cells_held(self) -> tuple[Cells, ...]:
         """Where this peer has entries, or may get some before its next row."""
         spans = {*self._archive.segments, *self._ctx.members.spans_held(self._register.copies)}
-        members, reach = self._ctx.members, self._register.copies + 5
-        if members.me in members.positions:
-            spans |= {span for span, at in members.config.spans.items() if members.distance(at, members.me) < reach}
         ends = ((first, first + (end - first - 1) % KEYS) for first, end in sorted(spans))
         return tuple((first >> CELL_BITS, (last >> CELL_BITS) - (first >> CELL_BITS)) for first, last in ends)
 
@@ -120,7 +117,7 @@ class LossCounter:
         lost, searched, self._searched = self._catalogue.lost, self._searched, self._catalogue.lost
         found = [each for each in records if key_of(each.id) in lost] if lost and lost is not searched else []
         listed = ((each, self._index.get(each.id)) for each in found)
-        return [each for each, label in listed if label and not (label.outdoes(label_of(each, self._ctx.sign)))]
+        return [each for each, label in listed if not (label and label.outdoes(label_of(each, self._ctx.sign)))]
 
     async def check(self, doubting: PeerSet) -> None:
         """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""
