@@ -33,7 +33,8 @@ More witnesses only move that line, unless an acknowledgement waits for every pe
 The witnesses were [random at first](bugs/recover-misses-an-entry-whose-witnesses-went-too.md). They now follow from the config, so `recover` can see that a segment has lost them all, and says so.
 
 A member that is down may have taken a copy as a stand-in since the last row of it that a survivor has. That is seconds before its end, or as long as it was cut off. If all other copies are then lost, that entry is counted although a member has it.
-Only waiting for every member would rule that out.
+Only waiting for every member would rule that out. In 463184c7 each row also named the five segments for which its peer is a likely stand-in. That ended the false count in its test, but a true loss then went uncounted while an unrelated member of twelve was down, so it was undone.
+A notice from each stand-in before its first copy was not built. It would not help one that is cut off.
 
 Two ids with the same first 8 bytes count as one. Among 800,000 entries that has a chance of 2 in 100 million.
 

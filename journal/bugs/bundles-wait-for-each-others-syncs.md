@@ -25,6 +25,8 @@ A real peer was paused while two others made 1,000 results of 300 KB, and came b
 | 1,024 | 3 | 51 s |
 | 1,024 | 2 | 39 and 42 s |
 
+That is still over 30 s. The files came in two bursts, of which the second began after about 30 s, and that pause was not traced. The simulator counts one sync for a bundle, and its peer is not paused.
+
 **Test.** `tests/peer/test_many_slow_syncs.py`, and `test_a_limit_on_threads_fails_no_more_than_one_call` in `tests/host/test_bundles.py`.
 
 **Cost.** On such a disk a peer has up to 1,024 more threads, and took 110 MB more memory. A thread that cannot be started now counts as an error of the disk. Each further 1,024 bundles still take a round.

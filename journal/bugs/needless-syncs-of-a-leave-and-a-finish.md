@@ -22,4 +22,4 @@ Not waiting a second for the leaver's note that it is going gained nothing, sinc
 
 **Test.** `tests/peer/test_slow_drain.py` and `tests/peer/test_slow_finish.py`.
 
-**Cost.** If the peer that has promised dies, the others give way to it for about five syncs before they finish the run. Both still take about ten syncs, so slower disks take over 30 s.
+**Cost.** If the peer that has promised dies, the others give way to it for about five syncs before they finish the run. Both still take about ten syncs, so slower disks take over 30 s (`tests/known_issues/test_many_syncs.py`).

@@ -10,6 +10,7 @@ from tests.known_issues.verdict import demand, known
 from tests.peer.test_census import ask
 from tests.peer.test_configure import follow
 from tests.peer.test_lost_entries import an_entry, holders_of, ring, said, wipe
+from tests.peer.test_many_slow_syncs import repaired_in_30_s
 from tests.peer.test_submits import Inheriting, poor
 from tests.peer.watched import evolving
 
@@ -54,3 +55,8 @@ def test_a_worse_result_on_an_island_does_not_pass_for_a_lost_entry(monkeypatch)
         return node.losses.still_in([seal(id, b"1", (), Result(-1e9))])
 
     demand(not (taken := follow(ring(size=1), script, Inheriting())[1]), taken)
+
+
+@known("a peer syncs at most 1,024 large bundles at once")
+def test_four_thousand_bundles_are_repaired_in_30_s_on_a_disk_that_takes_6_s_to_sync():
+    demand((held := repaired_in_30_s(4000)) == 4000, held)

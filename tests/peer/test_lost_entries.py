@@ -166,3 +166,19 @@ def test_an_entry_that_a_peer_still_serves_is_archived_again():
     run, (id, holders, held, time, counts) = follow(ring(size=30), script, Inheriting(rise=-0.1))
     lost = {each.fields["id"] for each in events(run, "archived") if each.time < time} - held
     assert len(holders) >= 3 and id.hex() not in lost and counts == {len(lost)}
+
+
+def test_so_is_one_that_is_no_leader():
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        holders = holders_of(machines, id := await an_entry(machines))
+        (record,) = await ask(stage, machines[holders[0]], lambda api: api.node.archive.get([id]))
+        keeper = next(node for peer, node in evolving(machines).items() if peer not in holders)
+        still_in = keeper.losses.still_in
+        keeper.losses.still_in = lambda on_the_islands: still_in([*on_the_islands, record])
+        assert not keeper.index.get(id)
+        await wipe(machines, holders)
+        await asyncio.sleep(30)
+        return len(holders_of(machines, id)) >= 3, await said(stage, machines)
+
+    assert follow(ring(size=1), script, Inheriting())[1] == (True, {0})
