@@ -224,14 +224,16 @@ class _World:
     async def _look_for_leaks(self) -> None:
         """A state may be moving to another holder at any time, and its bundles are named only once all have come.
 
-        So a file is leaked if two looks in a row find it unnamed.
+        So a file is leaked if it stays unnamed. A spare copy may arrive at one look, and be discarded at the next.
         """
         unnamed = self._compare_files(with_leaks=True)
         for _ in range(2):
-            await asyncio.sleep(COLLECTED_WITHIN_S)
+            await asyncio.sleep(COLLECTED_WITHIN_S / 2)
+            midway = self._compare_files(with_leaks=True)
+            await asyncio.sleep(COLLECTED_WITHIN_S / 2)
             before, unnamed = unnamed, self._compare_files(with_leaks=True)
             for peer, names in enumerate(unnamed):
-                if leaked := names & before[peer]:
+                if leaked := names & before[peer] & midway[peer]:
                     self._stage.history.add(Unmatched(self._stage.now(), peer, 0, len(leaked)))
             if not any(unnamed):
                 return
