@@ -1,5 +1,6 @@
 """What one process of a peer prints and logs, read sparingly: thousands of peers may share one file server."""
 
+import itertools
 import os
 import shutil
 import time
@@ -14,11 +15,20 @@ SOONEST_LOOK_S = 0.5
 LATEST_LOOK_S = 10.0
 TAIL_BYTES = 256 * 1024
 LOG_BYTES = 16 * 1024 * 1024
+TAKING_TURNS = (
+    "Evaluations here run one at a time, since {files} changed in the project while they ran. "
+    "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`."
+)
 _MILESTONES = {
     b'"event":"joined"': "Joined the ring.",
     b'"event":"finished"': "The run has finished.",
     b'"event":"continued"': "The run goes on.",
 }
+
+
+class Failure(msgspec.Struct):
+    time: float
+    error: str
 
 
 class Output:
@@ -28,6 +38,7 @@ class Output:
         self._log, self._events = log, events
         self._log_start, self._events_read = _size(log), _size(events)
         self._events_start = self._events_read
+        self.turns = ""  # the warning, once a look has shown that its evaluations take turns
         self._trimmed = ""  # the end of what was cut from the log
         self._began = time.monotonic()
         self._next_look = self._began + SOONEST_LOOK_S
@@ -56,8 +67,19 @@ class Output:
         return _size(self._events) != self._events_start
 
     def saw(self, event: str) -> bool:
+        return f'"event":"{event}"' in self._own_events()
+
+    def last_failures(self) -> list[Failure]:
+        """The failed evaluations that no other event has followed, latest first."""
+        lines = reversed(self._own_events().split("\n")[1:-1])
+        failed = itertools.takewhile(lambda line: '"event":"evaluation_failed"' in line, lines)
+        with suppress(msgspec.DecodeError):
+            return [msgspec.json.decode(line, type=Failure) for line in failed]
+        return []
+
+    def _own_events(self) -> str:
         start = self._events_start if _size(self._events) >= self._events_start else 0  # or it was rotated
-        return f'"event":"{event}"' in _tail(self._events, start)
+        return _tail(self._events, start)
 
     def _news(self, with_milestones: bool) -> list[str]:
         """A first start is no news."""
@@ -76,6 +98,8 @@ class Output:
                     if b'"event":"restart"' in line:
                         report = msgspec.json.decode(line, type=RestartReport)
                         messages += [] if report.outcome == "new" else [report.message]
+                    elif b'"event":"taking_turns"' in line:
+                        self.turns = TAKING_TURNS.format(files=msgspec.json.decode(line).get("files"))
         return messages
 
     def _trim_log(self) -> None:
