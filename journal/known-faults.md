@@ -25,7 +25,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That has no test |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
-| Leavers leave fewer copies if a member that stays is down or full | Open. With a member down, the leavers' folders brought all entries back. A full one was not tried |
+| Leavers leave fewer copies if a member that stays is down or full | Open. With a member down, the leavers' folders brought all entries back. With a full one, [the leaver logs](../tests/peer/test_notice_beside_a_full_disk.py) how few copies it leaves |
 | Repair takes over 30 s on a slow link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md). It remains if the link slows later or the ring shrinks, and for the leaders that a finish archives |
 | A segment keeps two copies while all stand-ins are slow | [Fixed](bugs/slow-disks-are-given-spare-copies.md) |
 | A damaged block in one copy of the history is not mended | [Fixed](bugs/damaged-block-is-never-mended.md) |
@@ -54,7 +54,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open, with no test |
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
-| An averaged part of a flight passes for another flight | Open ([test](../tests/known_issues/test_flights.py)) |
+| An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). An interpolated or smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
 | `1.200` among decimal commas is read as thousands | No fix possible: the text is the same. The column is [now named](bugs/ambiguous-cells-are-guessed.md) |
 | A restored `minimize` has no record of its function | [Fixed](bugs/restored-minimize-lacks-its-files.md), and a missing record is now a doubt |
 | A noisy winner may have few feasible repeats | [Fixed](bugs/noisy-winner-is-seldom-feasible.md) |
@@ -86,7 +86,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
 | A day before a time is read as the hour | [Fixed](bugs/ambiguous-cells-are-guessed.md) |
-| A short dropout to 0 is read as real | No fix possible: level flight has the same cells |
+| A short dropout to 0 is read as real | No fix possible: level flight has the same cells. One of three rows or more is [now named](bugs/level-flight-is-no-data.md) |
 | A rounded or resampled copy passes for another flight | [Fixed](bugs/fork-tests-on-cut-flights.md) for most forks. The rest is open ([test](../tests/known_issues/test_flights.py)) |
 
 ## Crashes and hangs
@@ -155,7 +155,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | `status` misses a stuck import during the finish | [Fixed](bugs/hung-import-is-called-healthy.md) for an evaluator that hangs. A hang elsewhere is open, with no test |
 | A limit on a measured time gets a right machine refused | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_sound_machines.py)) |
 | No rank is exact just after a new best | [Fixed](bugs/new-best-voids-a-list.md) |
-| Ties fit fewer leaders into a tight budget | Open, not tried. It breaks no promise, and a fix would change the order of stored ranks |
+| Ties fit fewer leaders into a tight budget | Open, and not measured again. Its seed and `many-ties` break no promise, and a fix would change the order of stored ranks |
 | Tables of failures and digests grow without limit | Open, not tried |
 | Peers stay done after their limit is raised | No bug: [no evaluation follows "done"](bugs/raised-limit-per-peer-leaves-done-peers-idle.md) |
 | Each side of a partition spends the rest of the budget | No fix possible: each sees the same as if the other were dead |
@@ -189,7 +189,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A kill can take a decision from a drill's logs | Open, not tried |
 | Tests with deadlines were eased | [Partly fixed](changed-tests.md): the grace is 6 s again, and two more limits are restored. They still run in memory |
 | The guarantees gained two exceptions after failing runs | Open. Both are still there |
-| Two fixes have no test that fails without them | Open, not tried |
+| Two fixes have no test that fails without them | Open. Without the pause for two hubs, all 31 tests of sharing and of the budget still pass. The other fix was not tried |
 | The simulator takes no backups, and forks no bundles | Open, not tried |
 | Only 2,465 seeds ran on the release | Open. [3,799 more](open-failures.md#after-040) and [then 880](open-failures.md#after-the-fixes-to-040) have run, of the 10,000 of each kind that were planned |
 | Clients' records left out many commands, and nothing ran for days or on NFS | Open for long runs and NFS. Models have since tested the operator's commands |
@@ -202,7 +202,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Fault | Outcome |
 |---|---|
 | An exact list lacked a result in three runs | [Fixed](bugs/exact-list-lacks-a-restoring-peers-results.md) beyond the first 5 s of a peer's restore, which P8 allows. The outside check counts from the launch, so `all-full-then-killed` can still fail on busy cores |
-| An hour of churn had a growing disk, and lists with no exact rank | Open, not tried |
+| An hour of churn had a growing disk, and lists with no exact rank | Open for the disk: on three real peers without faults, a database still grew by 7 MB for each million evaluations, at 4.7 million. All 20 lists were exact |
 | A drill dropped 2 of 1.3 million children | Not reproduced in a simulated `mass-rejoin` of 64 peers. The drill needs many machines, and was not run again |
 | A ledger may forget an outranked life too early | Not reproduced. In four simulations a peer came back on three old disks, once while cut off. It reported each loss, and no count was too high |
 | A replica may grant a late duplicate of a refused claim | [Fixed](bugs/late-duplicate-of-a-refused-claim.md) |
@@ -213,12 +213,12 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Peers missed their notice on idle links | Not reproduced: seeds 440700698 and 441001041 pass on `07b10964`. Their likely cause is [fixed](bugs/leavers-wait-for-third-copies.md) |
 | A peer on a slow uplink idled although its copies were current | Open, not tried |
 | Allowances once added up to 1,038 of 1,000 | Not reproduced in 8 simulated joins, sampled every 2 ms. Each made exactly its budget |
-| A drill counted 1,314 of 1,315 evaluations | Open, not tried |
+| A drill counted 1,314 of 1,315 evaluations | Not reproduced: [the same faults](../tests/peer/test_former_counts.py) give the exact count in the simulator. The drill was not run again |
 | 17 ids without a process became members | Open, not reproduced |
 | A peer crashed after an early Ctrl-C | Not reproduced in 230 early interrupts. They showed a missed signal, which is [fixed](bugs/early-signal-is-dropped.md) |
 | A newcomer gave way to a twin on a full disk | Not reproduced: seed 9507332 passes on `07b10964`. Its likely cause is [fixed](bugs/applicant-gives-way-to-a-twin-on-a-full-disk.md) |
 | Native code may miss a file that was tidied away | Gone with [the private folders](real-folder.md) |
-| A peer's memory may not level off | Open, not tried |
+| A peer's memory may not level off | Not reproduced. Three real peers had 99 to 104 MB after 0.7 million evaluations, and 102 to 107 MB after 4.7 million, with peaks of 115. That was 20 minutes, not weeks |
 | A calm peer needs more CPU than in 0.3.0 | Open, not tried |
 | Aged disks cause much control traffic | Open, not tried |
 

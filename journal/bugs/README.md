@@ -4,6 +4,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
+- [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
 - [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
@@ -184,6 +186,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A disk that stayed full was held against the structure](lasting-full-disk-fails-structures.md)
+- [A fork kept the scores of a package's old version](fork-keeps-an-old-packages-scores.md)
 - [A new evaluator rewrote prepared data under running evaluations](reload-rewrites-prepared-data.md) (partly open)
 - [An installed package took the place of the project's own](installed-package-replaces-the-projects.md)
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
@@ -540,6 +544,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [`run` waited for ever if it was held from its start](held-start-never-ends.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)
 - [A problem that builds its program as it loads was refused](program-that-the-load-builds-is-refused.md)
