@@ -6,8 +6,8 @@
 
 **Cause.** The search for a variable's name before its value also matched a part of the global's name.
 
-**Fix.** The name must be a whole word.
+**Fix.** A match is excused if the whole word around the name is one that the code uses. At first only whole words were matched, and a model that tested the fix had a copy sent whose names all had a prefix.
 
 **Test.** The last test of `tests/optimize/test_shipped_environment.py`.
 
-**Cost.** A copy whose names all got a prefix is found only if it has `PATH`.
+**Cost.** None.

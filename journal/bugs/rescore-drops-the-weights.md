@@ -6,8 +6,8 @@
 
 **Cause.** Its result was taken for the whole record.
 
-**Fix.** Forks and seeds call it through one function, which keeps the weights or files, the metrics and the violation that it leaves out. Missing objectives or a missing niche still fail the evaluation, since those of the new run may be others.
+**Fix.** Forks and seeds call it through one function, which keeps the weights, files and metrics that it leaves out. Missing objectives or a missing niche still fail the evaluation, since those of the new run may be others.
 
 **Test.** `tests/ring/test_rescoring_keeps_the_rest.py`.
 
-**Cost.** Kept metrics are those of the old evaluation. To clear a violation, `rescore` must give `violation=0`.
+**Cost.** Kept metrics are those of the old evaluation. A result that broke a constraint is evaluated afresh if `rescore` gives neither weights nor a violation, since it may have left the violation out or found none. At first the old violation was kept, and a model that tested the fix showed that a fork with a looser limit then never listed its true best.

@@ -29,6 +29,7 @@ COPIES = {
     "bytes": lambda: dict(os.environb),
     "namespace": lambda: types.SimpleNamespace(**os.environ, more=1),
     "some": lambda: {name: each for name, each in os.environ.items() if name.startswith("CLOUD")},
+    "renamed": lambda: {f"IN_{name}_1": each for name, each in os.environ.items() if name != "PATH"},
     "text": lambda: json.dumps(dict(os.environ)),
     "values": lambda: list(os.environ.values()),
 }

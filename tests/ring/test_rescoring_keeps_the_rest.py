@@ -1,6 +1,7 @@
 """A `rescore` may give only a score."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 
@@ -35,12 +36,18 @@ def test_weights_files_and_metrics_outlast_it(tmp_path, is_a_fork):
     assert [each["metrics"] for each in entries] == [{"epochs": 3}] * 6
 
 
+AFRESH = Result(5)
+
+
 @pytest.mark.parametrize(
-    ("given", "kept"),
+    ("violation", "given", "kept"),
     [
-        (Result(1), Result(1, b"old", {"epochs": 3}, violation=2)),
-        (Result(1, files="new", metrics={"loss": 1}, violation=0.0), Result(1, files="new", metrics={"loss": 1})),
+        (0, Result(1), Result(1, b"old", {"epochs": 3})),
+        (2, Result(1, violation=0.0), Result(1, b"old", {"epochs": 3})),
+        (2, Result(1, files="new", metrics={"loss": 1}), Result(1, files="new", metrics={"loss": 1})),
+        (2, Result(1), AFRESH),
     ],
 )
-def test_only_what_it_leaves_out_is_kept(given, kept):
-    assert rescored(lambda _: given, Candidate("", 0, 9.0, b"old", {"epochs": 3}, violation=2)) == kept
+def test_only_what_it_leaves_out_is_kept_and_a_violation_is_never_guessed(violation, given, kept):
+    problem = SimpleNamespace(rescore=lambda _: given, evaluate=lambda *_: AFRESH)
+    assert rescored(problem, Candidate("", 0, 9.0, b"old", {"epochs": 3}, violation=violation), []) == kept

@@ -189,7 +189,7 @@ def score(
     candidates = list(map(_candidate, parents))
     old = candidates.pop(0) if parents and parents[0].id == id else None
     if old and hasattr(problem, "rescore"):
-        result = rescored(problem.rescore, old)
+        result = rescored(problem, old, candidates)
     else:
         result = problem.evaluate(_decode_structure(structure), candidates)
     if job.fault:

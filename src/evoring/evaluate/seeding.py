@@ -5,7 +5,7 @@ is not believed: the data or the problem may have changed. User code gets copies
 """
 
 import hashlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from copy import deepcopy
 from pathlib import Path
 from random import Random
@@ -26,14 +26,15 @@ def without_seeds(identity: Mapping[str, str]) -> dict[str, str]:
     return {key: text for key, text in identity.items() if key != IDENTITY_KEY}
 
 
-def rescored(rescore: Callable[[Candidate], Any], old: Candidate) -> Any:
-    """What `rescore` leaves out stays as it was. Objectives and a niche that it lacks are an error."""
-    if not isinstance(result := rescore(old), Result):
+def rescored(problem: Any, old: Candidate, parents: Sequence[Candidate]) -> Any:
+    """The weights and metrics that `rescore` leaves out stay as they were."""
+    if not isinstance(result := problem.rescore(old), Result):
         return result
     if result.files is None and type(result.weights) is bytes and not result.weights:
+        if old.violation and result.violation is Result(0).violation:  # it may have gone, or only be left out too
+            return problem.evaluate(old.structure, parents)
         result = replace(result, weights=old.weights, files=old.files)
-    violation = old.violation if result.violation is Result(0).violation else result.violation
-    return replace(result, metrics=result.metrics or old.metrics, violation=violation)
+    return replace(result, metrics=result.metrics or old.metrics)
 
 
 class Seeded:
@@ -69,7 +70,7 @@ class Seeded:
     def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         encoded = canonical(structure)
         if encoded in self._by_structure and hasattr(self._problem, "rescore"):
-            result: Result = rescored(self._problem.rescore, deepcopy(self._by_structure[encoded]))
+            result: Result = rescored(self._problem, deepcopy(self._by_structure[encoded]), parents)
             return result
         # To the ring a seed's child is a random structure, with no parents. But one that inherits names its parent.
         return self._problem.evaluate(

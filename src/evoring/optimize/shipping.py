@@ -125,10 +125,17 @@ def _refuse_variables(path: str, named: set[str], at_start: list[bytes]) -> None
 
         def is_held(name: bytes, value: bytes) -> bool:
             """PATH's value alone gives away a copy whose names have been changed or dropped."""
-            word = rb"%b(?<![A-Z_]%b)(?!\w)" % (re.escape(name), re.escape(name))  # and no part of a global's name
-            before = b"" if name == b"PATH" and b":" in value else word + b".{1,16}?"
-            after = b"(?!/)" if before and value.startswith(b"/") else b""  # that would be a path below the folder
-            return len(value) >= SECRET_BYTES and bool(re.search(before + re.escape(value) + after, packed, re.DOTALL))
+            if name == b"PATH" and b":" in value:
+                return packed.find(value, 0) >= 0
+            after = b"(?!/)" if value.startswith(b"/") else b""  # that would be a path below the folder
+            pattern = re.escape(name) + b".{1,16}?" + re.escape(value) + after
+            found = re.finditer(pattern, packed, re.DOTALL) if len(value) >= SECRET_BYTES else ()
+            return not named.issuperset([word_at(each.start()) for each in found])
+
+        def word_at(place: int) -> str:
+            """The name of a global may hold that of a variable."""
+            before, rest = packed[max(0, place - 99) : place], packed[place : place + 99]
+            return (re.split(rb"\W", before)[-1] + re.split(rb"\W", rest)[0]).decode()
 
         held = {os.fsdecode(name) for name, value in variables if is_held(name, value)} - named
     if held:
