@@ -8,7 +8,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
 - [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md)
-- [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md)
+- [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md) (partly open)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)

@@ -6,9 +6,10 @@
 
 **Cause.** A plain program loads its problem once, and evoring loads it many times.
 
-**Fix.** A text file that a load leaves open only for writing appends, until the problem seeks in it. Once a call has extended a file that the load began, and has used it in no other way, the user's cache remembers that, and later loads by the same code append to it.
-Making every `"w"` of a load append was not built, since it would double a settings file that the constructor writes. So the file is still wiped by the first load on a machine that shares the folder but not the cache, after an edit of the constructor, if it is opened in binary mode, or if evaluations also read it.
+**Fix.** Only for the log: an export now appends to it, as evaluators do. The table is open.
+Commit 1b34dbeb tried a fix, and lost. It remembered each file that a load had begun and a later call had only extended, and made later loads append to it. That kept the rows in 12 of 12 cases. But a settings file that a compiled program reads looks the same, and a model that tested it had a new run scored with the old run's settings.
+Remembering the file for one run only mended that case. A program then still saw the settings once for each load, which a plain call never does. So the mechanism was removed.
 
-**Test.** `tests/host/test_tables.py`, and `test_an_export_wipes_no_log_or_table_of_the_run` in `tests/ring/test_snapshots.py`. `tests/known_issues/test_folders.py` shows what remains.
+**Test.** `tests/known_issues/test_folders.py`, which is expected to fail. `tests/ring/test_snapshots.py` has the log, and the settings that the fix broke.
 
-**Cost.** Each load repeats the header, and a new run keeps the rows of an earlier one.
+**Cost.** None.

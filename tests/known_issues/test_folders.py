@@ -8,13 +8,11 @@ from tests.known_issues.verdict import demand, known
 __all__ = ["home"]
 
 
-@known("only the user's cache knows that the file is a table")
+@known("each evaluator runs the constructor, as separate programs would, and only `logging` is made to append")
 @on_uvloop
-async def test_a_table_keeps_its_rows_when_another_machine_loads_the_problem_in_that_folder(home, monkeypatch):
-    for machine in "12":
-        monkeypatch.setenv("XDG_CACHE_HOME", str(home.parent / machine))
-        with a_pool(home, "self.table = open('table', 'w')", outputs=("table",)) as pool:
-            await scores(pool, f"self.table.write('{machine}')")
+async def test_a_table_that_the_constructor_begins_anew_keeps_its_rows_through_a_failure(home):  # noqa: F811
+    with a_pool(home, "self.table = open('table', 'w')", outputs=("table",)) as pool:
+        await scores(pool, "self.table.write('1') / 0", "self.table.write('2')")
     demand((rows := (home / "table").read_text()) == "12", rows)
 
 

@@ -166,26 +166,23 @@ def test_an_edit_of_data_stops_a_local_run_which_resumes_once_it_is_undone(tmp_p
 WRITES = """
 import logging
 logging.basicConfig(filename="run.log", filemode="w")
-table = open("table.csv", "w")
 
 def evaluate(self, structure, parents):
-    logging.error(structure["x"]), print(structure["x"], file=table)
+    logging.error(structure["x"])
     return Result(structure["x"])
 
 Hill.evaluate = evaluate
 """
 
 
-def test_an_export_wipes_no_log_or_table_of_the_run(tmp_path):
+def test_an_export_wipes_no_log_of_the_run(tmp_path):
     search, ring = write_search(tmp_path, "evaluations = 20"), ("--dir", tmp_path / "ring")
     edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + WRITES)
     evoring("run", search, "--peers", 2, *ring)
-    before = {name: (tmp_path / name).read_text() for name in ("run.log", "table.csv")}
+    before = (tmp_path / "run.log").read_text()
     (entry,) = ask("export", *ring, "--out", tmp_path / "out", "--top", 1)["candidates"]
     assert entry["rescored"] == entry["structure"]["x"]
-    assert all(
-        rows.count("\n") >= 20 and (tmp_path / name).read_text().startswith(rows) for name, rows in before.items()
-    )
+    assert before.count("\n") >= 20 and (tmp_path / "run.log").read_text().startswith(before)
 
 
 def test_run_says_once_that_evaluations_have_begun_to_take_turns(tmp_path):
@@ -195,3 +192,24 @@ def test_run_says_once_that_evaluations_have_begun_to_take_turns(tmp_path):
     )
     said = evoring("run", search, "--peers", 2, "--dir", tmp_path / "ring").stderr
     assert said.count("run one at a time, since late changed") == 1
+
+
+SETTINGS = """
+import os
+Path("params").write_text(os.environ["PEAK"])
+
+def evaluate(self, structure, parents):
+    print(file=open("params", "a"))
+    return Result(float(os.popen("cat param?").read().strip() or 2))
+
+Hill.evaluate = evaluate
+"""
+
+
+def test_every_load_writes_anew_the_settings_to_which_evaluations_append(tmp_path, monkeypatch):
+    search = write_search(tmp_path, "evaluations = 4", 'outputs = ["params"]')
+    edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + SETTINGS)
+    for peak, best in ("7", 7), ("", 2):
+        monkeypatch.setenv("PEAK", peak)
+        evoring("run", search, "--peers", 1, "--evaluators", 1, *(ring := ("--dir", tmp_path / f"ring-{best}")))
+        assert ask("best", *ring)["fitness"] == best

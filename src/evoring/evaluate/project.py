@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
-from evoring.evaluate import audit, ledger, tables
+from evoring.evaluate import audit, ledger, writers
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
@@ -210,7 +210,7 @@ class Project:
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
         self._find_held(call, traffic)
         if call.is_a_load:
-            self._logs.update(name for name in map(self._name_of, tables.logs) if name and call.is_a_log(name))
+            self._logs.update(name for name in map(self._name_of, writers.logs) if name and call.is_a_log(name))
         self._helpers.are_possible |= call.is_a_load and _ended_programs() != self._programs
         call.has_helpers = self._helpers.after_a_call(not (call.runs_programs or all(map(call.has_used, traffic))))
         found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)

@@ -25,7 +25,7 @@ from evoring.evaluate.provenance import repeating
 from evoring.evaluate.server import Request, Server
 from evoring.evaluate.trial import note_signal
 from evoring.evaluate.worker import Worker
-from evoring.evaluate.writers import Writers
+from evoring.evaluate.writers import Writers, appending_to_logs
 from evoring.model.candidate import Problem
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
@@ -91,7 +91,7 @@ def _load(settings: ProblemSettings, request: Request) -> tuple[Problem, Inputs,
     inputs.enter(Kind.LOAD)
     has_failed = True
     try:
-        with writers.tables.loading():
+        with appending_to_logs():
             loaded, has_failed = problem.load(settings, os.curdir), False
     finally:
         writers.flush()

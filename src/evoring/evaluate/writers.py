@@ -1,15 +1,35 @@
 """Flushes the files that the problem keeps open for writing, since a worker is killed when it is no longer needed."""
 
 import io
+import logging
 import stat
 import weakref
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from evoring.evaluate import audit
 from evoring.evaluate.audit import Use
 from evoring.evaluate.inheritance import descriptors, instances, written_descriptor
-from evoring.evaluate.tables import Tables
+
+logs: set[str] = set()  # the paths that handlers of `logging` have opened during the load
+
+
+@contextmanager
+def appending_to_logs() -> Iterator[None]:
+    """For a load. A plain program has one, so its `filemode="w"` is not meant to wipe the lines of the same search."""
+
+    def appending(handler: logging.FileHandler) -> Any:
+        handler.mode = handler.mode.replace("w", "a")
+        logs.add(handler.baseFilename)
+        return plain(handler)
+
+    plain = logging.FileHandler._open
+    logging.FileHandler._open = appending  # type: ignore[method-assign,assignment]
+    try:
+        yield
+    finally:
+        logging.FileHandler._open = plain  # type: ignore[method-assign]
 
 
 class Writers:
@@ -19,7 +39,6 @@ class Writers:
         self._files: list[weakref.ref[Any]] = []
         self._open: set[tuple[int, int]] = set()  # descriptors with their inodes
         self._has_opened_any = False
-        self.tables = Tables()
         audit.listen(self._note)
 
     def flush(self) -> None:
@@ -30,7 +49,6 @@ class Writers:
         for reference in self._files:
             with suppress(Exception):  # it is closed or gone, or its class is the user's
                 reference().flush()  # type: ignore[union-attr]
-        self.tables.after_a_call(reference() for reference in self._files)
 
     def _note(self, use: Use, _path: str) -> None:
         self._has_opened_any |= use in (Use.WRITE, Use.APPEND, Use.UPDATE)

@@ -25,8 +25,7 @@ from evoring.evaluate.problem import describe, identity_of, load
 from evoring.evaluate.project import HELD, Kind
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.surroundings import Surroundings
-from evoring.evaluate.tables import Tables
-from evoring.evaluate.writers import Writers
+from evoring.evaluate.writers import Writers, appending_to_logs
 from evoring.model.candidate import Candidate, canonical, fitness_of
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest
@@ -102,7 +101,7 @@ def _calling(inputs: Inputs, kind: Kind, place: int) -> Iterator[None]:
 
 def _the_runs_problem(manifest: Manifest, place: int) -> tuple[Any, Inputs]:
     inputs = Inputs(manifest.problem)  # enters the working folder
-    with _calling(inputs, Kind.LOAD, place), Tables().loading():
+    with _calling(inputs, Kind.LOAD, place), appending_to_logs():
         problem = load(replace(deepcopy(manifest.problem), seed_from=""), os.curdir)
     check_identity(identity_of(problem), without_seeds(manifest.identity))
     inputs.loaded()
