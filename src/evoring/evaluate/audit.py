@@ -83,6 +83,7 @@ _listeners: list[Callable[[Use, str], None]] = []
 _iterated: dict[str, str] = {}
 has_connected = False  # to a server, which may use files for it
 has_passed_variables = False  # to a program, as a copy of the environment is
+modules: set[str] = set()  # the sources that child Pythons have reported to import
 has_native_code = False  # that may use files with no audit event. Python's own modules and msgspec do not
 patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
 temporary: deque[str] = deque(maxlen=MOST_WORDS)  # the latest paths that `tempfile` has made up, each with a slash
@@ -174,7 +175,9 @@ def reported(event: str, name: str, flags: int) -> tuple[Use, str] | None:
     use = _mode(flags) if event == "open" else _REPORTED.get(event, Use.REMOVE)
     if use is Use.LIST:
         patterns.add("*")
-    return (use, path) if (path := _path_of(use, name)) else None
+    if (path := _path_of(use, name)) and use is Use.READ and path.endswith(".py") and len(modules) < MOST_WORDS:
+        modules.add(path)
+    return (use, path) if path else None
 
 
 def _path_of(use: Use, name: Any) -> str | None:
