@@ -544,6 +544,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)

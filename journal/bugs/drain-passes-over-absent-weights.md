@@ -6,8 +6,10 @@
 
 **Cause.** An entry whose weights count as lost belongs to no segment, and the hand-over looks only at segments.
 
-**Fix.** Such entries, and results that are set aside, are named in `left_behind`, as unreadable history already was. The peer exits with 1 and names the remedy. In a copy of the script that follows it, peers on the old folders brought back all 20. Waiting for the weights was rejected, since a drain is the advice for a failing disk and must end.
+**Fix.** A leaver asks whether other members hold each acknowledged entry whose weights it has lost, and stays while none does. When the volumes came back after 160 s, the drain ended within 2 s with all 20 entries. Other results without weights are named in `left_behind`, as unreadable history already was, so the peer exits with 1.
 
-**Test.** `test_a_drained_peer_names_the_weights_that_were_away` in `tests/peer/test_absent_storage.py`.
+The first fix, which is in `25f3c4a6`, only did the latter. A second model showed that `drain --until-left` still exited with 0, and that is what tells an operator that the machines can go. Having the command watch `lost_entries` would have added 15 s to every drain.
 
-**Cost.** The peer exits with 1 even if other copies exist, since it does not ask.
+**Test.** The two tests of a drained peer in `tests/peer/test_absent_storage.py`. The script's copy mounts the volumes again, since the drain now waits for that.
+
+**Cost.** If the last copy of an entry is damaged for good, its peer cannot be drained. It must be stopped and retired, as `drain --until-left` says. A peer that lost weights exits with 1 even if other copies exist.

@@ -4,7 +4,6 @@ import asyncio
 import os
 import shutil
 import threading
-from pathlib import Path
 
 import pytest
 
@@ -13,7 +12,7 @@ from evoring.host.history import files
 from evoring.host.history.files import Files
 from evoring.peer.ports import DiskError
 from evoring.peer.waiting import within
-from evoring.proving.faults import Drain, Kill, Partition, PowerLoss, Stop, UnreadableDisk
+from evoring.proving.faults import Drain, Join, Kill, Partition, PowerLoss, Stop, UnreadableDisk
 from evoring.proving.sim import simulate
 from evoring.proving.sim.bundles import Bundles
 from tests.host.support import on_uvloop
@@ -118,7 +117,7 @@ async def test_weights_behind_a_bare_mount_point_count_as_lost_only_in_the_end(t
 @pytest.fixture
 def volume(tmp_path, monkeypatch):
     """A folder passes for a mount point while it has `lost+found`. The volume has had weights, and is unmounted."""
-    monkeypatch.setattr(shelf, "_is_a_mount_point", lambda folder: (folder / "lost+found").exists())
+    monkeypatch.setattr(shelf, "_mount_point_of", lambda folder: b"/v/" if (folder / "lost+found").exists() else b"/")
     (tmp_path / "bundles/lost+found").mkdir(parents=True)
 
     @on_uvloop
@@ -133,7 +132,8 @@ def volume(tmp_path, monkeypatch):
 
 
 def test_a_mount_point_is_told_from_a_folder(tmp_path):
-    assert shelf._is_a_mount_point(Path("/proc")) and not shelf._is_a_mount_point(tmp_path)
+    (tmp_path / "link").symlink_to("/proc/self")
+    assert shelf._mount_point_of(tmp_path / "link") == b"/proc/" != shelf._mount_point_of(tmp_path)
 
 
 @on_uvloop
@@ -157,10 +157,20 @@ async def test_a_volume_can_be_given_up(tmp_path, volume):
 @on_uvloop
 async def test_a_copy_of_a_volume_in_a_plain_folder_needs_no_mount(tmp_path, volume):
     (volume / "lost+found").rmdir()
-    volume.rename(tmp_path / "bundles")
-    async with store(tmp_path) as port:
+    shutil.copytree(volume, tmp_path / "copy/bundles")
+    shutil.copy(tmp_path / "bundles.volume", tmp_path / "copy")
+    async with store(tmp_path / "copy") as port:
         await kept(port, b"new")
-    assert not (tmp_path / "bundles.volume").exists()
+    assert not (tmp_path / "copy/bundles.volume").exists()
+
+
+@on_uvloop
+async def test_old_files_under_a_mount_point_do_not_pass_for_the_volume(tmp_path, volume):
+    shutil.copytree(volume, tmp_path / "bundles", ignore=shutil.ignore_patterns("lost+found"), dirs_exist_ok=True)
+    async with store(tmp_path) as port:
+        with pytest.raises(DiskError, match="lacks its volume"):
+            await kept(port, b"early")
+        assert port.is_unsure(bytes(32))
 
 
 def test_a_wait_for_the_history_that_is_cancelled_as_it_ends_stays_cancelled(tmp_path, monkeypatch):
@@ -200,3 +210,14 @@ def test_a_drained_peer_names_the_weights_that_were_away(monkeypatch):
     run = simulate(heavy(duration_s=60, faults=(away, Drain(at_s=40, victims=(0,)))))
     assert not run.errors and events(run, "left")
     assert [each.fields["files"].startswith("the weights of") for each in events(run, "left_behind")] == [True]
+
+
+def test_a_drained_peer_stays_while_the_last_copy_of_an_entry_may_be_on_its_volume(monkeypatch):
+    monkeypatch.setattr(Bundles, "is_unsure", lambda *_: False)
+    old = 0, 1, 2
+    away = UnreadableDisk(at_s=20, for_s=60, victims=old, share=0, bundles="absent")
+    faults = Stop(at_s=10), away, Join(at_s=30, victims=(3, 4, 5)), Drain(at_s=45, victims=old)
+    run = simulate(heavy(3, duration_s=120, spare=3, faults=faults))
+    assert len(left := events(run, "left")) == 3 and left[-1].time > 80
+    breaches = [each.message for verdict in run.report.verdicts for each in verdict.breaches]
+    assert not run.errors and all("called only" in each for each in breaches)  # known_issues/test_returned_weights.py

@@ -216,10 +216,13 @@ def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None
         return client.status(member=True)
 
     told: list[int] = []
+    lost = 0
     while True:
         status = target.insist(run_file, status_since, USUAL_WAIT_S)
         if not set(ids) & set(status.members):
             return _refuse_the_retired(ids, status)
         if (down := sorted(set(ids) & set(status.down))) and told != down:
             warn(f"waiting for {words.named(told := down)}, now down; start them again, or `retire` them")
+        if not lost and (lost := status.lost_entries):
+            warn("a peer stays while its disk may have a lost entry's weights; mend the disk, or stop and `retire` it")
         time.sleep(LOOK_S)

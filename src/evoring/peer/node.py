@@ -360,6 +360,7 @@ class Node:
             hand_over.HISTORY: self.history,
         }
         behind = hand_over.hand_over(holdings, heirs, self.evaluates_until)
+        behind = behind or [hand_over.ENTRIES] * self.losses.may_have_a_last_copy()
         self.not_handed_over = behind or ["its latest results"] * is_working
         if hand_over.OWN_ISLANDS in behind and self.replicator.has_unsaved_results and not is_working:
             self.replicator.commit()

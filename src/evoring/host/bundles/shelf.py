@@ -33,7 +33,7 @@ from evoring.system.bundles.format import (
 LOCKED_WITHIN_S = 600.0
 BLOCK_BYTES = 4096
 USED = ".used"  # beside the folder: a file that says that the folder has had bundles
-VOLUME = ".volume"  # likewise, that it was a mount point then
+VOLUME = ".volume"  # likewise: its real path and its mount point, if it had a volume of its own
 BATCH_THREADS = 256
 _syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4))  # each takes a descriptor
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
@@ -70,10 +70,8 @@ class Shelf:
 
     def recover(self) -> list[tuple[bytes, str, int]]:
         """The first survey. The last process may have died between a rename and its sync."""
-        found = self.survey()
-        if any(not suffix for _, suffix, _ in found):
+        if found := [] if self.lacks_its_volume() else self.survey():
             self._mark_as_used()
-            self._take_the_handle()
             sync(self.folder)
             sync(self.folder.parent)
         return found
@@ -81,6 +79,9 @@ class Shelf:
     def was_used(self) -> bool:
         """If so, a folder that is absent or empty may only have been moved or unmounted."""
         return exists(self.folder.with_suffix(USED))
+
+    def lacks_its_volume(self) -> bool:
+        return bool(marked := self._marked_mount_point()) and marked != _mount_point_of(self.folder)
 
     def holds(self, name: bytes) -> bool:
         """Whether its whole file is there. An absence counts only in the folder that had it."""
@@ -198,26 +199,29 @@ class Shelf:
         if not self._is_marked:
             with contextlib.suppress(OSError):  # the next bundle tries again
                 self.folder.with_suffix(USED).touch(0o600)
-                if _is_a_mount_point(self.folder):
-                    self._volume_mark.touch(0o600)
-                else:
+                if (mount_point := _mount_point_of(self.folder)) == _mount_point_of(self.folder.parent):
                     self._volume_mark.unlink(missing_ok=True)
+                elif not self._marked_mount_point():
+                    self._volume_mark.write_bytes(b"%s\0%s" % (self.folder.resolve(), mount_point))
+                    sync(self._volume_mark)
                 self._is_marked = True
 
     def _require_in_place(self) -> None:
         if self._is_in_place():
             return
-        if self._lacks_its_volume():
+        if self.lacks_its_volume():
             raise OSError(f"{self.folder} lacks its volume; mount it, or delete {self._volume_mark} and restart")
-        if not exists(self._volume_mark):  # a volume may come back as another device
+        if not (self._marked_mount_point() and exists(self.folder)):  # a volume may come back as another device
             raise OSError(f"{self.folder} has been moved or unmounted; put it back, or restart this peer")
 
-    def _lacks_its_volume(self) -> bool:
-        return exists(self._volume_mark) and not _is_a_mount_point(self.folder)
+    def _marked_mount_point(self) -> bytes:
+        """A mark says nothing of a copy in another place."""
+        path, _, point = (self._volume_mark.read_bytes() if exists(self._volume_mark) else b"").partition(b"\0")
+        return point if path == bytes(self.folder.resolve()) else b""
 
     def _take_the_handle(self) -> None:
         with contextlib.suppress(OSError):
-            if (self._handle is None or not os.fstat(self._handle).st_nlink) and not self._lacks_its_volume():
+            if (self._handle is None or not os.fstat(self._handle).st_nlink) and not self.lacks_its_volume():
                 self._handle = handle = os.open(self.folder, os.O_RDONLY)
                 weakref.finalize(self, os.close, handle)
 
@@ -226,14 +230,14 @@ class Shelf:
         first = None if self._handle is None else os.fstat(self._handle)
         if first and first.st_nlink:
             return exists(self.folder) and os.path.samestat(first, self.folder.stat())
-        return (exists(self.folder) or not self.folder.is_symlink()) and not self._lacks_its_volume()
+        return (exists(self.folder) or not self.folder.is_symlink()) and not self.lacks_its_volume()
 
 
-def _is_a_mount_point(folder: Path) -> bool:
-    """`os.path.ismount` misses a bind mount within one file system."""
-    mounts = Path("/proc/self/mountinfo").read_bytes().splitlines()
-    escaped = re.sub(rb"[ \t\n\\]", lambda match: b"\\%03o" % match[0][0], bytes(folder.resolve()))
-    return any(line.split()[4] == escaped for line in mounts)
+def _mount_point_of(folder: Path) -> bytes:
+    """As the mount table spells it. `os.path.ismount` misses a bind mount within one file system."""
+    points = (line.split()[4].rstrip(b"/") + b"/" for line in Path("/proc/self/mountinfo").read_bytes().splitlines())
+    path = re.sub(rb"[ \t\n\\]", lambda match: b"\\%03o" % match[0][0], bytes(folder.resolve())) + b"/"
+    return max(filter(path.startswith, points), key=len, default=b"/")
 
 
 def _is_abandoned(entry: os.DirEntry[str], lock: Path) -> bool:

@@ -90,6 +90,8 @@ class LossCounter:
         self._checked_at = -math.inf
         self._compared: tuple[object, bool] = None, False  # what `doubts_own_segment` last looked at, and found
         self._searched = catalogue.lost  # the verdict that `still_in` last looked at
+        self._held_by_others: set[bytes] = set()  # of the entries whose weights this peer has lost
+        self._asked_at = -math.inf
         ctx.rpc.serve(AskHeld, self._on_ask_held)
         ctx.rpc.serve(AskKnown, self._on_ask_known)
         scatter.subscribe(Verdict, lambda verdict, _: catalogue.accept(verdict))
@@ -118,6 +120,18 @@ class LossCounter:
         found = [each for each in records if key_of(each.id) in lost] if lost and lost is not searched else []
         listed = ((each, self._index.get(each.id)) for each in found)
         return [each for each, label in listed if not (label and label.outdoes(label_of(each, self._ctx.sign)))]
+
+    def may_have_a_last_copy(self) -> bool:
+        """For a leaver, of an acknowledged entry whose weights count as lost here. They may only be away."""
+        ids = self._archive.archived_without_weights() - self._held_by_others
+        if ids and now() - self._asked_at > CHECK_EVERY_S:
+            self._asked_at = now()
+            self._ctx.spawn(self._ask_for_others(ids, self._ctx.config))
+        return bool(ids)
+
+    async def _ask_for_others(self, ids: set[bytes], config: Config) -> None:
+        unheld, _ = await self._unheld(self._acknowledged_in(sorted(set(map(config.span_of, ids)))), config)
+        self._held_by_others |= {id for id in ids if key_of(id) not in unheld}
 
     async def check(self, doubting: PeerSet) -> None:
         """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""
