@@ -82,12 +82,12 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |
 | A submit is acknowledged with the worse of two results | No bug: [P3 and P8 allow it](bugs/submit-during-a-restart-replaces-a-result.md) |
 | Counts lack a state that turns up after 16 restarts | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). Its results are kept |
-| Lost rows are called rotated | [Fixed](bugs/rotated-history-is-blamed-on-a-crash.md) for rows between newer segments. The rest is open, with no test |
+| Lost rows are called rotated | [Fixed](bugs/rotated-history-is-blamed-on-a-crash.md) ([test](../tests/host/test_rotation.py)) |
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
 | A day before a time is read as the hour | [Fixed](bugs/ambiguous-cells-are-guessed.md) |
 | A short dropout to 0 is read as real | No fix possible: level flight has the same cells. One of three rows or more is [now named](bugs/level-flight-is-no-data.md) |
-| A rounded or resampled copy passes for another flight | [Fixed](bugs/fork-tests-on-cut-flights.md) for most forks. The rest is open ([test](../tests/known_issues/test_flights.py)) |
+| A rounded or resampled copy passes for another flight | [Fixed](bugs/fork-tests-on-cut-flights.md), except in a fork whose logs are all cut too ([test](../tests/known_issues/test_flights.py)) |
 
 ## Crashes and hangs
 
@@ -134,7 +134,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| An added file makes a noisy run refuse a sound machine | Not reproduced, with a glob, with a listing, or with a glob beside a program. Native code was not tried |
+| An added file makes a noisy run refuse a sound machine | Open: reproduced if the user reads that file meanwhile ([test](../tests/known_issues/test_undeclared_data.py)) |
 | Most of 97 real peers missed 15 s of notice | [Fixed](bugs/leavers-wait-for-third-copies.md) in a simulation of 24 peers, and not run again on real ones |
 | A peer overruns a grace of 6 s | [Fixed](bugs/failed-leaver-overruns-its-grace.md). On a starved core, a peer still overruns one of 10 s ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | Peers on slow disks miss their notice | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) |
@@ -150,7 +150,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | So does a peer whose copies were delayed | [Fixed](bugs/smaller-side-waits-for-its-copies.md) |
 | So does a peer that is cut off as it fetches its islands | [Fixed](bugs/cut-off-peer-waits-for-each-holder.md) |
 | Each new file of a program costs a new evaluator | Gone with [the private folders](real-folder.md) |
-| A measured peak of memory keeps `minimize` from resuming | Open ([test](../tests/known_issues/test_measured_memory.py)). The `version` that the error names now lets it resume |
+| A measured peak of memory keeps `minimize` from resuming | No fix possible: it repeats as a changed function does ([test](../tests/known_issues/test_measured_memory.py)). The `version` that the error names lets it resume |
 | `front` and `niches` are incomplete after a burst | [Fixed](bugs/tiny-bundles-wait-for-round-trips.md) |
 | `status` misses a stuck import during the finish | [Fixed](bugs/hung-import-is-called-healthy.md) for an evaluator that hangs. A hang elsewhere is open, with no test |
 | A limit on a measured time gets a right machine refused | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_sound_machines.py)) |
@@ -239,14 +239,14 @@ The models that made and tested the fixes named these.
 | `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
 | In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | [Fixed](bugs/complete-list-after-a-lost-elite.md). No test covers a finder that leaves, or a read of stopped folders |
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Not reproduced in one run |
-| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | Open: reproduced, with no fix tried and no test |
+| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md) |
 | The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
 | If the problem starts programs, some added files and edited modules reach its scores unnoticed | Open ([test](../tests/known_issues/test_project_folder.py)) |
-| Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: reproduced with a pipe, with no fix tried ([test](../tests/known_issues/test_unseen_differences.py)) |
-| `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless the evaluation also runs a program. The rest is open, with no test |
-| During slow evaluations, a program's read of a shared `*.log` passes for the user's | Not reproduced with evaluations of 11 s on two evaluators. Each got its own line of a new log, and none got a score if the log was in the snapshot |
+| Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: reproduced with a pipe ([test](../tests/known_issues/test_project_folder.py)) |
+| `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless a program gets that copy and no piece of the name is in the code ([test](../tests/known_issues/test_unseen_edits.py)) |
+| During slow evaluations, a program's read of a shared `*.log` passes for the user's | Open: reproduced ([test](../tests/known_issues/test_project_folder.py)) |
 | A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
-| A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md). By reading, it is open for an edit before the first evaluation that reads the file has ended, for a database, and for a file that was made during the call |
+| A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md), also [during its first reader](bugs/edit-behind-the-first-reader.md) and [for a database](bugs/minimize-misses-native-reads.md). It is open for a file that the call made ([test](../tests/known_issues/test_edits_during_a_call.py)) |
 | A fork of a finished ring waits for the folders of machines that had joined it | [Fixed](bugs/fork-ignores-the-gathered-result.md) for `run --from`. `launch --from`, and a fork's run file with `--listen`, still need those folders |
 | A part of an import counts as read if one machine names a backup and another names old folders | [Fixed](bugs/fork-mixes-a-backup-with-folders.md) |
 | The only joiner of a ring of two seemed to exit about 60 s after the finish | No bug, though it does: the first machine stops its peers about 1 s after the finish. A joiner cannot tell that from their crash, and waits 60 s to tell them of the finish |
