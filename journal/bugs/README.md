@@ -540,6 +540,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)
 - [A problem that builds its program as it loads was refused](program-that-the-load-builds-is-refused.md)

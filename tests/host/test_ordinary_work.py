@@ -1,5 +1,7 @@
 """Ordinary problems that start programs, and ordinary work in their folder."""
 
+import asyncio
+
 import pytest
 
 from tests.host.support import on_uvloop
@@ -148,3 +150,11 @@ async def test_a_new_evaluator_prepares_no_file_while_others_read_it(home, prepa
 async def test_loads_with_only_files_of_their_own_are_made_once(home, write):
     with a_pool(home, f"{write}; open('out/loads', 'a').write('x')", slots=2, outputs=("out/",)):
         assert (home / "out/loads").read_text() == "xx"
+
+
+@on_uvloop
+async def test_a_template_that_each_load_writes_and_each_evaluation_extends_is_not_repeated_for_ever(home):
+    put(home / "deck", "1\n")
+    with a_pool(home, "print(1, file=open('deck', 'w'))") as pool:
+        async with asyncio.timeout(30):
+            assert is_held_for("deck", await outcome(pool, "print(2, file=open('deck', 'a')), shell('tail -n1 dec?')"))

@@ -10,7 +10,7 @@ __all__ = ["home"]
 
 @known("each evaluator runs the constructor, as separate programs would, and only `logging` is made to append")
 @on_uvloop
-async def test_a_table_that_the_constructor_begins_anew_keeps_its_rows_through_a_failure(home):  # noqa: F811
+async def test_a_table_that_the_constructor_begins_anew_keeps_its_rows_through_a_failure(home):
     with a_pool(home, "self.table = open('table', 'w')", outputs=("table",)) as pool:
         await scores(pool, "self.table.write('1') / 0", "self.table.write('2')")
     demand((rows := (home / "table").read_text()) == "12", rows)

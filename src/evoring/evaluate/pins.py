@@ -236,11 +236,11 @@ class Pins:
             if self._ledger.note_on(name).role >= Role.SUSPECT and not call.is_alone:
                 found.contested.add(name)
             elif name in call.held and call.uses.get(name, [None])[0] is Use.WRITE:
-                self._ledger.keep(name, _as_written(call, state))
+                self._ledger.keep(name, self._as_written(name, call, state))
             else:
                 self._strike(name, call, found, is_sure=call.has_written(name))
         elif file.is_changed and call.has_written(name):
-            self._ledger.keep(name, _as_written(call, state))
+            self._ledger.keep(name, self._as_written(name, call, state))
         elif file.is_written and (
             is_read or (call.is_a_load and call.may_have_used(name) and name not in self._modules)
         ):
@@ -315,7 +315,9 @@ class Pins:
         state = state_of(self._tree.path_of(name))
         is_again = note.role == Role.SUSPECT and call.is_alone and call.began_ns > note.struck_ns
         is_own = note.role == Role.OWN or is_again
-        self._ledger.keep(name, _as_written(call, state) if is_own else Note(Role.SUSPECT, struck_ns=time.time_ns()))
+        self._ledger.keep(
+            name, self._as_written(name, call, state) if is_own else Note(Role.SUSPECT, struck_ns=time.time_ns())
+        )
         return is_own
 
     def _strike(self, name: str, call: Call, found: Findings, is_sure: bool | None = None, since_ns: int = 0) -> None:
@@ -465,10 +467,14 @@ class Pins:
     def _digest_of(self, name: str) -> str:
         return self._tree.entries[name].removesuffix(EXECUTABLE)
 
+    def _as_written(self, name: str, call: Call, state: State | None) -> Note:
+        """What a load has written serves every call. What an evaluation has written serves only itself.
 
-def _as_written(call: Call, state: State | None) -> Note:
-    """What a load has written serves every call. What an evaluation has written serves only itself."""
-    return Note(Role.OWN, state, is_sound=True) if call.is_a_load else Note(Role.OWN)
+        Each repeat begins with a load, so that keeps the strikes.
+        """
+        if not call.is_a_load:
+            return Note(Role.OWN)
+        return msgspec.structs.replace(self._ledger.note_on(name), role=Role.OWN, state=state, is_sound=True)
 
 
 def _kind_of(name: str) -> str:
