@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 
-RELEASED = sorted(int(each.name.removeprefix("format-")) for each in Path(__file__).parent.glob("format-*"))
+RELEASED = sorted(int(each.name.removeprefix("format-")) for each in Path(__file__).parent.glob("format-*[0-9]"))
+SAMPLES = [*RELEASED, "5-early"]  # from before the last fixes of that format's release
 
 
 @pytest.fixture

@@ -7,10 +7,10 @@ from evoring.model.files import load_run
 from evoring.results.backup.folder import Backup
 from evoring.system.bundles.unread import candidate_in
 from tests.ring.harness import evoring
-from tests.stored.conftest import RELEASED
+from tests.stored.conftest import SAMPLES
 
 
-@pytest.fixture(params=RELEASED[3:])
+@pytest.fixture(params=SAMPLES[3:])
 def folder(sample, request):
     return sample(request.param)
 

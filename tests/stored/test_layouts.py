@@ -9,7 +9,7 @@ from evoring.host.folder import DATABASE
 from evoring.host.stopped import untouched
 from evoring.model.files import load_run
 from evoring.peer.storage import meta
-from tests.stored.conftest import RELEASED
+from tests.stored.conftest import SAMPLES
 from tests.stored.layouts import META_TYPES, layouts
 
 RENAMED = {
@@ -33,7 +33,7 @@ STORED_IN_FORMAT_1 = {
 }  # fmt: skip
 
 
-@pytest.mark.parametrize("format", RELEASED)
+@pytest.mark.parametrize("format", SAMPLES)
 def test_every_named_value_still_decodes(sample, format):
     """A peer takes a value that it cannot verify for an absent one, and would not complain."""
     databases = list(sample(format).glob(f"*/{DATABASE}"))
@@ -46,7 +46,7 @@ def test_every_named_value_still_decodes(sample, format):
             assert [key for key, kind in read.items() if meta.get(connection, key, kind) is None] == []
 
 
-@pytest.mark.parametrize("format", RELEASED)
+@pytest.mark.parametrize("format", SAMPLES)
 def test_no_stored_field_has_moved_or_gone(sample, format):
     written = json.loads((sample(format) / "layouts.json").read_bytes())
     then = {RENAMED.get(name, name): [RENAMED.get(each, each) for each in fields] for name, fields in written.items()}

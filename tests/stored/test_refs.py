@@ -7,10 +7,10 @@ from evoring.host.stopped import untouched
 from evoring.model.files import load_run
 from evoring.peer.saved.store import read_everything
 from evoring.peer.storage import archive, blobs
-from tests.stored.conftest import RELEASED
+from tests.stored.conftest import SAMPLES
 
 
-@pytest.mark.parametrize("format", RELEASED)
+@pytest.mark.parametrize("format", SAMPLES)
 def test_every_ref_of_a_released_format_still_names_its_record(sample, format):
     found = []
     for database in sample(format).glob(f"*/{DATABASE}"):
@@ -25,7 +25,7 @@ def test_every_ref_of_a_released_format_still_names_its_record(sample, format):
     assert len(found) > 20 and all(found)
 
 
-@pytest.mark.parametrize("format", RELEASED)
+@pytest.mark.parametrize("format", SAMPLES)
 def test_refs_are_listed_without_reading_any_weights(sample, format):
     """In a row the digest comes after the weights, and SQLite reaches it only through all their pages."""
     database = next(sample(format).glob(f"*/{DATABASE}"))

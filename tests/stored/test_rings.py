@@ -17,13 +17,13 @@ from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.spools import trusted_outcomes
 from tests.ring.harness import contents, events, until
-from tests.stored.conftest import RELEASED
+from tests.stored.conftest import SAMPLES
 from tests.stored.write import answers, await_rest, data_folders, serving
 
 ELITES = {"front", "niches"}
 
 
-@pytest.fixture(params=RELEASED[1:])
+@pytest.fixture(params=SAMPLES[1:])
 def folder(sample, request):
     return sample(request.param)
 
@@ -50,7 +50,7 @@ def test_the_ring_resumes_with_everything_that_was_stored_and_goes_on(folder, tm
     assert [events(folder / name / "events.jsonl", "disk_error") for name in data_folders()] == [[]] * 4
 
 
-@pytest.mark.parametrize("format", RELEASED[2:])
+@pytest.mark.parametrize("format", SAMPLES[2:])
 def test_a_backup_of_the_ring_has_everything_that_was_stored_after_recover(sample, tmp_path, format):
     """Since format 3 a folder can tell that it is a copy, as the sample's are."""
     folder = sample(format)
@@ -75,7 +75,7 @@ def test_its_disks_give_the_same_leaders_and_stay_as_they_are(folder):
     assert contents(folder) == before
 
 
-@pytest.mark.parametrize("format", RELEASED[3:])
+@pytest.mark.parametrize("format", SAMPLES[3:])
 def test_its_disks_give_the_same_front_and_niches(sample, format):
     folder = sample(format)
     run, then = load_run(folder / "run.toml"), json.loads((folder / "answers.json").read_bytes())
