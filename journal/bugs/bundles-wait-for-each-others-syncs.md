@@ -17,16 +17,15 @@ A turn ends with the last byte. Up to 256 syncs then run side by side, and need 
 ## A thousand bundles
 
 A peer that lacked over 256 bundles still needed a round of syncs for each 256. Now 1,024 run side by side, and the name of the bundles' folder is synced once, and not with each bundle.
-A real peer was paused while two others made 1,000 results of 300 KB, and came back to a disk that took 6 s for every sync.
+One real peer of three was wiped, and took 1,000 entries of 300 KB onto a disk that needed 6 s for every sync. These are single runs, both with the folder's name synced once.
 
-| Syncs at once | Syncs for each bundle | Until it had 950 files |
+| Syncs at once | All files in place | All segments confirmed |
 |---|---|---|
-| 256 | 3 | 81 s |
-| 1,024 | 3 | 51 s |
-| 1,024 | 2 | 39 and 42 s |
+| 256 | 45 s | 62 s |
+| 1,024 | 18 s | 32 s |
 
-That is still over 30 s. The files came in two bursts, of which the second began after about 30 s, and that pause was not traced. The simulator counts one sync for a bundle, and its peer is not paused.
+That is still just over 30 s. The simulator counts one sync for a bundle where a real disk takes two, so its test passes.
 
 **Test.** `tests/peer/test_many_slow_syncs.py`, and `test_a_limit_on_threads_fails_no_more_than_one_call` in `tests/host/test_bundles.py`.
 
-**Cost.** On such a disk a peer has up to 1,024 more threads, and took 110 MB more memory. A thread that cannot be started now counts as an error of the disk. Each further 1,024 bundles still take a round.
+**Cost.** On such a disk a peer has up to 1,024 more threads, and took 240 MB more memory. A thread that cannot be started now counts as an error of the disk. Each further 1,024 bundles still take a round.
