@@ -154,3 +154,8 @@ The catching up now lasts four times the longest delay of a payload, and 15 s at
 
 **So the breach is open below about a quarter of the rate of new results.** The four evaluations that are under way when the link narrows make 400 KB, so no design keeps 15 s below 27 KB/s, or 3% of that rate. Between the two, physics does not excuse it.
 The first batches carry migrants too, and peers that have caught up go on while their neighbours have not. `tests/known_issues/test_narrow_links.py` has 0.2 MB/s.
+
+Withdrawing sooner cost goodput when a zone died, since payloads to the dead are overdue too: the small `falcon` missed its 3 points on 3 of 16 seeds, where none had.
+Evaluation now pauses only if the receiver has answered something since the payload was sent. The fall is then 0 on 21 of 24 seeds, and at most 2 points.
+
+A token of 100 bytes counted as a small batch, whose pull is forgotten at once. A repeat that had crossed it was then served anew, perhaps with a whole batch that nobody reported, and held the peer's one turn for 10 s. Such a pull is now remembered for a second.

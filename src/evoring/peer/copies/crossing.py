@@ -34,7 +34,7 @@ class Crossing:
         self._members = ctx.members
         self._health = ctx.health
         self._doubtful_s = DOUBTFUL_S  # by the slack of when the link was last idle
-        self._sent_at: list[float] = []  # of the payloads that are on the link, oldest first
+        self._sent: list[tuple[float, int]] = []  # when and to whom, of the payloads on the link, oldest first
         self._longest_s = 0.0  # that a payload has taken in this congestion
         self._turns = 0  # batches under way that are not urgent
         self._congested_since = self._congested_until = -math.inf
@@ -44,8 +44,14 @@ class Crossing:
         return now() < self._congested_until or self._oldest_s > OVERDUE_S
 
     @property
+    def is_surely_congested(self) -> bool:
+        """A payload is overdue too if its receiver has died."""
+        overdue = ((sent_at, peer) for sent_at, peer in self._sent if now() - sent_at > OVERDUE_S)
+        return now() < self._congested_until or any(self._health.has_answered(peer, at) for at, peer in overdue)
+
+    @property
     def _oldest_s(self) -> float:
-        return now() - self._sent_at[0] if self._sent_at else 0.0
+        return now() - self._sent[0][0] if self._sent else 0.0
 
     @property
     def is_catching_up(self) -> bool:
@@ -61,9 +67,9 @@ class Crossing:
             return
         if not self.is_congested:
             self._congested_since, self._longest_s = now(), 0.0  # if it turns out to be
-        if not self._sent_at:
+        if not self._sent:
             self._doubtful_s = DOUBTFUL_S + self._health.slack_for(receiver)
-        self._sent_at.append(sent_at := now())
+        self._sent.append((sent_at := now(), receiver))
         overdue = asyncio.get_running_loop().call_later(OVERDUE_S + LOOK_S / 10, self.on_overdue)
         try:
             yield
@@ -72,7 +78,7 @@ class Crossing:
                 self._longest_s = max(self._longest_s, now() - sent_at)
         finally:
             overdue.cancel()
-            self._sent_at.remove(sent_at)
+            self._sent.remove((sent_at, receiver))
 
     @contextlib.asynccontextmanager
     async def turn(

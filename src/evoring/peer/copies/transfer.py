@@ -228,7 +228,7 @@ class Transfer:
             if is_large := _size_of(batch) > SMALL_BATCH_BYTES:
                 held.enter_context(self.uplink.crossing.carrying(receiver))
                 await self._until_reported(reported, receiver, _size_of(batch), priority, pull.timeout_s)
-        if is_large:
+        if is_large or not has_turn:
             del batch, reply
             await asyncio.sleep(LONGEST_REPEAT_S)  # a repeat of the pull may still be on its way
         del self._serving[pull.number]

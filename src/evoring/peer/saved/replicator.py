@@ -253,7 +253,7 @@ class Replicator:
 
     def _is_outrunning_the_other_zones(self) -> bool:
         """It goes by age, since the speed of a shared link is known only once too much has been made."""
-        if not self._uplink.crossing.is_congested or not self._awaits_another_zone():
+        if not self._uplink.crossing.is_surely_congested or not self._awaits_another_zone():
             return False
         remote = (each for peer, each in self._confirmed.items() if self._ctx.is_remote(peer))
         return not any(each.batches == self._batches or now() - each.taken_at < CROSSING_S for each in remote)

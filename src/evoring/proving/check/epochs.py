@@ -60,10 +60,20 @@ class Ids:
             if event.event == "boot":
                 id = event.fields.get("peer", event.peer)
                 given.append((event.time, id, event.peer, _nonce(id, known.get((event.peer, event.pid))) or 0))
+        held: dict[int, tuple[int, int]] = {}  # by place, the latest last: the id and the nonce
         for time, id, place, nonce in given:
+            if (former := held.pop(place, None)) and former[0] != id:
+                self._give_back(*former, place, [other for other, each in held.items() if each == former], time)
+            held[place] = id, nonce
             for key in ((id, None), (id, nonce)):
                 self._places[key].append((time, place))
             self._ids[place].append((time, id))
+
+    def _give_back(self, id: int, nonce: int, place: int, others: list[int], time: float) -> None:
+        """A stand-in that has given way, and has a new id, leaves the old one to the other place that took it."""
+        for places in (self._places[id, None], self._places[id, nonce]):
+            if others and places[-1][1] == place:
+                places.append((time, others[-1]))
 
     def place_of(self, id: int, time: float, config: Config | None = None) -> int:
         """Of the peer that this config means, or else of the latest to get the id.
