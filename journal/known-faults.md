@@ -8,7 +8,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| A link between zones narrows, and a zone is then lost | Open if it narrows to about a third of the rate of new results, or less ([test](../tests/known_issues/test_narrow_links.py)) |
+| A link between zones narrows, and a zone is then lost | [Partly fixed](bugs/congested-link-starves-the-other-zone.md). It is open if the link narrows to about a fifth of the rate of new results ([test](../tests/known_issues/test_narrow_links.py)) |
 | A peer's first results take over 8 s to send | [Fixed](bugs/busy-peer-outruns-the-copies-of-its-islands.md), except for each evaluator's first result |
 | Lists of leaders fill a slow link | [Fixed](bugs/small-leaders-fill-the-uplink.md) in simulation |
 | New results have no copy during a large drain | [Fixed](bugs/drain-leaves-copies-behind.md) |
@@ -95,7 +95,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 |---|---|
 | Missed notice on starved cores needs `recover` | Open if the leavers are killed before one change of the members is agreed, [despite several attempts](bugs/wave-on-starved-cores.md) ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | A run on slow disks takes over 30 s to end | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) for syncs of up to about 3 s |
-| Copies of large weights lag after many disks were full | Open: the finish is now in time, but 1 of 4 seeds of that scenario leaves unnamed bundles. It is not traced ([test](../tests/known_issues/test_lagging_weights.py)) |
+| Copies of large weights lag after many disks were full | The finish is now in time. The unnamed bundles were [a false alarm](bugs/spare-copy-passes-for-a-leak.md) |
 | A ring stays stuck if little of its full disks is freed | Not reproduced in a ring. Its likely cause is [fixed](bugs/log-cannot-be-written-back.md) |
 | A peer that starts after all others have exited waits for ever | No fix possible: a finish looks like a partition |
 | Native code cannot rename a draft into an output folder | Gone with [the private folders](real-folder.md) |
@@ -207,7 +207,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A ledger may forget an outranked life too early | Not reproduced. In four simulations a peer came back on three old disks, once while cut off. It reported each loss, and no count was too high |
 | A replica may grant a late duplicate of a refused claim | [Fixed](bugs/late-duplicate-of-a-refused-claim.md) |
 | Six failing seeds pass for no known reason | Not reproduced: all six pass on `07b10964`. The generator has changed since they failed, so that shows little |
-| Repair of over 256 bundles on slow disks may take over 30 s | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)) |
+| Repair of over 256 bundles on slow disks may take over 30 s | Fixed for a thousand bundles ([test](../tests/peer/test_many_slow_syncs.py)) |
 | On a full core, an exact list may lack a result | No fix possible: a peer cannot tell a starved evaluator that has its result from one that is still evaluating. See [what one run showed](bugs/full-core-stays-full.md#a-late-result-passed-for-a-new-one) |
 | A large drain is slow, and leaves unnamed bundles | Open ([test](../tests/known_issues/test_large_drain.py)) |
 | Peers missed their notice on idle links | Not reproduced: seeds 440700698 and 441001041 pass on `07b10964`. Their likely cause is [fixed](bugs/leavers-wait-for-third-copies.md) |
