@@ -6,8 +6,8 @@
 
 **Cause.** No read from a plain dict can be seen.
 
-**Fix.** If an evaluation copies the environment and gives no program an environment of its own, the whole environment gets a [stamp](../stamps-of-files.md). A copy for a program is left out, or most such searches would not resume in another shell. For those, a variable counts if the code holds its name, or its beginning or end, such as `gain_`. At first any program excused the copy.
+**Fix.** If an evaluation copies the environment and gives no program an environment of its own, the whole environment gets a [stamp](../stamps-of-files.md). A copy for a program is left out, or most such searches would not resume in another shell. For those, a variable counts if the code holds its name. Counting pieces of names, such as `gain_`, was built and undone: a model that tested it had `"_dir"` raise a doubt about `XDG_RUNTIME_DIR`. At first any program excused the copy.
 
-**Test.** `tests/optimize/test_unseen_edits.py`. The variable is still missed if a program gets the copy and the code holds no such piece of the name, as `tests/known_issues/test_unseen_edits.py` shows. A copy whose class reports its reads was rejected, since `dict(os.environ)` makes a plain one, and serializers refuse subclasses.
+**Test.** `tests/optimize/test_unseen_edits.py`. The variable is still missed if a program gets the copy, as `tests/known_issues/test_unseen_edits.py` shows. A copy whose class reports its reads was rejected, since `dict(os.environ)` makes a plain one, and serializers refuse subclasses.
 
 **Cost.** A change to any variable then raises a doubt.

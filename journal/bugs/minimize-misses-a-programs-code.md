@@ -6,8 +6,8 @@
 
 **Cause.** What inotify showed of sources was dropped, since child Pythons report their imports. They do not under their own `PYTHONPATH`. And a reported import was dropped if the caller had imported that module too.
 
-**Fix.** A source gets a [stamp](../stamps-of-files.md) once its bytecode is used while a program runs, or once it is read in three evaluations in a row. Any read would be too much, since an editor reads the script whose budget the user then raises. A module of the caller's that a child reports must stay as it is until the call ends. Between calls, the function's hashes cover it.
+**Fix.** If a command, its script or its environment takes evoring off `PYTHONPATH`, a source gets a [stamp](../stamps-of-files.md) once its bytecode is used while a program runs, or once it is read in three evaluations in a row. Any read would be too much, since an editor reads the script whose budget the user then raises. Without the first condition, one `grep -r` made an unrelated module block the resume, as a model that tested the fix showed. A module of the caller's that a child reports must stay as it is until the call ends. Between calls, the function's hashes cover it.
 
 **Test.** `tests/optimize/test_code_of_programs.py`.
 
-**Cost.** Even a new comment in such a module ends the call. If a child neither reports nor has bytecode, a module that only some structures import may still go unwatched. So may an edit during a pool's first evaluation.
+**Cost.** Even a new comment in such a module ends the call. If a child neither reports nor has bytecode, a module that only some structures import may still go unwatched. So may one whose `PYTHONPATH` a Makefile sets, and an edit during a pool's first evaluation.

@@ -10,6 +10,6 @@
 
 **Test.** `tests/optimize/test_native_files.py` and `tests/optimize/test_edits_during_a_call.py`.
 
-**Cost.** A database that another process writes during the call now ends it, even if the tables are others, so it belongs in `outputs`. Each fork takes one of the user's fanotify groups, of which there are usually 128.
+**Cost.** A database that another process writes during the call now ends it, even if the tables are others, so it belongs in `outputs`. If the ring stops between an evaluation's first write to such a file and the next read of it, the resume can raise a doubt. Each fork takes one of the user's fanotify groups, of which there are usually 128.
 
-**What is left.** It takes Linux 5.13, and some containers and file systems refuse it. It covers 200 folders below the working one, those to which the function's values lead, and 2,000 files. A function without noise still relies on its repeats. An edit of a file that the function writes too is taken for its own. So is one during an evaluation that forks, and one of a database during an evaluation that runs a program. The first version refused those, and so ended a sound search whose child sometimes wrote its database.
+**What is left.** It takes Linux 5.13, and some containers and file systems refuse it. It covers 200 folders below the working one, those to which the function's values lead, and 2,000 files. A function without noise still relies on its repeats. An edit of a file that the function writes too is taken for its own. So is any edit during the call once an evaluation was killed, has lost events, or had a child while such a file changed. The first version refused those, and a model that tested it had sound searches ended for writes to their own caches.

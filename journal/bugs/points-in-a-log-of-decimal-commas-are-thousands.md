@@ -12,4 +12,4 @@
 
 **Cost.** One more pass over a log that is not in plain notation.
 
-**What is left.** If every cell of such a column has three decimals and none is between -1 and 1, it is the very text that a spreadsheet writes for thousands, and is [not read](ambiguous-cells-are-guessed.md).
+**What is left.** If every cell of such a column has three decimals and none is between -1 and 1, it is the very text that a spreadsheet writes for thousands, and is [refused](ambiguous-cells-are-guessed.md).

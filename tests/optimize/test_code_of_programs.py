@@ -42,11 +42,12 @@ def test_an_edit_during_the_call_ends_it(model):
         gains(lambda x: edit_in_the_sixth() or by_its_own_path(x), 9)
 
 
-def test_a_script_that_was_only_looked_at_may_be_edited():
+@pytest.mark.parametrize("look", ["PYTHONPATH=. mkdir once && cat mode?.py", "cat mode?.py __pycache__/*"])
+def test_a_script_that_was_only_looked_at_may_be_edited(look):
     def gain(x):
-        return int(shell("mkdir once 2> /dev/null && cat mode?.py > /dev/null; echo 1"))
+        return int(shell(f"({look}) > /dev/null 2>&1; echo 1"))
 
-    shell("echo 'gain = 1' > model.py; sleep 0.02")
+    shell(f"echo 'gain = 1' > model.py; {sys.executable} -m py_compile model.py; sleep 0.02")
     assert gains(gain, 4) == {1}
     shell(EDIT)
     assert gains(gain, 8) == {1}

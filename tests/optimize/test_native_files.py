@@ -3,6 +3,7 @@
 import ctypes
 import multiprocessing
 import os
+import signal
 import sqlite3
 import time
 from contextlib import closing
@@ -86,3 +87,22 @@ def test_a_database_that_a_child_of_the_function_sometimes_writes_does_not_end_t
     use("create table t(x)")
     time.sleep(0.02)
     assert minimize(loss, Float(0, 1), evaluations=6, workers=1, points=[0.1, 0.2, 0.5], **NOISY).evaluations == 6
+
+
+@pytest.mark.parametrize("way", ["before a kill", "by a program", "after lost events"])
+def test_a_write_that_its_fork_cannot_log_does_not_end_the_call(way):
+    def loss(x):
+        if x == 0.5 and way == "by a program":
+            shell("echo 2 > cache")
+        elif x == 0.5:
+            for name in range(20_000 * (way == "after lost events")):
+                ctypes.CDLL(None).mkdir(b"many/%d" % name, 0o700)
+            natively("cache", b"2")
+            if way == "before a kill":
+                signal.raise_signal(signal.SIGKILL)
+        return x + 0 * natively("cache")
+
+    shell("mkdir many; echo 1 > cache; sleep 0.02")
+    for count in (6, 8):
+        found = minimize(loss, Float(0, 1), evaluations=count, workers=1, points=[0.1, 0.2, 0.5], **NOISY)
+        assert found.evaluations == count

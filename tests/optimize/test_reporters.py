@@ -22,6 +22,8 @@ SAME = {
     "empty folder": "import tempfile; it = tempfile.TemporaryDirectory()",
 }
 CHANGED = {
+    "tqdm's total": "from tqdm import tqdm; it = tqdm(total=START)",
+    "rich's total": "import rich.progress; it = rich.progress.Progress(); it.add_task('', total=START)",
     "tqdm of data": "from tqdm import tqdm; it = tqdm([START])",
     "folder of data": SAME["empty folder"] + "; open(f'{it.name}/{START}', 'w')",
 }

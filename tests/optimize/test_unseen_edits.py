@@ -33,7 +33,7 @@ def test_defaults_excuse_no_second_edit_of_a_noisy_function():
 
 
 def from_a_copy(x):
-    return int(os.environ.copy()["_".join(["gain", str(x >= 0)]).upper()])
+    return int(os.environ.copy()[f"gain_{x >= 0}".upper()])
 
 
 def beside_a_program(x):
@@ -53,7 +53,7 @@ def test_a_copy_for_a_program_does_not_make_every_variable_count(monkeypatch):
     assert gains(from_a_programs_copy, 4) == {1}
 
 
-@pytest.mark.parametrize("gain", [from_a_copy, beside_a_program, from_a_programs_copy])
+@pytest.mark.parametrize("gain", [from_a_copy, beside_a_program])
 def test_a_variable_with_a_computed_name_is_compared_in_a_copy_of_the_environment(monkeypatch, gain):
     monkeypatch.setenv("GAIN_TRUE", "1")
     assert gains(gain, 4) == {1}

@@ -2,6 +2,7 @@
 
 import gzip
 from types import SimpleNamespace
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -12,10 +13,10 @@ from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
 from evoring.model.search import ProblemSettings, Search
-from evoring.pitch import PitchProblem
+from evoring.pitch import PitchProblem, forecast
 from evoring.pitch.forecast import forecast_test_flight
 from evoring.pitch.logs.log import read_log
-from evoring.pitch.net.design import Design
+from evoring.pitch.net.design import Design, Task
 from evoring.pitch.options import LogOptions
 from evoring.results import figures
 from tests.pitch.test_angles_and_sections import turning
@@ -144,23 +145,40 @@ def test_a_time_that_may_begin_with_a_day_is_refused(read):
     assert read(text.replace("\n05:", "\n05 ")).step_s == read(text, time="", step_s=1).step_s == 1
 
 
-def with_decimal_commas(*first):
+def with_decimal_commas(*first, seed=0):
     """The column Alt has these cells, with _ for a point, and then only such as 1.200."""
     heights = [*first, *(f"1_{200 + row * row % 97}" for row in range(ROWS - len(first)))]
-    return log(flight(0) | {"Alt": heights}).replace(",", ";").replace(".", ",").replace("_", ".")
+    return log(flight(seed) | {"Alt": heights}).replace(",", ";").replace(".", ",").replace("_", ".")
 
 
 @pytest.mark.parametrize("first", [(), ("0", "2"), ("-999",)])
-def test_points_that_may_mark_decimals_are_not_read_as_thousands(read, save, first):
-    found = read(text := with_decimal_commas(*first))
-    assert "alt" not in found.columns and "'Alt' is not read" in str(found.remarks.assumptions)
-    with pytest.raises(InvalidInput, match=r"1\.200, which may mark thousands or decimals"):
-        inputs(save(text.replace("Roll", "Other").replace("Alt", "Roll")))
+def test_points_that_may_mark_decimals_are_refused_unless_another_log_or_an_earlier_run_tells(save, first):
+    for seed in range(4):
+        folder = save(with_decimal_commas(*first, seed=seed), f"{seed}.csv").parent
+    with pytest.raises(InvalidInput, match=r"1\.200 of 'Alt' may mark thousands or decimals"):
+        PitchProblem(data=str(folder))
+    assert PitchProblem(data=str(folder), channels=["Roll"])
+    record = PitchProblem(data=str(folder), reader=2).data.layout.record
+    assert "Alt" in PitchProblem(data=str(folder), split=record).data.channels
+    save(with_decimal_commas("950", "990", seed=9), "climb.csv")
+    assert "Alt" in PitchProblem(data=str(folder)).data.channels
+
+
+def test_a_networks_own_mean_tells_whether_they_are_thousands(save):
+    def predict(mean):
+        model = SimpleNamespace(task=Task("Pitch", 1, 1.0, 1.0, {}), inputs=("Alt",), scales=[Mock(mean=mean)])
+        with patch.object(forecast, "forecast"):
+            return forecast.forecast_log(model, save(with_decimal_commas()), LogOptions(), False)[1]
+
+    assert predict(2000).columns["alt"][0] == 1200
+    with pytest.raises(InvalidInput, match="spelled as thousands"):
+        predict(2)
 
 
 @pytest.mark.parametrize("first", [("950", "990"), ("1_199.5",)])
 def test_a_column_that_shows_its_points_to_mark_thousands_is_read(read, first):
-    assert read(with_decimal_commas(*first)).columns["alt"][len(first)] == 1200
+    found = read(with_decimal_commas(*first))
+    assert found.columns["alt"][len(first)] == 1200 and not found.remarks.guessed
 
 
 def test_an_earlier_run_still_reads_such_points_as_thousands(read):

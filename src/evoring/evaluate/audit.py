@@ -31,6 +31,7 @@ _OUTPUT = re.compile(r"""(?:[^\n;&|#\\`()<>'"]|<(?!<)|\|(?!\|)|'[^']*'|"[^"\\`(]
 _REMOVALS = re.compile(r"(?<![^\s;&|(/])rm\s([^\n;|&`)<>]*)")
 _DEAF = re.compile(r"python[\d.]*(?: +-\w+)*? +-[bBdOPqsuv]*[EIS]")  # such a Python does not load `sitecustomize`
 _REDIRECTION = re.compile(r"(?<![<>])>>? *([\w./-]+)")
+_HIDING = re.compile(r"PYTHONPATH|\benv +-i|python[\d.]* +-[a-zB]*[IES]")
 _CONNECTIONS = "socket.connect", "socket.bind", "socket.sendto"
 _NATIVE = "ctypes.dlopen", "sqlite3.connect"
 _GLOBS = {"glob.glob": 0, "pathlib.Path.glob": 1, "pathlib.Path.rglob": 1}  # the argument that holds the pattern
@@ -85,6 +86,7 @@ has_connected = False  # to a server, which may use files for it
 has_passed_variables = False  # to a program, as a copy of the environment is
 modules: set[str] = set()  # the sources that child Pythons have reported to import
 has_native_code = False  # that may use files with no audit event. Python's own modules and msgspec do not
+hides_pythons = False  # a command may start one that does not load `sitecustomize`
 patterns: set[str] = set()  # Python's listings have given this process only names that match one of these
 temporary: deque[str] = deque(maxlen=MOST_WORDS)  # the latest paths that `tempfile` has made up, each with a slash
 removals: set[str] = set()  # the paths and patterns that this call's commands give to `rm`
@@ -149,7 +151,7 @@ def _is_native(module: str, file: object) -> bool:
 
 
 def _hook(event: str, arguments: tuple[Any, ...]) -> None:
-    global has_connected, has_passed_variables, has_native_code
+    global has_connected, has_native_code
     if event in _NATIVE or (event == "import" and _is_native(*arguments[:2])):
         has_native_code = True
     if event in _CONNECTIONS or (event == "ctypes.dlsym" and arguments[1] == "socket"):
@@ -160,7 +162,6 @@ def _hook(event: str, arguments: tuple[Any, ...]) -> None:
         *folders, last = os.fsdecode(arguments[_GLOBS[event]]).split("/")
         patterns.update({*folders} - {"**"} | {last or "*"} if len(patterns) < MOST_WORDS else "*")
     elif event in _EVENTS:
-        has_passed_variables |= event in ("subprocess.Popen", "os.posix_spawn") and arguments[-1] is not None
         with suppress(OSError, ValueError, TypeError):  # a descriptor, or an argument that the call will refuse
             for use, name in _uses(event, arguments):
                 if path := _path_of(use, name):
@@ -229,12 +230,14 @@ def _uses(event: str, arguments: tuple[Any, ...]) -> Iterator[tuple[Use, Any]]:
         paths = [os.path.join(os.fsdecode(folder), word) for word in words]
         _note_redirections(" ".join(parts), folder)
         _note_commands(" ".join(parts), folder)
+        _note_variables(" ".join(parts), None if event == "os.system" else arguments[-1])
         if (event == "os.system" or parts[:-1] == ["/bin/sh", "-c"]) and (output := _OUTPUT.fullmatch(parts[-1])):
             yield Use.MAKE, os.path.join(os.fsdecode(folder), output[1])
         for index, path in enumerate(paths):  # the list grows
             yield Use.PASS if index < len(words) else Use.MENTION, path
             _note_redirections(text := _script_at(path), folder)
             _note_commands(script := _REMARKS.sub("", text), folder)
+            _note_variables(script)
             mentioned = list(dict.fromkeys(_WORDS.findall(script)))[:MOST_WORDS]
             named = (os.path.join(os.fsdecode(folder), word) for word in mentioned)
             paths += [each for each in named if os.path.isfile(each) and each not in paths]
@@ -271,6 +274,14 @@ def _note_commands(commands: str, folder: Any) -> None:
     if len(removals) < MOST_WORDS:
         words = _WORDS.findall(" ".join(_REMOVALS.findall(commands)))
         removals.update(os.path.realpath(os.path.join(os.fsdecode(folder), word)) for word in words)
+
+
+def _note_variables(commands: str, given: Any = None) -> None:
+    global has_passed_variables, hides_pythons
+    has_passed_variables |= given is not None
+    if commands:
+        path = (os.environ if given is None or given is os.environb else given).get("PYTHONPATH", "")
+        hides_pythons |= OURS not in str(path) or bool(_HIDING.search(commands))
 
 
 def _caller() -> object:

@@ -194,18 +194,9 @@ class Fingerprint(Digester):
                 self.prints.packages[f"the version of {package}"] = str(version)
 
     def _note_variables(self) -> None:
-        """The evaluators see no read from a copy of the environment, so any variable that the code names may count.
-
-        So may one whose name it could put together, as from "gain_" and a parameter.
-        """
+        """The evaluators see no read from a copy of the environment, so any variable that the code names may count."""
         if "environ" in self.names or any(each is os.environ for each, _ in self.seen.values()):
-            named = self.strings | self._words
-            named |= {each.upper() for each in named if "upper" in self.names}
-            pieces = [piece for each in named for piece in re.split(r"%[sdSD]|\{\w*}", each) if len(piece) > 3]
-            pieces *= "startswith" not in self.names  # as when it takes SLURM_ variables out of a program's copy
-            starts, ends = (tuple(each for each in pieces if each[at] == "_") for at in (-1, 0))
-            names = {each for each in os.environ if each in named or each.startswith(starts) or each.endswith(ends)}
-            for name in sorted(names - VOLATILE):
+            for name in sorted((self.strings | self._words).intersection(os.environ) - VOLATILE):
                 self.prints.doubtful[f"the variable {name}"] = variable_digest(name, os.environ[name])
 
     def _values_in_definitions(self) -> Settings:

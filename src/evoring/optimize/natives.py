@@ -5,6 +5,7 @@ It covers the working folder, and the folders to which the function's values and
 
 import fcntl
 import os
+import struct
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -19,6 +20,7 @@ from evoring.evaluate.watch import CREATED, IS_A_FOLDER, MODIFIED, READ, REMOVED
 from evoring.optimize import logs
 
 NAMED, _FOLDERS = "named-paths", "folders"  # logs
+_RUNNING = "running-evaluations"
 _SYSTEM = "/proc/", "/sys/", "/dev/"
 _LOOK_S = 0.02
 
@@ -44,13 +46,15 @@ class Natives:
             for is_own, handle, name, _ in self._openings.events():
                 if is_own and name == ".":
                     self._folders.setdefault(handle, folder)
-        # An evaluation locks the byte of its start, until it has logged what it wrote.
-        self._running = os.open(Unwatched(scratch / _FOLDERS), os.O_RDWR)
+        # An evaluation locks the byte of its start, and keeps that time in its slot, until it has logged what it wrote.
+        self._running = os.open(Unwatched(scratch / _RUNNING), os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600)
+        os.write(self._running, bytes(8))
+        self._slot: int | None = os.lseek(self._running, 0, os.SEEK_CUR) - 8
+        fcntl.fcntl(self._running, fcntl.F_SETFL, 0)
         self._written: set[str] = set()
 
     def begin(self) -> None:
-        with suppress(OSError):  # user code has closed every descriptor
-            fcntl.lockf(self._running, fcntl.LOCK_SH, 1, time.monotonic_ns())
+        self._mark(fcntl.LOCK_SH, time.monotonic_ns())
         self._written = self.used().written
 
     def used(self) -> Used:
@@ -67,14 +71,25 @@ class Natives:
             elif is_a_write and path not in used.changed:
                 used.changed.add(path)
                 used.overtaken.update({path} & used.read)
+        if self._openings.may_have_missed(""):
+            self.lose_track()
         return used
 
     def end(self) -> None:
-        with suppress(OSError):
-            fcntl.lockf(self._running, fcntl.LOCK_UN)
+        self._mark(fcntl.LOCK_UN, 0)
 
-    def await_others(self, is_needed: Callable[[], bool]) -> None:
-        """Until the evaluations that run now have logged what they wrote. That is no part of the timeout."""
+    def lose_track(self) -> None:
+        """This evaluation may have written more than it can log, as one that is killed may."""
+        self._slot = None
+
+    def _mark(self, lock: int, began_ns: int) -> None:
+        with suppress(OSError):  # user code has closed every descriptor
+            if self._slot is not None:
+                os.pwrite(self._running, struct.pack("q", began_ns), self._slot)
+            fcntl.lockf(self._running, lock, bool(began_ns), began_ns)
+
+    def have_all_logged(self, is_needed: Callable[[], bool]) -> bool:
+        """Whether all writes so far are in the log. It waits for running evaluations, outside the timeout."""
         now_ns = time.monotonic_ns()
         while is_needed():
             try:
@@ -83,7 +98,9 @@ class Natives:
             except BlockingIOError:
                 weights.job.show_life()
                 time.sleep(_LOOK_S)
-        self.end()
+        fcntl.lockf(self._running, fcntl.LOCK_UN)
+        slots = memoryview(os.pread(self._running, os.fstat(self._running).st_size, 0)).cast("q")
+        return not any(0 < began_ns < now_ns for began_ns in slots)
 
 
 def _folders_of(home: str, named: Iterable[str]) -> list[str]:

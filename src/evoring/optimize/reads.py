@@ -60,6 +60,7 @@ class Reads:
         self._recent = deque[dict[str, State | None]](maxlen=TRIES)  # what programs have read
         self._shared, self._modules = Stamper(scratch), Stamper(scratch, _MODULES)
         self._callers_modules = {getattr(each, "__dict__", {}).get("__file__") for each in list(sys.modules.values())}
+        self._by_programs: set[str] = set()  # held files that were read while programs ran
         self._imported: set[str] = set()  # by this evaluation's programs
         self._has_copied = self._has_forked = False
         os.register_at_fork(after_in_parent=lambda: setattr(self, "_has_forked", True))
@@ -84,18 +85,20 @@ class Reads:
         self._began_ns, done, self.was_overtaken = 0, self._programs.done(), False
         used = self._natives.used() if self._natives else _UNUSED
         written = self._written | used.written
-        if self._has_forked or done:  # a child may have written a database for it
-            written |= used.changed & (used.read - self._opened if self._has_forked else self._read - self._opened)
-        if not (done or self._has_copied or self._read or written or used.read):
+        if not (done or self._has_copied or self._has_forked or self._read or written or used.read):
             return self._unless_own([])
         self._shared.look()
         if self._has_copied and not audit.has_passed_variables and ENVIRONMENT not in self._shared.stamps:
             self._shared.add({ENVIRONMENT: ""})
+        if self._natives and (self._has_forked or done) and any(map(self._is_held, used.changed)):
+            self._natives.lose_track()  # a child may have written for it
         natively = used.read - self._opened - written
         held = set(filter(self._is_held, natively))
         for path in (self._read - held) | written:
             self._log_a_use(path, path in written)
         unseen = (done.read_first | done.passed) - self._read - written if done else set()
+        only_natively = held - self._by_programs
+        self._by_programs.update(filter(self._is_held, unseen - used.changed))
         unseen |= {*held, *itertools.islice(natively - held, max(0, MOST_STAMPS - len(self._shared.stamps)))}
         self._imported = done.imported if done else set()
         self._recent.append({path: state_of(path) for path in unseen})
@@ -104,7 +107,7 @@ class Reads:
             overtaken.update([path] * (not self._is_new(self._programs.found[path])))
         if self._is_noisy and not self._has_been_overtaken:
             self.was_overtaken = self._has_been_overtaken = any(map(self._is_data, overtaken))
-        changed = self._unless_own([path for path in unseen if self._has_changed(path)], held)
+        changed = self._unless_own([path for path in unseen if self._has_changed(path)], only_natively)
         return changed if self._is_noisy else []
 
     def _unless_own(self, changed: list[str], read_natively: Container[str] = ()) -> list[str]:
@@ -116,8 +119,9 @@ class Reads:
 
         if self._natives:
             self._natives.end()
-            if any(path in read_natively for path in changed):
-                self._natives.await_others(lambda: bool(left()))
+            own = [path for path in changed if path in read_natively]
+            for path in own if own and not self._natives.have_all_logged(lambda: bool(left())) else ():
+                self._log_a_use(path, is_written=True)
         return changed and left()
 
     def _is_held(self, path: str) -> bool:
@@ -155,9 +159,10 @@ class Reads:
 
     def _is_programs_code(self, path: str) -> bool:
         """The user reads and edits sources all the time, so it takes the use of bytecode, or a read each time."""
-        if not (self._is_noisy and path.endswith(".py")) or audit.is_installed(path) or path in self._opened:
+        if not (self._is_noisy and audit.hides_pythons and path.endswith(".py")) or audit.is_installed(path):
             return False
-        return path in self._imported or sum(path in each for each in self._recent) == TRIES
+        is_used = path in self._imported or sum(path in each for each in self._recent) == TRIES
+        return is_used and path not in self._opened
 
     def _changed_modules(self) -> list[str]:
         """The peers pass over what the caller has imported, as its forks have that. A child Python imports it anew."""

@@ -25,8 +25,7 @@ from evoring.optimize.digests import reduced
 _CONTAINERS = dict, list, tuple, set, frozenset
 _ADDRESS = "_stop_words_id"  # in scikit-learn's vectorizers
 _REPORTERS = {
-    "loguru._handler.Handler", "rich.progress.Task",
-    "torch.utils.tensorboard.writer.SummaryWriter", "tensorboardX.writer.SummaryWriter",
+    "loguru._handler.Handler", "torch.utils.tensorboard.writer.SummaryWriter", "tensorboardX.writer.SummaryWriter",
 }  # fmt: skip
 _RESULTS = {  # the classes among the STATELESS that do hold a value, and where
     "concurrent.futures._base.Future": "_result",
@@ -130,7 +129,9 @@ def _of_a_reporter(value: Any) -> list[object] | None:
         return None
     kinds = {f"{each.__module__}.{each.__name__}" for each in type(value).__mro__}
     if "tqdm.std.tqdm" in kinds and hasattr(value, "start_t"):
-        return [value.iterable]
+        return [value.iterable, value.total, value.n, value.desc]
+    if "rich.progress.Task" in kinds:
+        return [value.total, value.completed, value.description, value.fields]
     if "rich._log_render.LogRender" in kinds and (parts := reduced(value)):
         return [*parts[:2], vars(value) | {"_last_time": None}, *parts[3:]]
     with suppress(OSError):

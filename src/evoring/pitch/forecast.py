@@ -85,7 +85,9 @@ def forecast_test_flight(model: Model, data: Dataset) -> Forecast:
 
 
 def forecast_log(model: Model, path: Path, options: LogOptions, allow_missing: bool) -> tuple[Forecast, "Log"]:
-    from evoring.pitch.logs.inputs import read_inputs  # the parser is slow to import
+    from evoring.pitch.logs.inputs import read_inputs, refuse_guesses  # the parser is slow to import
 
     log = read_inputs(path, model.task, model.inputs, options, allow_missing)
+    for network in getattr(model, "members", [model]):
+        refuse_guesses(path, log, zip(network.inputs, [each.mean for each in network.scales], strict=True))
     return forecast(model, log.table(model.inputs), log.stretches), log

@@ -1,5 +1,6 @@
 """A log as the input of a trained network."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import numpy as np
@@ -30,6 +31,17 @@ def read_inputs(path: Path, task: Task, inputs: tuple[str, ...], options: LogOpt
     except InvalidInput as error:
         raise InvalidInput(f"{path}: {error}") from None
     return log
+
+
+def refuse_guesses(path: Path, log: Log, means: Iterable[tuple[str, float]]) -> None:
+    """The training flights' mean of an input tells whether 1.234 is thousands."""
+    for name, mean in means:
+        is_guessed = (key := name.casefold()) in log.remarks.guessed and key in log.columns
+        if is_guessed and 30 * abs(mean) < np.nanmean(np.abs(log.columns[key])):
+            raise InvalidInput(
+                f"{path}: {log.remarks.guessed[key]} in {name!r} is spelled as thousands, and the training flights "
+                "had far less; if it has decimals, mark them as the other columns do"
+            )
 
 
 def _check_input(log: Log, name: str, task: Task, allow_missing: bool) -> None:

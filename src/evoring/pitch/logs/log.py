@@ -24,7 +24,6 @@ from evoring.pitch.options import LogOptions, hint
 
 _DEFAULTS = LogOptions()
 _MARKS_CHANGED = "marks for no data are missing values"
-_AMBIGUOUS = "may mark thousands or decimals; save it with no mark for thousands, and one decimal mark in all columns"
 _BLURRED = "moves by too little for its size, as networks keep seven digits; subtract a constant from it in every log"
 
 
@@ -149,10 +148,8 @@ def _numbers(
         table, found = table.head(row), read_numbers(readings.head(row))
     columns, rejected, notes, marked, doubted, worded, grouped = found
     remarks.notes += notes
-    for name in grouped if options.reader > 2 else ():
-        del columns[name]
-        rejected[name] = f"holds cells such as {grouped[name]}, which {_AMBIGUOUS}"
-        remarks.assume(f"its column {name!r} is not read, as its cells {_AMBIGUOUS}")
+    remarks.guessed = {name.casefold(): cell for name, cell in grouped.items()}
+    remarks.large = {name.casefold() for name in columns.keys() - grouped if np.any(np.abs(columns[name]) >= 1000)}
     for name in filter(has_inertia, columns) if options.reader > 1 else ():
         _judge_standstills(name, columns[name], name == target, table.numbers, options, remarks)
     if target in rejected or is_only_a_mark(columns[target]):

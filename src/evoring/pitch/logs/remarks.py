@@ -9,6 +9,8 @@ class Remarks:
     assumptions: list[str] = field(default_factory=list)  # the notes that every user of the results must see
     changes: set[str] = field(default_factory=set)  # why a run that 0.2.0 began on this log cannot go on
     long_names: set[str] = field(default_factory=set)  # columns that have no other
+    guessed: dict[str, str] = field(default_factory=dict)  # by column, a cell of thousands that may be decimals
+    large: set[str] = field(default_factory=set)  # columns that are sure to reach the thousands
     # By column. They count only if it is used.
     caveats: dict[str, str] = field(default_factory=dict)
     column_changes: dict[str, str] = field(default_factory=dict)

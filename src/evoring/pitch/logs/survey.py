@@ -105,6 +105,7 @@ class Survey:
     def write(self, file: IO[bytes]) -> Dataset:
         """Write the rows to an empty file. Flights in no split are training flights."""
         names = self._channels()
+        self._refuse_guesses(names)
         self._remark_on(names)
         stretches: dict[Split, list[Stretch]] = {split: [] for split in SPLITS}
         end = 0
@@ -132,6 +133,17 @@ class Survey:
         said, record = (self._left_out(), self._assumptions()), record_of(self.flights, {})
         new_record = record_of(self.flights, self._new_splits)
         return Dataset(rows, Layout(channels, task, stretches, identity, *said, record, self._misdealt, new_record))
+
+    def _refuse_guesses(self, channels: list[str]) -> None:
+        """Another log can show that 1.234 is thousands. A flight that an earlier run has used is read as it was."""
+        unsettled = set(channels).difference(*(each.large for each in self._remarks.values()))
+        for name in self.flights if self._options.reader > 2 else ():
+            for column, cell in self._remarks[self._files[name]].guessed.items():
+                if column in unsettled and "." in cell and not self._before[name]:
+                    raise InvalidInput(
+                        f"{name!r}: the point in {cell} of {self._spelling[column]!r} may mark thousands or decimals; "
+                        "save it with no mark for thousands and one decimal mark, or leave it out of `channels`"
+                    )
 
     def _remark_on(self, channels: list[str]) -> None:
         """What is odd about the channels that are used, in each log."""
