@@ -41,18 +41,24 @@ class Link:
         self._measuring: asyncio.Task[None] | None = None
         ctx.rpc.serve(Padding, lambda *_: True)
 
-    def sends_in_time(self, size_bytes: int, can_wait: bool = False) -> bool | None:
-        """None while that is being measured. What `can_wait` does not load a link again that was just too slow."""
+    def sends_in_time(self, size_bytes: int, rest_s: float = 0.0) -> bool | None:
+        """None while that is being measured. A link that was too slow is left alone for at least `rest_s`."""
         needed, age_s = size_bytes / SEND_S, now() - self._measured_at
         if size_bytes <= UNMEASURED_BYTES or min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
             return True
         was_quick = needed <= self._bytes_per_s and age_s < TRUSTED_S
         if needed <= self._ctx.bundles.lender.bytes_per_s or (was_quick and needed * PROBE_S <= 2 * self._probe_bytes):
             return True
-        if not was_quick and age_s < max(self._rest_s, AGAIN_S[can_wait and self._rest_s > 0]):
+        if not was_quick and age_s < max(self._rest_s, AGAIN_S[0], rest_s * (self._rest_s > 0)):
             return False
         self._measuring = self._measuring or self._ctx.spawn(self._measure(math.ceil(needed * PROBE_S)))
         return None
+
+    async def admits_leaders(self, size_bytes: int) -> bool:
+        """It waits for a measurement, since a refusal would cost their other holders a round of syncs."""
+        if self.sends_in_time(size_bytes, AGAIN_S[1]) is None and self._measuring:
+            await asyncio.wait([self._measuring], timeout=PROBE_S / 2)
+        return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
 
     async def _measure(self, size_bytes: int) -> None:
         step_bytes, round_trips_s = FIRST_STEP_BYTES, min(max(self._ctx.health.prompt_s, ROUND_TRIP_S), PROBE_S)
@@ -68,26 +74,40 @@ class Link:
         self._rest_s = 0.0 if is_enough else min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
         self._probe_bytes, self._measured_at, self._measuring = size_bytes, now(), None
 
+    def _furthest(self) -> list[int]:
+        """Padding for a peer on this machine, or in this zone, does not cross the link that copies must."""
+        members = self._ctx.members
+        placed = [peer for peer in members.alive() if peer in members.positions and peer != members.me]
+        mine = [members.me] * (members.me in members.positions)
+        shared = {peer: members.placement.shared(peer, mine) for peer in placed}
+        least = min(shared.values(), default=0)
+        return members.others(RECEIVERS, (peer for peer in members.alive() if shared.get(peer, least) == least))
+
     async def _speed_of(self, size_bytes: int, in_time_s: float) -> float:
-        """It ends once enough has arrived, so that a receiver which is slow or silent does not count."""
+        """It ends once enough has arrived, so that a receiver which is slow or silent does not count.
+
+        One of three never suffices, since it may be behind the same uplink though no zone says so.
+        """
         ctx, began, arrived_bytes, bytes_per_s = self._ctx, now(), 0, 0.0
         at_once = min(max(size_bytes // PADDING_BYTES + 1, 2 * RECEIVERS), MOST_AT_ONCE)
-        receivers = list(itertools.islice(itertools.cycle(ctx.members.others(RECEIVERS)), at_once))
+        receivers = list(itertools.islice(itertools.cycle(self._furthest()), at_once))
         padding = Padding(ctx.rng.randbytes(min(size_bytes // max(len(receivers), 1) + 1, PADDING_BYTES)))
-        answers, messages = Counter[int](), itertools.count()
+        sent, answers, needed = Counter[int](), Counter[int](), size_bytes / len(padding.content)
 
         def has_more_for(peer: int) -> bool:
             has_overtaken = answers[peer] > 1 + min(answers[each] for each in receivers)
-            return next(messages) * len(padding.content) < size_bytes or has_overtaken
+            has_had_enough = len(set(receivers)) == RECEIVERS and sent[peer] >= needed / 2
+            return not has_had_enough and (sent.total() < needed or has_overtaken)
 
         async def send(peer: int) -> None:
             nonlocal arrived_bytes, bytes_per_s
             while arrived_bytes < size_bytes and now() - began < in_time_s and has_more_for(peer):
+                sent[peer] += 1
                 if not await ctx.rpc.call(peer, padding, 2 * PROBE_S):
                     return
                 answers[peer] += 1
                 arrived_bytes += len(padding.content)
-                if arrived_bytes > size_bytes / 2:  # the first may have passed in a burst
+                if answers.total() > math.ceil(needed / 2):  # the first may have passed in a burst
                     bytes_per_s = max(bytes_per_s, arrived_bytes / max(now() - began, 1e-3))
 
         sending = {ctx.spawn(send(peer)) for peer in receivers}
