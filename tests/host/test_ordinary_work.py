@@ -158,3 +158,10 @@ async def test_a_template_that_each_load_writes_and_each_evaluation_extends_is_n
     with a_pool(home, "print(1, file=open('deck', 'w'))") as pool:
         async with asyncio.timeout(30):
             assert is_held_for("deck", await outcome(pool, "print(2, file=open('deck', 'a')), shell('tail -n1 dec?')"))
+
+
+@on_uvloop
+async def test_a_load_that_saves_what_nothing_reads_waits_for_no_evaluation(home):
+    with a_pool(home, "Path('out/config.json').write_text('1')", slots=2, outputs=("out/",), timeout_s=20) as pool:
+        assert await outcome(pool, "1") == 1
+        assert await scores(pool, f"{WAIT}, 1", "1 / 0", "Path('out/go').touch(), 1") == [1, 1]

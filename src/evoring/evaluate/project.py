@@ -22,7 +22,7 @@ from evoring.evaluate import audit, ledger, writers
 from evoring.evaluate.activity import Activity, Traffic
 from evoring.evaluate.audit import Use
 from evoring.evaluate.calls import Call, is_text
-from evoring.evaluate.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of
+from evoring.evaluate.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of, state_of
 from evoring.evaluate.frozen import Frozen
 from evoring.evaluate.helpers import Helpers
 from evoring.evaluate.pins import Pins
@@ -208,6 +208,9 @@ class Project:
         return name if tree.is_watched(name) else None
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
+        if self._kind is Kind.EVALUATION and self.preparations.may_have_been_read():
+            self._ledger.write(ledger.LOADS_IN_TURN, "yes")
+            return Verdict(needs_a_new_process=True)
         self._find_held(call, traffic)
         if call.is_a_load:
             self._logs.update(name for name in map(self._name_of, writers.logs) if name and call.is_a_log(name))
@@ -290,15 +293,18 @@ class Project:
         return call.may_have_used(name) and (file.is_read_after or self._claim.has_rivals())
 
     def _judge_load(self, call: Call, written: set[str], used: set[str], has_failed: bool) -> Verdict | None:
-        shared, prepared = written | used if has_failed else used, self.preparations.after_the_load(has_failed)
-        prepared = {path for path in prepared if self._name_of(path) is None}
+        shared = written | used if has_failed else used
+        files = {path for path in self.preparations.files() if self._name_of(path) is None}
+        prepared = {path for path in files if (state_of(path) or (0,))[0]}  # the rest are locks, or being written anew
         if self._wants_a_turn:
+            if not has_failed:
+                self.preparations.expect(bool(prepared))
             if shared and not call.is_alone:
                 return Verdict(True, HELD + _NO_TURNS.format(_in_words(shared)))
             if not (written or prepared):
                 self._ledger.remove(ledger.LOADS_IN_TURN)
-        elif shared or prepared:
-            return self._ask_for_turns(shared | prepared, needs_a_new_process=True)
+        elif shared or (prepared and (has_failed or call.runs_programs)) or not self.preparations.watch(files):
+            return self._ask_for_turns(shared | files, needs_a_new_process=True)
         return None
 
     def _note_code_read(self, answer: str) -> None:

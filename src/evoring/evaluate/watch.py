@@ -17,7 +17,7 @@ READ = 0x1 | 0x10  # IN_ACCESS, and IN_CLOSE_NOWRITE for a file that is only map
 OPENED, CLOSED_AFTER_WRITING, IS_A_FOLDER = 0x20, 0x8, 0x40000000
 MOVED_HERE = 0x80
 CREATED, REMOVED = MOVED_HERE | 0x100, 0x40 | 0x200  # also by a rename
-_ITSELF = 0x400 | 0x800  # IN_DELETE_SELF and IN_MOVE_SELF
+ITSELF = 0x400 | 0x800  # IN_DELETE_SELF and IN_MOVE_SELF
 _CHANGES = MODIFIED | 0x4 | CLOSED_AFTER_WRITING | CREATED | REMOVED  # with those of attributes
 _DONT_FOLLOW, _MASK_ADD, _IGNORED = 0x2000000, 0x20000000, 0x8000
 _EVENT = struct.Struct("iIII")  # the watch, the kinds of change, a cookie, and the size of the name that follows
@@ -38,7 +38,7 @@ class Watch:
         with suppress(OSError):
             os.close(self.descriptor)
 
-    def add(self, path: str, kinds: int = _CHANGES | _ITSELF) -> None:
+    def add(self, path: str, kinds: int = _CHANGES | ITSELF) -> None:
         """A file, or a folder with the files directly in it."""
         if (number := _libc.inotify_add_watch(self.descriptor, os.fsencode(path), kinds | _MASK_ADD)) >= 0:
             self._paths[number] = path
@@ -55,12 +55,12 @@ class Watch:
         for path in paths:
             if os.path.dirname(path) not in folders or os.path.islink(path):
                 above.update(Path(path, "_").parents, Path(os.path.realpath(path)).parents)
-                self.add(path, _CHANGES | _ITSELF | READ)
+                self.add(path, _CHANGES | ITSELF | READ)
             if os.path.isdir(path):
                 folders.add(path)
-                self.add(path, _CHANGES | _ITSELF | READ)
+                self.add(path, _CHANGES | ITSELF | READ)
         for each in above:
-            self.add(str(each), _ITSELF | _DONT_FOLLOW)
+            self.add(str(each), ITSELF | _DONT_FOLLOW)
 
     def changes(self) -> dict[str, int] | None:
         """The kinds of change since the last call, by path. None: anything may have changed."""
