@@ -4,6 +4,7 @@ import random
 
 from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.replies import spooled
+from evoring.host.history.unsaved import lacking_rows
 from evoring.model.candidate import Origin, Result
 from evoring.model.gaps import Count
 from evoring.model.record import Subject, Traits, seal
@@ -46,3 +47,16 @@ def test_a_row_from_an_earlier_releases_spool_has_the_time_and_the_metrics_of_it
     (row,), _ = read([tmp_path], {0: 1})
     assert (row.time, row.cost_s, row.metrics) == (1000.0, 0.25, {"loss": 0.5})
     assert (row.fitness, row.objectives, row.niche) == (2.0, (2.0, 3.0), (4,))
+
+
+def test_a_backup_and_a_resume_that_has_begun_a_segment_give_the_rows_one_name(tmp_path):
+    def write(job, of):
+        output = Evaluated(job, [1.0], [5.0], [0.25], {}, {})
+        session(tmp_path, lambda log: log.add(Evaluate.one(job, id_of(job), b"1"), output, job, of, 1))
+
+    made = [spooled(Scored(2, seal(id_of(2), b"2", (), Result(2.0), Origin(0, 1000.25, "code")), 0.25))]
+    write(1, SESSION)
+    history = next(tmp_path.rglob("*.rows")).parent
+    in_the_backup = lacking_rows(history, 0, Count(1, SESSION, 1), made)
+    write(3, SESSION + 1)
+    assert in_the_backup and lacking_rows(history, 0, Count(1, SESSION, 1), made) == in_the_backup

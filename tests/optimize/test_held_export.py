@@ -6,8 +6,8 @@ from pathlib import Path
 
 from evoring.model.export import read_manifest
 from evoring.model.files import load_run
-from evoring.results.collect import from_disks
 from evoring.results.held import with_held_records
+from tests.disks import from_disks
 from tests.host.support import wait_for
 from tests.optimize.test_whole_answers import caller  # noqa: F401
 from tests.ring.harness import evoring
@@ -18,10 +18,12 @@ def test_export_has_a_wild_record_whose_check_was_interrupted(caller):  # noqa: 
     wait_for(Path("held").exists)
     caller.send_signal(signal.SIGINT)
     caller.wait(60)
-    evoring("export", "--dir", "search", "--out", "export")
-    manifest = read_manifest(Path("export"))
-    assert manifest.candidates[0].fitness == 0 and len(manifest.candidates) == 5 and manifest.exact_to == 0
-    assert any("was being evaluated again" in note for note in manifest.notes)
+    evoring("backup", "--dir", "search", "--out", "backup")
+    for source in ("search", "backup"):
+        evoring("export", "--dir", source, "--out", out := Path(f"export-of-{source}"))
+        manifest = read_manifest(out)
+        assert manifest.candidates[0].fitness == 0 and len(manifest.candidates) == 5 and manifest.exact_to == 0
+        assert any("was being evaluated again" in note for note in manifest.notes)
 
 
 def test_it_lacks_one_whose_peer_is_no_member_any_more(caller):  # noqa: F811

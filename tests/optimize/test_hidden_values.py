@@ -19,7 +19,7 @@ from evoring.optimize.fingerprint import Fingerprint
 from evoring.optimize.launcher import _recording_function
 from evoring.optimize.shipping import shipment
 from evoring.optimize.task import Task
-from evoring.results.collect import from_disks
+from tests.disks import from_disks
 
 CHANGED = {
     "decorated method": """

@@ -27,8 +27,9 @@ from evoring.peer.storage import archive, schema
 from evoring.pitch import PitchProblem
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
 from evoring.pitch.data.generated import write_logs
-from evoring.results.collect import from_disks, top_of
+from evoring.results.collect import top_of
 from evoring.results.seal.folders import Folders
+from tests.disks import from_disks
 from tests.pitch.support import evaluated, search
 from tests.ring.harness import ask, contents, evoring, refusal, write_search
 

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from evoring.cli import run as command
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import InvalidInput
 from evoring.model.search import Contacts
 from evoring.model.views import Listed
 from evoring.peer.membership.config import Config, Phase
@@ -117,14 +117,11 @@ def test_only_a_whole_and_current_one_stands_for_absent_disks(tmp_path, gather, 
     assert gathered.stands_for_absent_disks(folder) == (fault is None)
 
 
-def test_a_fork_does_not_take_the_disks_alone_if_they_lack_gathered_entries(tmp_path, gather, monkeypatch):
-    """As after `recover` has given up the machines that held them."""
-    monkeypatch.setattr(gathered, "id_in", lambda _: 0)
-    gathered.require_the_disks_to_suffice(folder := gather())
-    finish(tmp_path, 0, ENTRIES[1:3])
-    assert gathered.stands_for_absent_disks(gather())
-    gathered.outdate(folder)
-    assert not gathered.stands_for_absent_disks(folder)
-    with pytest.raises(InvalidInput, match="evoring backup"):
-        gathered.require_the_disks_to_suffice(folder)
-    assert ask("backup", "--dir", folder.path, "--out", tmp_path / "safe")["entries"] == 4
+def test_a_ring_that_keeps_serving_is_gathered_again_once_after_a_configure(gather, monkeypatch):
+    folder, gatherings, ends = gather(), [], iter([False, False, True])
+    before, after = (SimpleNamespace(state="finished", evaluations=4, settings=each) for each in ({}, {"a.b": 9}))
+    client = SimpleNamespace(status=lambda: after, top=lambda _: SimpleNamespace(candidates=[]))
+    monkeypatch.setattr(gathered, "gather", lambda *_: gatherings.append(1))
+    supervisor = SimpleNamespace(idle=SimpleNamespace(wait=lambda _: next(ends)))
+    command._serve(SimpleNamespace(connect=lambda: nullcontext(client)), supervisor, folder, before)
+    assert len(gatherings) == 1

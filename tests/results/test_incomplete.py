@@ -5,17 +5,21 @@ from contextlib import closing, contextmanager
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from evoring import Client
 from evoring.model.errors import Unsure
+from evoring.model.search import Fork
 from evoring.model.views import Listed, Top
 from evoring.peer.archive import best_copy
 from evoring.peer.membership.config import Config
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.run_state import Best, Floor, RunState
+from evoring.peer.status import IMPORTING
 from evoring.peer.storage import blobs, leaders, meta
 from evoring.peer.storage.archive import Retention
-from evoring.results.collect import from_disks, from_ring
+from evoring.results.collect import NOT_IMPORTED, from_ring
+from tests.disks import from_disks
 from tests.results.test_export import hill, hill_ring, record
 
 ENTRIES = [hill(x) for x in range(1, 6)]  # best first
@@ -110,7 +114,7 @@ def answering(monkeypatch, away, is_gone=False):
     page = SimpleNamespace(candidates=[each for each in ENTRIES if each not in away], unreachable=3, next=None)
     monkeypatch.setattr(Client, "full_pages", lambda client, partial: [page])
     monkeypatch.setattr(Client, "top", top)
-    monkeypatch.setattr(Client, "status", lambda client: SimpleNamespace(settings={}))
+    monkeypatch.setattr(Client, "status", lambda client, member: SimpleNamespace(settings={}))
     monkeypatch.setattr(Client, "candidate", get)
     return waited
 
@@ -121,6 +125,16 @@ def test_a_live_export_goes_on_without_leaders_whose_holders_are_down(tmp_path, 
     assert (found.candidates, found.exact_to, found.with_weights) == ([ENTRIES[0], *ENTRIES[3:]], 1, 3)
     assert "the holders of 2 of the best are out of reach" in found.notes[1]
     assert waited == [10, 0]
+
+
+def test_an_export_at_a_newcomer_learns_of_the_import_and_the_settings_from_a_member(tmp_path, monkeypatch):
+    def status(client, member=False):
+        return SimpleNamespace(obstacles=[IMPORTING] * member, settings={"archive.size": 9} if member else {})
+
+    answering(monkeypatch, [])
+    monkeypatch.setattr(Client, "status", status)
+    found = from_ring(Client(replace(hill_ring(tmp_path, [[]]), fork=Fork("old")), "127.0.0.1:1"), 3, print)
+    assert (found.notes[0], found.exact_to, found.settings) == (NOT_IMPORTED, 0, {"archive.size": 9})
 
 
 def test_a_live_export_ends_if_the_whole_ring_goes(tmp_path, monkeypatch):

@@ -3,8 +3,8 @@
 import shutil
 
 from evoring.model.files import load_run
-from evoring.results.collect import from_disks
 from evoring.results.seal.folders import Folders
+from tests.disks import from_disks
 from tests.ring.harness import write_search
 
 

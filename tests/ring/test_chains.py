@@ -10,7 +10,7 @@ from evoring.host.setup import LINGER_S
 from evoring.launch.folder import RingFolder
 from evoring.results.backup import taking
 from evoring.results.backup.writer import Writer, writing
-from evoring.results.collect import from_disks
+from tests.disks import from_disks
 from tests.ring.harness import ask, evoring, until, write_search
 
 PROBLEM = """

@@ -18,8 +18,8 @@ from evoring.model.files import load_run
 from evoring.model.search import Fork
 from evoring.peer.saved.store import read_everything
 from evoring.peer.storage import archive, blobs
-from evoring.results.collect import from_disks
 from evoring.results.fork.source import opened
+from tests.disks import from_disks
 from tests.ring.harness import Ring, contents, evoring, refusal, until
 
 PROBLEM = """\

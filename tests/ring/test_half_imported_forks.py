@@ -11,9 +11,10 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
 from evoring.peer.storage import meta
-from evoring.results.collect import NOT_IMPORTED, from_disks, from_ring
+from evoring.results.collect import NOT_IMPORTED, from_ring
 from evoring.results.fork import folders
 from evoring.results.seal.folders import Folders
+from tests.disks import from_disks
 from tests.ring.harness import events, evoring, refusal, until
 from tests.ring.test_forks import write_search
 
@@ -31,6 +32,8 @@ def test_its_export_is_incomplete_and_it_is_not_forked_until_the_import_has_ende
     until(lambda: events(fork.folder.data(0) / "events.jsonl", "import_read"), "the first folder")
     live = fork.ask(0, lambda client: from_ring(client, 1, print))
     assert (live.notes[0], live.exact_to) == (NOT_IMPORTED, 0)
+    until(lambda: fork.ask(0, lambda client: client.top(1).candidates), "a leader")
+    assert fork.ask(0, lambda client: client.top(1)).exact_to == 0
 
     evoring("stop", "--dir", new := fork.folder.path)
     fork.wait()

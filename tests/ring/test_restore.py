@@ -10,8 +10,8 @@ from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
 from evoring.results.backup.folder import Backup
-from evoring.results.collect import from_disks
 from evoring.results.seal.folders import Folders
+from tests.disks import from_disks
 from tests.results.test_backup import flip_a_bit
 from tests.ring.harness import ask, evoring, refusal, until
 from tests.ring.test_forks import PROBLEM, entries, write_search

@@ -12,7 +12,7 @@ from evoring.host.stopped import untouched
 from evoring.model.files import load_run
 from evoring.peer.storage import meta
 from evoring.peer.termination import progress
-from evoring.results.collect import from_disks
+from tests.disks import from_disks
 from tests.ring.harness import PATIENCE_S, events, until
 from tests.stored.write import serving
 

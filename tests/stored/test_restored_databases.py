@@ -9,7 +9,7 @@ import pytest
 from evoring.host.folder import DataFolder
 from evoring.host.owner import owned
 from evoring.model.files import load_run
-from evoring.results.collect import from_disks
+from tests.disks import from_disks
 from tests.stored.write import data_folders
 
 LATER = 1_799_200_000.0  # than both samples

@@ -12,10 +12,10 @@ from evoring.model.errors import Conflict
 from evoring.model.export import read_candidate, read_manifest
 from evoring.model.files import load_run
 from evoring.peer.storage import meta
-from evoring.results.collect import from_disks
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.spools import trusted_outcomes
+from tests.disks import from_disks
 from tests.ring.harness import contents, events, until
 from tests.stored.conftest import RELEASED
 from tests.stored.write import answers, await_rest, data_folders, serving

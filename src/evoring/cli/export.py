@@ -23,7 +23,7 @@ from evoring.results.collect import Collected, from_ring, from_seal, one_of_ring
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
 from evoring.results.halving import field_for
-from evoring.results.held import with_held_records
+from evoring.results.held import with_doubted_records, with_held_records
 from evoring.results.reevaluate import reevaluate
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
@@ -108,6 +108,7 @@ def collect(
         if source:
             disks = [each for each in source.folders if not is_backup(each)]
             collected = with_held_records(from_seal(run, source, with_weights), run, disks)
+            collected = collected if disks else with_doubted_records(collected, run, source)
             refuse_if_unread(source, partial)
             return collected
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):

@@ -242,7 +242,7 @@ def _serve(ring: LocalRing, supervisor: Supervisor, folder: RingFolder, last: St
         with suppress(Unsure), ring.connect() as client:
             status = client.status()
             is_new = last.state != "finished" or status.evaluations > last.evaluations
-            is_new = is_new or gathered.lacks_a_leader(folder, client)
+            is_new = is_new or status.settings != last.settings or gathered.lacks_a_leader(folder, client)
             if status.state == "finished" and is_new and gathered.is_needed(folder, client):
                 gathered.gather(client, folder, warn)
             last = status

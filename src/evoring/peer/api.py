@@ -226,10 +226,10 @@ class PeerApi:
     @_in_the_node
     async def top(self, k: int, partial: bool = False) -> views.Top:
         check_k(k, self.node.ctx.run)
+        is_importing = self.node.register.owes_imports  # first, as the import may end meanwhile
         top = await self._restored(partial).leaderboard.top(k, partial)
         listed = [views.Listed(each.id.hex(), self._fitness(each.score), each.is_archived) for each in top.labels]
-        is_restoring = self.node.ctx.run.fork.restores and self.node.register.owes_imports
-        return views.Top(listed, top.unreachable, 0 if is_restoring else top.exact_to)
+        return views.Top(listed, top.unreachable, 0 if is_importing else top.exact_to)
 
     async def front(self, partial: bool = False) -> views.Elites:
         return await self._elites("front", partial)

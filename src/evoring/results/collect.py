@@ -23,7 +23,6 @@ from evoring.model.views import Described, Listed, Top
 from evoring.peer.saved.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
-from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import NOT_IMPORTED, Seal, Sealed
 from evoring.system.bundles.copies import on_disks
 from evoring.system.bundles.format import BUNDLES
@@ -67,7 +66,9 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
         )
     if is_importing:
         notes, exact_to = [NOT_IMPORTED, *notes], 0
-    return Collected(best + rest, notes, min(exact_to, read_to), len(best), lineages, client.status().settings)
+    return Collected(
+        best + rest, notes, min(exact_to, read_to), len(best), lineages, client.status(member=True).settings
+    )
 
 
 def _best_ids(leaders: Top, entries: Iterable[Candidate], top: int, sign: float) -> tuple[list[str], int]:
@@ -85,7 +86,7 @@ def _best_ids(leaders: Top, entries: Iterable[Candidate], top: int, sign: float)
 
 
 def _is_importing(client: Client) -> bool:
-    obstacles = client.status().obstacles if client.run.fork.run_id else []
+    obstacles = client.status(member=True).obstacles if client.run.fork.run_id else []
     return any(each.kind in ("importing", "not_imported") for each in obstacles)
 
 
@@ -116,7 +117,7 @@ def _with_weights(
 
 def one_of_ring(client: Client, id: str) -> Collected:
     found = client.candidate(id)
-    return Collected([found], [], 0, 1, settings=client.status().settings, is_chosen=True)
+    return Collected([found], [], 0, 1, settings=client.status(member=True).settings, is_chosen=True)
 
 
 def one_of_seal(source: Sealed, id: str) -> Collected:
@@ -134,12 +135,6 @@ def one_of_seal(source: Sealed, id: str) -> Collected:
 
 def has_weights(record: Record, folders: Iterable[Path]) -> bool:
     return not (bundle := record.bundle) or on_disks(bundle, [each / BUNDLES for each in folders]).exist()
-
-
-def from_disks(run: Run, folders: Sequence[Path], top: int) -> Collected:
-    """The union of the peers' entries and outboxes. Their folders are left exactly as they are."""
-    with Folders(run, folders) as source:
-        return from_seal(run, source, top)
 
 
 def from_seal(run: Run, source: Sealed, top: int) -> Collected:

@@ -22,7 +22,7 @@ from evoring.migrate.backups import is_of_the_last_finish
 from evoring.model import limits
 from evoring.model.candidate import Candidate
 from evoring.model.elites import order_of
-from evoring.model.errors import EvoringError, InvalidInput, NotFound
+from evoring.model.errors import EvoringError, NotFound
 from evoring.model.history import History
 from evoring.model.search import Run
 from evoring.model.syncing import sync
@@ -88,35 +88,12 @@ def is_whole(folder: RingFolder) -> bool:
 
 
 def stands_for_absent_disks(folder: RingFolder) -> bool:
-    """Whether the gathered result has what the disks here lack, and is still all that the ring has."""
+    """Whether some members' disks are not here, and the gathered result is still all that the ring has."""
+    here = {id_in(data) for data in folder.all_data() if (data / DATABASE).is_file()}
     with suppress(EvoringError):  # the members' folders are then owed, as if nothing had been gathered
-        if (backup := _gathered(folder)) and (not _has_every_member(folder, backup.seal) or _has_more(folder, backup)):
+        if (backup := _gathered(folder)) and not here.issuperset(backup.seal.members):
             return is_whole(folder) and not backup.damaged() and not has_gone_on(folder)
     return False
-
-
-def require_the_disks_to_suffice(folder: RingFolder) -> None:
-    """For a fork of them. Raises InvalidInput."""
-    backup = None
-    with suppress(EvoringError):
-        backup = _gathered(folder)
-    if backup and _has_more(folder, backup):
-        raise InvalidInput(
-            f"{folder.gathered} has archived results that no peer's disk has. Write both into a backup with "
-            f"`evoring backup --dir {folder.path} --out BACKUP`, and fork that"
-        )
-
-
-def _has_every_member(folder: RingFolder, seal: Seal) -> bool:
-    return {id_in(data) for data in folder.all_data() if (data / DATABASE).is_file()}.issuperset(seal.members)
-
-
-def _has_more(folder: RingFolder, backup: Backup) -> bool:
-    """Whether it has acknowledged entries that the ring has lost, as with machines that were given up."""
-    with Folders(folder.load_run(), folder.all_data()) as disks:
-        held = disks.seal.scores(disks.seal.results)
-    archived = (each.id for each in backup.seal.ranking() if each.is_archived)
-    return _has_every_member(folder, disks.seal) and any(id not in held for id in archived)
 
 
 def lacks_a_leader(folder: RingFolder, client: Client) -> bool:

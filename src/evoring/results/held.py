@@ -15,14 +15,24 @@ from evoring.peer.membership.config import Config
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
 from evoring.results.collect import Collected, saved_records
+from evoring.results.seal.seal import Sealed
 from evoring.results.seal.spools import held_records, trusted_outcomes
 from evoring.system.bundles.unread import candidate_in, copies_of
 
 
 def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
+    return _with(held_records(_awaited(run, folders)), collected, run, folders)
+
+
+def with_doubted_records(collected: Collected, run: Run, backup: Sealed) -> Collected:
+    """Those that were held on the disks from which a backup was taken. A run that has finished has given them up."""
+    refs = [ref for ref, each in backup.seal.results.items() if each.is_doubted and backup.seal.finish is None]
+    return _with(backup.records(refs), collected, run, backup.folders)
+
+
+def _with(records: Iterable[Record], collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
     """They come first, and no rank is exact until they are confirmed."""
     listed = {each.id for each in collected.candidates}
-    records = held_records(_awaited(run, folders))
     held = [candidate_in(each, folders) for each in records if each.id.hex() not in listed]
     if not (held := [each for each in held if not each.violation]):
         return collected

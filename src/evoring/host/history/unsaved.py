@@ -20,7 +20,7 @@ SEGMENTS_READ = 4  # the latest, which between them have every row since the las
 
 def lacking_rows(history: Path, peer: int, saved: Count, made: Sequence[Spooled]) -> dict[str, bytes]:
     """A segment, by its name, of those that were made after the saved count and have no row. Raises OSError."""
-    own = (name for name in folder.paths(history, f"{peer}-*") if name.endswith(WITH_ROWS))
+    own = [name for name in folder.paths(history, f"{peer}-*") if name.endswith(WITH_ROWS)]
     names = sorted(own, key=order_of)[-SEGMENTS_READ:]
     written = list(_rows_after(history, names, saved))
     ids, places = {row.id for row in written}, {row.place for row in written}
@@ -31,7 +31,10 @@ def lacking_rows(history: Path, peer: int, saved: Count, made: Sequence[Spooled]
     if not block.ids:
         return {}
     frame = segments.frame_of(block.encode(), 0, len(block.ids), segments.THOROUGH)
-    return {name_after(names, peer, SEGMENT, max(block.began_ms)): frame.whole}
+    # A backup may have these rows already, so their name must not depend on what a later session has written.
+    earlier = [name for name in names if any(_rows_after(history, [name], Count(0, saved.session)))]
+    name = name_after(earlier, peer, SEGMENT, max(block.began_ms))
+    return {name_after(names, peer, SEGMENT) if name in own else name: frame.whole}
 
 
 def _rows_after(history: Path, names: list[str], saved: Count) -> Iterator[Evaluation]:

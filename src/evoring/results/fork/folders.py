@@ -75,10 +75,6 @@ def check(run: Run, old: Path, new: Path) -> None:
             raise InvalidInput(f"{folder} belongs to run {found}, but this run is a fork of {run.fork.run_id}")
     require_rest(old)
     refuse_half_an_import(run_before(run), old)
-    if RingFolder(old).gathered.exists():
-        from evoring.results.gathered import require_the_disks_to_suffice  # slow too
-
-        require_the_disks_to_suffice(RingFolder(old))
 
 
 def require_rest(old: Path) -> None:

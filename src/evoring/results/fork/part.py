@@ -19,6 +19,7 @@ from evoring.peer.saved.manifest import Stamp, Trace
 from evoring.peer.storage.archive import Retention
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.seal import Seal, Sealed
+from evoring.results.seal.together import Together
 
 T = TypeVar("T")
 
@@ -40,12 +41,18 @@ class Item(NamedTuple):
 
 
 class Part:
-    def __init__(self, source: Sealed, fork: Fork, id: int, merge: Merge | None = None) -> None:
+    def __init__(
+        self, source: Sealed, fork: Fork, id: int, merge: Merge | None = None, gathered: Sealed | None = None
+    ) -> None:
         """With the `merge` that made it, the seal is of one peer's folders, and the part is all that it lists.
 
         Otherwise it is of a backup, and nothing else has a copy of a result. A later backup may replace that one during
         the import, so its parts go by the ids alone, and an entry that both have is in the same part of both.
         """
+        self.archive_bytes = source.seal.archive_bytes() / (merge.share_of_keys() if merge else 1)
+        if gathered:
+            self.archive_bytes = max(self.archive_bytes, gathered.seal.archive_bytes())
+            source = Together(source, gathered)
         self.source, self.seal, self.id = source, source.seal, id
         self.has_copies = merge is not None
         self._fork = fork
@@ -55,7 +62,6 @@ class Part:
         self._parents = {ref[:ID_BYTES]: ref for ref in (*(merge.held if merge else ()), *self.seal.results)}
         self.items = _items(self.seal, id)
         self.files = sorted(self.seal.history)
-        self.archive_bytes = self.seal.archive_bytes() / (merge.share_of_keys() if merge else 1)
         self._members: Iterable[int] = self.seal.members or [id]
         if not merge:
             places = {member: place for place, member in enumerate(sorted(self.seal.members))}

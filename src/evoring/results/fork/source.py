@@ -9,11 +9,11 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 from pathlib import Path
 from typing import TypeVar
 
-from evoring.host.folder import DATABASE
+from evoring.host.folder import DATABASE, id_in
 from evoring.launch.folder import RingFolder
 from evoring.model.search import Run
 from evoring.peer.ports import Ports
-from evoring.results.backup.folder import Backup
+from evoring.results.backup.folder import SEALS, Backup, read_contents
 from evoring.results.fork import folders, given
 from evoring.results.fork.importer import begin_importing
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
@@ -47,7 +47,17 @@ def opened(run: Run, id: int, paths: list[Path]) -> Iterator[Part]:
         for path in paths:
             held.enter_context(folders.at_rest(path))
         source = held.enter_context(Folders(folders.run_before(run), paths, is_strict=True))
-        yield Part(source, run.fork, id, source.merge)
+        yield Part(source, run.fork, id, source.merge, _gathered_with(run, id, paths[0].parent, source.seal.members))
+
+
+def _gathered_with(run: Run, id: int, ring: Path, members: list[int]) -> Backup | None:
+    """It may have all that is left of machines that are gone, so it is read with the first member beside it."""
+    if not (path := RingFolder(ring).gathered).is_dir():
+        return None
+    owed = set(members).difference(run.fork.without).intersection(map(id_in, folders.data_folders(ring)))
+    if id > min(owed, default=id) or not any(read_contents(path / seal) for seal in SEALS):
+        return None
+    return backup if (backup := Backup.open(path, latest=True)).contents.run_id == run.fork.run_id else None
 
 
 class _OldRun:
