@@ -45,3 +45,20 @@ def test_a_run_that_is_held_from_its_start_stops_and_names_the_file(tmp_path):
     assert done.returncode == 2 and "data/b.csv" in done.stderr.splitlines()[-1], done.stderr
     (project / "data/b.csv").unlink()
     evoring("run", "--dir", run_file.parent)
+
+
+def test_so_does_one_whose_members_are_held_in_their_checks(tmp_path):
+    search = write_search(project := tmp_path / "search", "evaluations = 5")
+    (project / "hill.py").write_text((project / "hill.py").read_text() + READS_ALL)
+    (project / "data").mkdir()
+    (project / "data/a.csv").write_text("1")
+    evoring("run", search, "--peers", 1, "--dir", ring := tmp_path / "ring")
+    (project / "data/b.csv").write_text("7")
+    (ring / "peer-0/check.passes").unlink()  # it must pass anew, as after an upgrade
+    hurried = "import runpy, evoring.cli.run as run; run.HOLD_S = 1; runpy.run_module('evoring', run_name='__main__')"
+    words = "continue", "--dir", ring, "--evaluations", "10"
+    command = ["timeout", "60", sys.executable, "-c", hurried, *words]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == 2 and "data/b.csv" in done.stderr.splitlines()[-1], done.stderr
+    (project / "data/b.csv").unlink()
+    evoring("run", "--dir", ring)

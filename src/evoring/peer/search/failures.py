@@ -28,6 +28,7 @@ from evoring.peer.search.retries import UNCOUNTED, Retries
 from evoring.peer.waiting import AutoResetEvent, now
 
 TOO_MANY_IN_A_ROW = 50
+TOO_MANY_IN_A_CHECK = 20  # fewer, as the pauses between them grow
 LONGEST_REST_S = 30.0
 QUIET_S = 10.0
 RETRY_AFTER_S = (0.5, 1.0, 3.0)
@@ -60,6 +61,7 @@ class Failures:
         self._tries_in_line: Counter[bytes] = Counter()  # by id: the vain tries of each child
         self._doubted_since: dict[bytes, float] = {}
         self._next_probe, self._probe_gap_s = 0.0, RETRY_AFTER_S[0]
+        self._complaints, self._complained_at = 0, -math.inf
         self._rests = 0
         self._rested_at = math.inf
         self._resting = self._retrying = self._has_worked_here = False
@@ -72,6 +74,12 @@ class Failures:
         if self._has_ever_worked():
             return self._outage_tries >= TOO_MANY_IN_VAIN
         return self.in_a_row >= (self._ctx.run.stop.evaluations or math.inf)
+
+    @property
+    def block_the_check(self) -> bool:
+        """Until its first check has passed, a peer has no evaluations of the search that could fail."""
+        is_recent = now() - self._complained_at < 2 * LONGEST_REST_S
+        return self._complaints >= TOO_MANY_IN_A_CHECK and is_recent and not self._ctx.has_passed.is_set()
 
     @property
     def is_in_trouble(self) -> bool:
@@ -183,6 +191,8 @@ class Failures:
         self._ctx.log("evaluation_failed", id=id and id.hex(), error=failure.error, traceback=failure.traceback)
         if failure.job != COMPLAINT:
             self._ctx.history.add_failure(self._ctx.me, id, structure, failure)
+        else:
+            self._complaints, self._complained_at = self._complaints + 1, now()
         self._publish(failure.error)
 
     def retry(self, evaluation_works: Callable[[], Awaitable[bool]]) -> None:

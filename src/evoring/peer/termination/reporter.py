@@ -132,7 +132,7 @@ class ProgressReporter:
             disk_fails=ctx.store.trouble is not None,
             outcome=OUTCOMES.index(report.outcome),
             started=ctx.began,
-            evaluations_fail=breeder.failures.are_many,
+            evaluations_fail=breeder.failures.are_many or breeder.failures.block_the_check,
             stuck=breeder.is_stuck or (was_stuck and not breeder.is_evaluating and not state.to_retry),
             made=state.vector.current.evaluations,
             losses=state.losses,
