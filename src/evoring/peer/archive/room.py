@@ -26,8 +26,6 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now
 
 ASK_S = 0.12
-LARGE_BYTES = 256_000
-PATIENT_TRIES = 25
 PATIENCE_S = 5.0
 RESERVED_S = 60.0
 WAIT_S = 0.5
@@ -141,9 +139,7 @@ class Room:
         return verdict
 
     def _ask(self, peer: int, request: Reserve) -> asyncio.Future[Verdict | None]:
-        """The answer of a holder whose link is too slow may wait there behind other large results."""
-        is_patient = (request.size_bytes or 0) > LARGE_BYTES and peer not in self._ctx.members.suspects
-        return self._ctx.rpc.call(peer, request, ASK_S, tries=PATIENT_TRIES if is_patient else 3)
+        return self._ctx.rpc.call(peer, request, ASK_S, tries=3)
 
     def _on_reserve(self, request: Reserve, sender: int) -> Verdict:
         id, archive, span_of = request.id, self._archive, self._ctx.config.span_of
