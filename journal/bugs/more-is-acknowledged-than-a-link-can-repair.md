@@ -23,3 +23,5 @@ A further tester had 611 acknowledged, since a neighbour behind the same uplink 
 
 **What is left.** The first 3 MB of a holder are not measured, which is too much for a link below 0.8 Mbit/s. Measuring from 1 MB on made three peers on links of 1 Mbit/s send 2.9 MB of padding in a minute, and 2.3 MB with longer pauses, against their test's limit of 1.1 MB.
 Peers that share an uplink each count on all of it, and two near peers can still pass a probe if no zone names their site. A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.
+
+Concurrent submits of 2 MB still get past a slow link with a deep queue (`tests/known_issues/test_last_copies.py`). A trace showed that the holder refused them, but that its answers came late and were passed over. Waiting 3 s for them was tried in d97d4570. Two real runs then acknowledged 24 and 52 s of the link, against 44 to 68 s before, so it was undone.

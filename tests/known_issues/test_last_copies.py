@@ -1,0 +1,52 @@
+"""More is acknowledged than a link can copy, and a waiting machine that restarts passes nothing on."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from evoring.peer.archive.room import Room, Verdict
+from evoring.proving.faults import Join, Leave
+from tests.known_issues.verdict import demand, known
+from tests.peer.test_configure import follow
+from tests.peer.test_founding import play
+from tests.peer.test_reunion import ring
+from tests.peer.test_shelter import STRUCTURES
+from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.watched import calm
+
+
+@known("a holder that is silent for a third of a second is passed over")
+def test_a_large_result_waits_for_a_refusal_that_is_stuck_behind_other_weights(monkeypatch):
+    async def late(verdict):
+        return await asyncio.sleep(2, verdict)
+
+    def on_reserve(room, request, sender, plain=Room._on_reserve):
+        is_stuck = room._ctx.me == 2 and request.size_bytes
+        return late(Verdict.LINK_IS_TOO_SLOW) if is_stuck else plain(room, request, sender)
+
+    async def script(stage, machines):
+        return await submit_all(machines, poor(1, size=400_000))
+
+    monkeypatch.setattr(Room, "_on_reserve", on_reserve)
+    scenario = calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=25)
+    demand((answers := follow(scenario, script, Inheriting())[1]) == {"Unsure": 1}, answers)
+
+
+@known("after its restart it does not offer its entries")
+def test_a_waiting_machine_that_has_restarted_passes_its_entries_on():
+    async def script(ask, machines):
+        await asyncio.sleep(3)
+        id = bytes.fromhex((await ask(0, "submit", STRUCTURES[0])).id)
+        await asyncio.sleep(34 - asyncio.get_running_loop().time())
+        machines[3].take_down("kill")
+        machines[3].launch([machines[0].address], "intact")
+        await asyncio.sleep(11)
+        machines[4].launch([machines[3].address], "empty")
+        await asyncio.sleep(3)
+        return [bool(machines[place].processes[0].peer.node.archive.label(id)) for place in (3, 4)]
+
+    faults = Leave(at_s=20, victims=(1, 2)), Join(at_s=22, victims=(3,)), Leave(at_s=32, victims=(0,))
+    scenario = replace(ring(3, *faults, spare=2), duration_s=55)
+    has_kept_it, is_passed_on = play(scenario, script, must_pass=False)[1]
+    assert has_kept_it
+    demand(is_passed_on, "one copy")
