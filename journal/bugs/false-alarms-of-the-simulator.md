@@ -17,8 +17,3 @@
 
 **Cost.** The third check is not only stricter. With 3 of 7 members retired and not removed, it now accepts a finish by them and one other, and refuses one by the remaining 3. It did the reverse. Only a majority of all
 members is safe, since one side may not have heard of a retirement. The test that stated the old rule was replaced.
-
-## Two stand-ins for one member
-
-In `elastic-81`, two peers stood in for member 5, and the later one gave way and joined as member 8. The checker still took it for member 5 too, and so counted two disks for an entry that three machines held.
-It now takes the latest of them that still has the id. That scenario is the test.

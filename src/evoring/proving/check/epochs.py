@@ -76,13 +76,7 @@ class Ids:
                 places.append((time, others[-1]))
 
     def place_of(self, id: int, time: float, config: Config | None = None) -> int:
-        """Of the peer that this config means, or else of the latest to get the id.
-
-        Of two that stood in for one member, the later may have given way and taken another id.
-        """
-        meant = self._places.get((id, _nonce(id, config)), ()) if _nonce(id, config) else ()
-        for place in (place for since, place in reversed(meant) if since <= time and self.at(place, time) == id):
-            return place
+        """Of the peer that this config means, or else of the latest to get the id."""
         places = self._places.get((id, _nonce(id, config))) or self._places.get((id, None))
         return places[max(0, bisect(places, time, key=itemgetter(0)) - 1)][1] if places else NOWHERE
 
