@@ -152,10 +152,12 @@ The catching up now lasts four times the longest delay of a payload, and 15 s at
 | Batches to other zones have at most 128 KB | 13.4 s; 4 | It slows every copy to a far zone |
 | A repeated offer is answered with its running job, and not with "not yet" | 14.3 s; 4 | No gain |
 
-**So the breach is open below about a quarter of the rate of new results.** The four evaluations that are under way when the link narrows make 400 KB, so no design keeps 15 s below 27 KB/s, or 3% of that rate. Between the two, physics does not excuse it.
+**So the breach is open at about a quarter of the rate of new results, and below.** The four evaluations that are under way when the link narrows make 400 KB, so no design keeps 15 s below 27 KB/s, or 3% of that rate. Between the two, physics does not excuse it.
 The first batches carry migrants too, and peers that have caught up go on while their neighbours have not. `tests/known_issues/test_narrow_links.py` has 0.2 MB/s.
 
 Withdrawing sooner cost goodput when a zone died, since payloads to the dead are overdue too: the small `falcon` missed its 3 points on 3 of 16 seeds, where none had.
 Evaluation now pauses only if the receiver has answered something since the payload was sent. The fall is then 0 on 21 of 24 seeds, and at most 2 points.
 
 A token of 100 bytes counted as a small batch, whose pull is forgotten at once. A repeat that had crossed it was then served anew, perhaps with a whole batch that nobody reported, and held the peer's one turn for 10 s. Such a pull is now remembered for a second.
+
+Since a holder's link is measured for all its entries, a probe of 200 to 600 KB happens to cross as this test's link narrows. With that, 9 of 12 seeds miss at 0.25 MB/s, where 3 do without probes. At 0.35 MB/s none does, and the worst has 14 s.

@@ -21,7 +21,16 @@ from typing import Any
 
 from evoring.model.record import Bundle
 from evoring.peer.copies.deadlines import SYNC_BYTES_PER_S, Deadlines, DiskHangs
-from evoring.peer.copies.lending import ANSWER_S, TURNS_BYTES, Borrow, Lender, Return, Turn, share_of_a_turn
+from evoring.peer.copies.lending import (
+    ANSWER_S,
+    QUANTUM_BYTES,
+    TURNS_BYTES,
+    Borrow,
+    Lender,
+    Return,
+    Turn,
+    share_of_a_turn,
+)
 from evoring.peer.copies.priority import Priority
 from evoring.peer.membership.members import Members
 from evoring.peer.ports import Bundles, DiskError
@@ -333,7 +342,7 @@ class Fetcher:
             fetching, began, hangs = self._spawn(fetch(self._address_of(source))), now(), False
             fetching.add_done_callback(lambda _: resolve(arrived, None))
             while turn == Turn.GO and not (await asyncio.wait([arrived], timeout=RENEW_S))[0]:
-                if now() - began > QUANTUM_S:
+                if now() - began > QUANTUM_S and arrived_bytes > QUANTUM_BYTES:
                     want.since = began = now()
                 has_stalled = now() - moved_at > STALLED_S + min(want.bundle.size / SYNC_BYTES_PER_S, 5 * STALLED_S)
                 if has_stalled or want.is_abandoned:

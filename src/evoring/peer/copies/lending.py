@@ -23,6 +23,7 @@ from evoring.peer.waiting import now, resolve
 ANSWER_S = 0.4
 LEASE_S = 2.0
 STEP_S = 1.0
+QUANTUM_BYTES = 1_600_000  # a shorter turn may be in vain, since only whole chunks, in whole frames, outlast it
 LEAST_TURNS = 3  # so that a borrower whose own link or disk is slow leaves the link in use
 MOST_TURNS = 8
 TURNS_BYTES = 16_000_000  # small bundles wait mostly for syncs, so more of them go at once
@@ -68,6 +69,10 @@ class _Loan:
     deadline: float = 0.0
     asked_at: float = 0.0
     arrived_bytes: int = 0
+
+    def rank(self) -> float:
+        """The delays of requests shuffle equal deadlines, which must not end a turn that has gained nothing yet."""
+        return self.deadline - 0.9 * STEP_S * (self.turn.done() and 0 < self.arrived_bytes < QUANTUM_BYTES)
 
 
 class Lender:
@@ -121,7 +126,7 @@ class Lender:
         self._full_bytes_per_s = max(self.bytes_per_s, self._full_bytes_per_s * is_late)
         goes_alone = is_late and self.bytes_per_s > FULL_SHARE * self._full_bytes_per_s
         served, used_bytes, turns = list[int](), 0, 0.0
-        for loan in sorted(self._loans.values(), key=lambda loan: loan.deadline):
+        for loan in sorted(self._loans.values(), key=_Loan.rank):
             fits = turns < MOST_TURNS and used_bytes + loan.size_bytes <= TURNS_BYTES
             yields = goes_alone and loan.priority in (Priority.LATE_COPIES, Priority.FURTHER_COPIES)
             if not yields and (fits or (len(served) < LEAST_TURNS and loan.borrower not in served)):
