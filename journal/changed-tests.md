@@ -307,4 +307,30 @@ The new limits of `inputs.md` and `python.md` on files that programs read are op
 
 Three changes came after that review. The narrowed link's test at a third of the results failed after an unrelated change, and is a known issue again, on up to 12 seeds. The stand-in index of `test_salvage.py` gained a method. Two tests of `test_one_observation.py` use `cp` in place of `echo >`, which evoring now sees, so that they still try a write that it does not.
 
-`test_they_outlast_the_ring` failed in 4 of 103 runs. Its truth included the rows of the machines' checks, which are no results of the search. It now leaves those out, and demands all 400 others. That change has had no second reader.
+`test_they_outlast_the_ring` failed in 4 of 103 runs. Its truth included the rows of the machines' checks, which are no results of the search. It now leaves those out, and demands all 400 others.
+
+## A reading of the changes since `07b10964`
+
+A model that had made none of them read the four changes above, and each change to the tests, both checkers and the guarantees, beside the product's. Its own tests have had no second reader.
+Every test that left `known_issues` kept its trigger, limits and seeds, but for `test_held_results.py`. No bug became a condition of a promise. Changes that are not listed follow a new signature, or are stricter.
+
+| Change | Verdict |
+|---|---|
+| The four above | As strict. The link's test kept its limit, and is an ordinary test again on 12 seeds; 24 others pass too. `test_they_outlast_the_ring` is stricter, since it counts the results |
+| `test_held_results.py` | **Replaced, and the old test still fails.** It was wrong: it touched the data after the read, and a peer that is not killed also drops that result and keeps a repeat, as the reader saw. The fix covers only undeclared data. A result is still dropped if a declared input gets a new time during its evaluation |
+| A thousand bundles on a slow disk | As strict, but **only the limit has moved,** from 256 syncs at once to 1,024. The test fails with 2,100 bundles, and a real peer still needs over 30 s for a thousand. It remains a known issue |
+| An edited module that `python -E` reads | As strict, but **the fix goes by the command's text.** With `-W ignore` or `-X utf8` before `-E`, the test fails, and the first was seen to give the edited score. That is an expected failure now |
+| Other tests whose command now hides a name, as with `tee` for `>` | As strict. Each old command is an ordinary test, or has a like one. These fixes read a command's text too, and what they miss has expected failures |
+| `test_slow_links.py` | About as strict. The finish may come 0.6 s later, but must follow the last evaluation by 0.5 s, on six seeds. The old form passes too |
+| `test_lost_zones.py`, the worn zone | The second retirement may come 1.1 s later, and each death must be found 1 s sooner. No promise depends on it, and the old form passes too |
+| A leak must show at a third look | As strict for a real leak, which the planted one shows. The 20 s are unchanged |
+| The checker's two stand-ins | It corrects who holds an id, and excuses nothing. `elastic-81` fails without it |
+| A simulated fetch keeps a whole file | Right. The real one looks for the file first, and shares no name with a batch |
+| `blackbox` declares its planted structures as outputs | Its checks are unchanged. They are files that it adds to the project during a run, and only breeding reads them |
+| P1's 65 Mbit/s, for 25 | The cost of a fix, and no weaker promise. But P1 names only three cases in which a link can be too slow, and **a link under 0.8 Mbit/s is a fourth.** That had no test. `test_unmeasured_links.py` now has 2.2 MB acknowledged on a link that needs 44 s for them |
+| The guarantees' example of an unfound copy of a flight | It names fewer kinds of copy, and no longer only logs without a clock. The condition is unchanged, and the bug keeps its expected failure |
+| `stop.evaluations` in the reference | A weaker sentence, for behaviour that `python.md` already stated |
+
+The new tests of 20 fixes, most of them for lost data or wrong answers, were run on the source before their commits. Each fix had a test that failed.
+Where that was only for a missing name, the fix alone was taken out: the bare mount point, what `rescore` leaves out, an old violation, and a fork's gathered entries. Those tests then failed for the right reason.
+The four cases of wrong data in `test_held_results.py` had never been seen to fail. All do if every spooled result is trusted.
