@@ -212,12 +212,22 @@ def test_a_drained_peer_names_the_weights_that_were_away(monkeypatch):
     assert [each.fields["files"].startswith("the weights of") for each in events(run, "left_behind")] == [True]
 
 
+def test_a_drained_peer_takes_no_unreadable_weights_of_others_for_a_copy(monkeypatch):
+    is_unsure = Bundles.is_unsure
+    monkeypatch.setattr(Bundles, "is_unsure", lambda port, name: port._socket.peer != 0 and is_unsure(port, name))
+    away = UnreadableDisk(at_s=20, for_s=60, victims=(0, 1, 2), share=0, bundles="absent")
+    faults = Stop(at_s=10), away, Join(at_s=30, victims=(3, 4, 5)), Drain(at_s=45, victims=(0,))
+    run = simulate(heavy(3, duration_s=120, spare=3, faults=faults))
+    assert events(run, "left")[0].time > 80
+    assert run.passed, run.failure
+
+
 def test_a_drained_peer_stays_while_the_last_copy_of_an_entry_may_be_on_its_volume(monkeypatch):
     monkeypatch.setattr(Bundles, "is_unsure", lambda *_: False)
     old = 0, 1, 2
     away = UnreadableDisk(at_s=20, for_s=60, victims=old, share=0, bundles="absent")
     faults = Stop(at_s=10), away, Join(at_s=30, victims=(3, 4, 5)), Drain(at_s=45, victims=old)
     run = simulate(heavy(3, duration_s=120, spare=3, faults=faults))
-    assert len(left := events(run, "left")) == 3 and left[-1].time > 80
+    assert len(left := events(run, "left")) == 3 and left[0].time > 80
     breaches = [each.message for verdict in run.report.verdicts for each in verdict.breaches]
     assert not run.errors and all("called only" in each for each in breaches)  # known_issues/test_returned_weights.py

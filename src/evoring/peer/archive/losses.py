@@ -54,6 +54,10 @@ class AskHeld(Query[Held], frozen=True):
         return Held({key for each in answers for key in each.whole}, {key for each in answers for key in each.keys})
 
 
+class AskReadable(AskHeld, frozen=True):
+    """An entry whose weights cannot be read is not yet lost, but is no copy either."""
+
+
 class Known(Message, frozen=True):
     editions: dict[Edition, int]  # with a peer that has each
     fresh: set[int]
@@ -93,6 +97,7 @@ class LossCounter:
         self._held_by_others: set[bytes] = set()  # of the entries whose weights this peer has lost
         self._asked_at = -math.inf
         ctx.rpc.serve(AskHeld, self._on_ask_held)
+        ctx.rpc.serve(AskReadable, self._on_ask_held)
         ctx.rpc.serve(AskKnown, self._on_ask_known)
         scatter.subscribe(Verdict, lambda verdict, _: catalogue.accept(verdict))
 
@@ -130,7 +135,9 @@ class LossCounter:
         return bool(ids)
 
     async def _ask_for_others(self, ids: set[bytes], config: Config) -> None:
-        unheld, _ = await self._unheld(self._acknowledged_in(sorted(set(map(config.span_of, ids)))), config)
+        unheld, _ = await self._unheld(
+            self._acknowledged_in(sorted(set(map(config.span_of, ids)))), config, AskReadable
+        )
         self._held_by_others |= {id for id in ids if key_of(id) not in unheld}
 
     async def check(self, doubting: PeerSet) -> None:
@@ -205,9 +212,11 @@ class LossCounter:
                 room -= len(keys)
         return found
 
-    async def _unheld(self, asked: dict[Span, list[int]], config: Config) -> tuple[set[int], PeerSet]:
+    async def _unheld(
+        self, asked: dict[Span, list[int]], config: Config, kind: type[AskHeld] = AskHeld
+    ) -> tuple[set[int], PeerSet]:
         """The keys that no peer which answers has, and the members that do not answer."""
-        query = AskHeld(config.version, [(span, fingerprint(keys)) for span, keys in asked.items()])
+        query = kind(config.version, [(span, fingerprint(keys)) for span, keys in asked.items()])
         replies = await self._scatter.poll(query)
         keys = {key for span, keys in asked.items() if span[0] not in replies.answer.whole for key in keys}
         return keys - replies.answer.keys, replies.silent
@@ -221,16 +230,16 @@ class LossCounter:
                 return {key for key in keys if key >> CELL_BITS not in cells}
         return set()
 
-    def _keys_held(self, span: Span) -> list[int]:
+    def _keys_held(self, span: Span, counts: Callable[[bytes], bool] = bool) -> list[int]:
         segment = self._archive.segments.get(span)
-        return list(map(key_of, segment.entries)) if segment else []
+        return list(map(key_of, filter(counts, segment.entries))) if segment else []
 
     def _on_ask_held(self, query: AskHeld, sender: int) -> Held | None:
         if query.version != self._ctx.config.version:
             return None
         held = Held(set(), set())
         for span, wanted in query.segments:
-            keys = self._keys_held(span)
+            keys = self._keys_held(span, self._archive.has_weights if isinstance(query, AskReadable) else bool)
             if fingerprint([key for key in keys if key in self._catalogue.published]) == wanted:
                 held.whole.add(span[0])
             else:
