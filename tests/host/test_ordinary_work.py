@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.host.support import on_uvloop
+from tests.host.support import on_uvloop, until
 from tests.host.test_changed_project import LIBC, NO_FANOTIFY, user
 from tests.host.test_evaluator import collect
 from tests.host.test_fork_server import scores
@@ -165,3 +165,37 @@ async def test_a_load_that_saves_what_nothing_reads_waits_for_no_evaluation(home
     with a_pool(home, "Path('out/config.json').write_text('1')", slots=2, outputs=("out/",), timeout_s=20) as pool:
         assert await outcome(pool, "1") == 1
         assert await scores(pool, f"{WAIT}, 1", "1 / 0", "Path('out/go').touch(), 1") == [1, 1]
+
+
+@pytest.mark.parametrize("other", ["2", "1 / 0"])
+@on_uvloop
+async def test_a_look_at_what_the_load_has_saved_costs_no_evaluation(home, other):
+    with a_pool(home, "Path('out/config.json').write_text('1')", slots=2, outputs=("out/",), timeout_s=20) as pool:
+        assert await outcome(pool, "1") == 1
+        pool.submit([job(100, f"{WAIT}, 1")])
+        await until((home / "out/calls").exists)
+        await scores(pool, other)
+        assert await outcome(pool, "3") == 3
+        user(home, "cat out/config.json; touch out/go")
+        await collect(pool, 1)
+        assert await scores(pool, "1 / 0", *[f"{WAIT}, time.sleep(0.3), 1"] * 6) == [1] * 6
+    assert (home / "out/calls").read_text() == "x" * 7
+
+
+@pytest.mark.parametrize(
+    ("before", "meanwhile"),
+    [
+        ("0", "shell('cat out/pre*')"),
+        ("(m := __import__('mmap').mmap(os.open('out/prepared', 0), 0, prot=1))", "float(m[:])"),
+    ],
+)
+@on_uvloop
+async def test_a_first_read_of_a_file_that_is_half_prepared_is_in_no_score(home, before, meanwhile):
+    wait = "[time.sleep(0.01) for _ in iter(Path('out/{}').exists, {})]".format
+    write = "Path('out/prepared').write_text('{}')".format
+    loading = f"{write(0)}; os.makedirs('out/half', exist_ok=True); {wait('hold', False)}; {write(1)}"
+    with a_pool(home, loading, slots=2, outputs=("out/",), timeout_s=20) as pool:
+        assert await outcome(pool, "1") == 1
+        user(home, "rmdir out/half; touch out/hold")
+        read = f"{before}, {WAIT}, {wait('half', True)}, (x := {meanwhile}), Path('out/hold').unlink(True), x"
+        assert await scores(pool, read, f"{wait('calls', True)}, Path('out/go').touch(), 1 / 0") == [1]
