@@ -10,6 +10,6 @@
 
 **Test.** `tests/ring/test_fork_after_pip.py`.
 
-**Cost.** `init` reads the problem's modules once more. A fork of an earlier release's run scores again if its code has an import that `init` did not reach. The dependencies of such a package are not compared, nor is one that only some structures import by a computed name.
+**Cost.** `init` reads the problem's modules once more. A fork of an earlier release's run scores again if its code has an import that `init` did not reach. So does a fork after the upgrade of a package that only shares its name with a module of the project. The dependencies of such a package are not compared, nor is one that only some structures import by a computed name.
 
-**Tried and failed.** The first form parsed the whole project, as `update` does. It passed the same tests, but every `init` would have paid for that, so the imports are found in the text.
+**Tried and failed.** The first form parsed the whole project, as `update` does. It passed the same tests, but every `init` would have paid for that, so the imports are found in the text. The second left out every name that a file or folder of the project has, and so missed the package that `models/solver.py` wraps.

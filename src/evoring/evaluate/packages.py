@@ -31,20 +31,20 @@ def requirements_of(packages: Iterable[str]) -> dict[str, str]:
 
 
 def imports_of(run: Run) -> set[str]:
-    """The packages that the problem's modules import anywhere, perhaps only for some structures.
+    """The names that the problem's modules import anywhere, perhaps only for some structures.
 
-    It goes by their text, since parsing a large project would cost a launcher much time and memory.
+    It goes by their text, since parsing a large project would cost a launcher much time and memory. The project's
+    own modules are among them, since `models/xgboost.py` may import an installed namesake.
     """
     folder, files = snapshot.store(run, Path(run.folder)), dict[str, list[str]]()
     for name in (name for name, entry in run.project.files.items() if entry and name.endswith(".py")):
         files.setdefault(Path(name.removesuffix("/__init__.py")).stem, []).append(name)
-    own = {Path(part).stem for names in files.values() for name in names for part in Path(name).parts}
     words, found = set(re.findall(r"\w+", f"{run.problem.factory} {run.problem.options}")), set[str]()
     while named := [name for stem in files.keys() & words for name in files.pop(stem)]:
         for text in ((folder / name).read_text(errors="replace") for name in named):
             words.update(re.findall(r"\w+", text))
             found.update(re.findall(r"(?:^|,) *(\w+)", ",".join(map("".join, _IMPORT.findall(text)))))
-    return found - own - sys.stdlib_module_names
+    return found - sys.stdlib_module_names
 
 
 def with_packages(run: Run, modules: list[str]) -> Run:
