@@ -10,4 +10,4 @@
 
 **Test.** `tests/ring/test_rescoring_keeps_the_rest.py`.
 
-**Cost.** Kept metrics are those of the old evaluation. A result that broke a constraint is evaluated afresh if `rescore` gives neither weights nor a violation, since it may have left the violation out or found none. At first the old violation was kept, and a model that tested the fix showed that a fork with a looser limit then never listed its true best.
+**Cost.** Kept metrics are those of the old evaluation. A result that broke a constraint is evaluated afresh if `rescore` gives neither weights nor a violation, since it may have left the violation out or found none. At first the old violation was kept, and a model that tested the fix showed that a fork with a looser limit then never listed its true best. Next the fresh evaluation got the structure that `rescore` had changed in place, and scored 156 instead of 78. It now gets a copy.

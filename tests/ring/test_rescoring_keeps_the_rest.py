@@ -51,3 +51,12 @@ AFRESH = Result(5)
 def test_only_what_it_leaves_out_is_kept_and_a_violation_is_never_guessed(violation, given, kept):
     problem = SimpleNamespace(rescore=lambda _: given, evaluate=lambda *_: AFRESH)
     assert rescored(problem, Candidate("", 0, 9.0, b"old", {"epochs": 3}, violation=violation), []) == kept
+
+
+def test_what_it_does_to_the_structure_does_not_reach_the_fresh_evaluation():
+    def doubled(structure, _=()):
+        structure["sizes"][0] *= 2
+        return Result(structure["sizes"][0])
+
+    problem = SimpleNamespace(rescore=lambda old: doubled(old.structure), evaluate=doubled)
+    assert rescored(problem, Candidate("", {"sizes": [1]}, 9.0, b"old", {}, violation=2), []) == Result(2)

@@ -28,11 +28,12 @@ def without_seeds(identity: Mapping[str, str]) -> dict[str, str]:
 
 def rescored(problem: Any, old: Candidate, parents: Sequence[Candidate]) -> Any:
     """The weights and metrics that `rescore` leaves out stay as they were."""
+    structure = deepcopy(old.structure)  # `rescore` may change its own
     if not isinstance(result := problem.rescore(old), Result):
         return result
     if result.files is None and type(result.weights) is bytes and not result.weights:
         if old.violation and result.violation is Result(0).violation:  # it may have gone, or only be left out too
-            return problem.evaluate(old.structure, parents)
+            return problem.evaluate(structure, parents)
         result = replace(result, weights=old.weights, files=old.files)
     return replace(result, metrics=result.metrics or old.metrics)
 
