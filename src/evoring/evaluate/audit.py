@@ -13,7 +13,7 @@ import sysconfig
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from types import FrameType
+from types import FrameType, ModuleType
 from typing import Any
 
 from evoring.evaluate.startup import sitecustomize
@@ -143,6 +143,12 @@ def paused() -> Iterator[None]:
 def is_installed(path: str) -> bool:
     """Also true of the folder of packages itself."""
     return f"{path}/".startswith(_INSTALLED) or "/site-packages/" in f"{path}/"
+
+
+def variables_of(module: object) -> dict[str, Any]:
+    """Of an entry of `sys.modules`. Unlike `vars`, it does not run a module that is imported lazily."""
+    is_a_module = issubclass(type(module), ModuleType)
+    return object.__getattribute__(module, "__dict__") if is_a_module else getattr(module, "__dict__", {})
 
 
 def _is_native(module: str, file: object) -> bool:

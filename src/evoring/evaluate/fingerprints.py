@@ -8,6 +8,7 @@ A change only ever leads to a check, so a needless one costs an evaluation or tw
 import sys
 
 from evoring.evaluate import plan
+from evoring.evaluate.audit import variables_of
 from evoring.evaluate.contents import digest
 from evoring.evaluate.startup import sitecustomize
 from evoring.model.record import SETUP
@@ -47,7 +48,7 @@ def is_torn(inputs: Fingerprints) -> bool:
 def versions() -> dict[str, str]:
     """Of the packages that this process has imported. An installed one that does not tell its own has an empty one."""
     names = sys.modules.keys() - sys.stdlib_module_names - OWN_PACKAGES
-    modules = {name: getattr(sys.modules[name], "__dict__", {}) for name in sorted(names) if name.isidentifier()}
+    modules = {name: variables_of(sys.modules[name]) for name in sorted(names) if name.isidentifier()}
     return {
         name: str(each.get("__version__", ""))
         for name, each in modules.items()

@@ -4,14 +4,14 @@ import inspect
 import sys
 from types import FunctionType, MemberDescriptorType, ModuleType, NoneType
 
-from evoring.evaluate.audit import is_installed
+from evoring.evaluate.audit import is_installed, variables_of
 from evoring.evaluate.protocol import Values
 
 
 def values_of(problem: object) -> Values:
     named = [(f"self.{name}", _member(problem, name)) for name in object.__dir__(problem)]
     for module in list(sys.modules.values()):
-        variables = object.__getattribute__(module, "__dict__") if issubclass(type(module), ModuleType) else {}
+        variables = variables_of(module) if issubclass(type(module), ModuleType) else {}
         if isinstance(file := variables.get("__file__"), str) and not is_installed(file):
             named += variables.items()
     mutable = [(name, type(value)) for name, value in named if not (_is_immutable(value) or _is_a_def(name, value))]

@@ -19,7 +19,7 @@ from pathlib import PosixPath
 from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any
 
-from evoring.evaluate.audit import is_installed
+from evoring.evaluate.audit import is_installed, variables_of
 from evoring.evaluate.contents import variable_digest
 from evoring.evaluate.fingerprints import VOLATILE
 from evoring.optimize import settings, states
@@ -185,7 +185,7 @@ class Fingerprint(Digester):
             if type(members[name]) in (bool, int, float):
                 self.prints.packages[f"{members.get('__name__')}.{name}"] = self.hash(members[name])
         for module in sorted(self._users):
-            path = vars(sys.modules[module]).get("__file__") or ""
+            path = variables_of(sys.modules[module]).get("__file__") or ""
             if path and (self._imports_by_name() or (module in self._reached and not path.endswith(".py"))):
                 self.prints.loaded[f"the file of {module}"] = states.digest_of(path)
         for package in sorted({each.partition(".")[0] for each in self._reached} - self._users - {"evoring"}):

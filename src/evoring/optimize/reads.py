@@ -59,7 +59,7 @@ class Reads:
         self.was_overtaken = self._has_been_overtaken = False
         self._recent = deque[dict[str, State | None]](maxlen=TRIES)  # what programs have read
         self._shared, self._modules = Stamper(scratch), Stamper(scratch, _MODULES)
-        self._callers_modules = {getattr(each, "__dict__", {}).get("__file__") for each in list(sys.modules.values())}
+        self._callers_modules = {audit.variables_of(each).get("__file__") for each in list(sys.modules.values())}
         self._by_programs: set[str] = set()  # held files that were read while programs ran
         self._imported: set[str] = set()  # by this evaluation's programs
         self._has_copied = self._has_forked = False

@@ -7,12 +7,12 @@ from collections.abc import Iterator
 from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType
 
-from evoring.evaluate.audit import is_installed
+from evoring.evaluate.audit import is_installed, variables_of
 
 
 def is_imported(module: object) -> bool:
     """Whether this names a module that has been imported and is not installed."""
-    members = getattr(sys.modules.get(str(module)), "__dict__", {})
+    members = variables_of(sys.modules.get(str(module)))
     path = members.get("__file__")
     if path is None:  # a folder without `__init__.py`
         path = next(iter(getattr(members.get("__spec__"), "submodule_search_locations", None) or ()), None)

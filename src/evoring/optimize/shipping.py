@@ -28,7 +28,7 @@ import cloudpickle
 import msgspec
 
 from evoring.evaluate import generators
-from evoring.evaluate.audit import is_installed
+from evoring.evaluate.audit import is_installed, variables_of
 from evoring.evaluate.contents import some_of
 from evoring.evaluate.fingerprints import VOLATILE
 from evoring.evaluate.plan import given_plan
@@ -180,7 +180,7 @@ def _is_in_the_project(path: str) -> bool:
 def _modules_elsewhere() -> Iterator[tuple[str, str]]:
     """The code of those that have been imported, and that are neither installed nor in the working folder."""
     for name, module in list(sys.modules.items()):
-        spec = getattr(module, "__dict__", {}).get("__spec__")
+        spec = variables_of(module).get("__spec__")
         if not (spec and spec.name == name and name.isidentifier()) or name in (*sys.stdlib_module_names, "__main__"):
             continue
         for place in spec.submodule_search_locations or [spec.origin] * spec.has_location:
