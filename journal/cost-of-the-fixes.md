@@ -18,3 +18,15 @@ The same jobs were timed again on `645a490f`, which also has fanotify, rows in t
 | No cost | 33.9, 16.6 and 15.3 s | 40.4, 17.1 and 17.7 s |
 
 The medians differ by 4% or less. Both jobs together took 6% more CPU.
+
+## A ring in which every result is a leader
+
+A reproduction that first fills an archive with 100,000 entries stopped finishing within its limit. The first guess was that its evaluators took turns, but they did not: the four peers' own processes are bound by CPU, with a flat profile.
+So that start was timed alternately on an idle machine, with 4 peers of 16 evaluators and slept evaluations of 40 ms.
+
+| Commit | Evaluations in the first 60 s |
+|---|---|
+| `38be3ae7`, after the first fixes | 48,046, 54,409 and 52,624 |
+| `973f3f40` | 43,760, 48,448 and 47,322 |
+
+The later fixes cost 10% there. That was not traced to any one of them.
