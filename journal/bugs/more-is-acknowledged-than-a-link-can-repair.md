@@ -13,7 +13,7 @@ The speed of ordinary copies was rejected as the only measure, by reading. Small
 The first fix counted one segment. A model that tested the core then had 309 entries acknowledged, which took a link 62 s, since the last peer of three has the last copy of three segments.
 With all three counted, one run still acknowledged 448. The first probe of 41 KB can pass within the burst that a rate limiter allows, and once showed 4.8 MB/s on a link of 0.5 MB/s. Hence the limit of twice the size.
 As more peers now measure, a probe also sends nothing more once it is late, and more than its size only to a receiver that has overtaken another. After one that was too low, only a submit has it repeated within 24 s.
-A promotion waits up to half a second for a probe. Refusing it meanwhile took a finish on slow disks over 30 s, on two seeds of three.
+On a slow disk, a promotion waits up to half a second for a probe. Refusing it meanwhile took a finish on slow disks over 30 s, on two seeds of three. Waiting on every disk took one seed of five from 47 evaluations to 40 in `test_narrow_uplinks.py`, which was not traced.
 
 A further tester had 611 acknowledged, since a neighbour behind the same uplink answered the probes. They now go to the peers that share least with the sender, and one receiver of three cannot pass a probe alone.
 

@@ -55,8 +55,8 @@ class Link:
         return None
 
     async def admits_leaders(self, size_bytes: int) -> bool:
-        """It waits for a measurement, since a refusal would cost their other holders a round of syncs."""
-        if self.sends_in_time(size_bytes, AGAIN_S[1]) is None and self._measuring:
+        """On a slow disk it waits for a measurement, since a refusal would cost another round of syncs."""
+        if self.sends_in_time(size_bytes, AGAIN_S[1]) is None and self._measuring and self._ctx.store.is_slow:
             await asyncio.wait([self._measuring], timeout=PROBE_S / 2)
         return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
 
