@@ -330,7 +330,12 @@ Every test that left `known_issues` kept its trigger, limits and seeds, but for 
 | P1's 65 Mbit/s, for 25 | The cost of a fix, and no weaker promise. But P1 names only three cases in which a link can be too slow, and **a link under 0.8 Mbit/s is a fourth.** That had no test. `test_unmeasured_links.py` now has 2.2 MB acknowledged on a link that needs 44 s for them |
 | The guarantees' example of an unfound copy of a flight | It names fewer kinds of copy, and no longer only logs without a clock. The condition is unchanged, and the bug keeps its expected failure |
 | `stop.evaluations` in the reference | A weaker sentence, for behaviour that `python.md` already stated |
+| A copy of the environment, in `test_unseen_edits.py` | It lost a case with the guess that had served it. That case is among the known issues, and the older ones remain |
+| A script that was only looked at | As strict, but its fix also reads a command's text. A noisy `minimize` then mixed the scores of a module that `python -u -E` imports |
+| An edit of a database during a call | Stricter. The fix does not hold if the function also runs a program, which has an expected failure now |
+| Points that may mark thousands; a fork's gathered entries | Replaced, and as strict. The first demands a refusal, where it had a note. The second demands the entries themselves, where it had a refusal |
+| The sample of format 5 was written anew | The earlier one stays, and runs through the same tests |
 
-The new tests of 20 fixes, most of them for lost data or wrong answers, were run on the source before their commits. Each fix had a test that failed.
+The new tests of 23 commits, most of them fixes of lost data or wrong answers, were run on the source before them. Each commit had a test that failed.
 Where that was only for a missing name, the fix alone was taken out: the bare mount point, what `rescore` leaves out, an old violation, and a fork's gathered entries. Those tests then failed for the right reason.
 The four cases of wrong data in `test_held_results.py` had never been seen to fail. All do if every spooled result is trusted.
