@@ -16,6 +16,7 @@ As more peers now measure, a probe also sends nothing more once it is late, and 
 On a slow disk, a promotion waits up to half a second for a probe. Refusing it meanwhile took a finish on slow disks over 30 s, on two seeds of three. Waiting on every disk took one seed of five from 47 evaluations to 40 in `test_narrow_uplinks.py`, which was not traced.
 
 A further tester had 611 acknowledged, since a neighbour behind the same uplink answered the probes. They now go to the peers that share least with the sender, and one receiver of three cannot pass a probe alone.
+The next tester had 258 acknowledged and lost 157, since quick loans to a neighbour stood in for a probe. That shortcut is removed.
 
 **Test.** `tests/peer/test_repairable_acknowledgements.py`.
 

@@ -133,3 +133,20 @@ def test_neighbours_behind_the_same_uplink_do_not_vouch_for_it(monkeypatch, peer
     scenario = calm(peers, ISLANDS, workload=QUICK, warm_up=0, duration_s=25)
     ring = replace(scenario.ring, sites=2, zones=zones)
     assert follow(replace(scenario, ring=ring), script)[1] == {None, False}
+
+
+def test_quick_loans_to_a_neighbour_do_not_vouch_for_the_link(monkeypatch):
+    monkeypatch.setattr("evoring.peer.copies.lending.Lender.bytes_per_s", 1e9)
+
+    async def script(stage, machines):
+        def ask():
+            answers.add(node.writer.link.sends_in_time(80_000_000))
+
+        narrow(machines, 1)
+        node, answers = evolving(machines)[0], set()
+        for _ in range(10):
+            stage.clock.post(stage.now(), machines[0].processes[0].loop, ask)
+            await asyncio.sleep(0.5)
+        return answers
+
+    assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=15), script)[1] == {None, False}

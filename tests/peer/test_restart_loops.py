@@ -32,4 +32,4 @@ def test_the_work_that_no_copy_has_is_bounded_across_restarts():
 def test_holders_keep_an_old_copy_until_a_newer_one_has_arrived_somewhere(monkeypatch):
     monkeypatch.setattr(Restart, "uncopied_commits", lambda _: 0)  # a bug that keeps the link full, and is caught
     monkeypatch.setattr(Admission, "is_proven", True)  # a second one, without which the first does no harm
-    assert last_outcome_and_work_lost_s(kills=10, every_s=4, is_too_stale=True)[0] == "recovered"
+    assert last_outcome_and_work_lost_s(kills=16, every_s=3, is_too_stale=True)[0] == "recovered"

@@ -1,5 +1,7 @@
 """A submit beside a peer that is down, beside large results, and beside other submits."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from evoring.model.candidate import Infeasible, Result
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings
 from evoring.peer.search.better import BetterResults
+from evoring.proving.faults import FullDisk
 from evoring.proving.workload import Shape
 from tests.peer.test_census import ask
 from tests.peer.test_configure import follow, sleep
@@ -108,3 +111,23 @@ def test_a_better_result_takes_no_archived_row_while_a_holder_is_out_of_reach():
         return await ask(stage, machines[0], offer)
 
     assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=30), script, Inheriting())[1]
+
+
+@pytest.mark.parametrize(("peers", "full", "is_taken"), [(3, 2, False), (4, 1, True), (4, 2, True), (4, 3, True)])
+def test_a_better_result_takes_an_archived_row_if_three_disks_have_room(peers, full, is_taken):
+    async def script(stage, machines):
+        async def offer(api):
+            node = api.node
+            better = BetterResults(node.ctx, node.state.islands, node.archive, node.writer, node.index)
+            held = node.archive.label(id)
+            await better._keep(seal(id, b"1", (), Result(held.score + 1)), held, 0)
+            return node.archive.label(id).score > held.score
+
+        await asyncio.sleep(15 * is_taken)  # then a spare peer has the third copy
+        id = bytes.fromhex((await machines[0].request("submit", poor(1)[0])).id)
+        await asyncio.sleep(15)
+        return await ask(stage, machines[0], offer)
+
+    faults = (FullDisk(at_s=4, for_s=60, victims=(full,)),)
+    scenario = calm(peers, ISLANDS, workload=QUICK, warm_up=0, duration_s=40, faults=faults)
+    assert follow(scenario, script, Inheriting())[1] == is_taken

@@ -1,7 +1,7 @@
 """Finds out whether this peer could send its acknowledged entries in time, if it had their last copy (P1).
 
-Ordinary copies mostly wait for round trips and disks, so they show only that a link is at least so quick. Where that
-is not enough, the peer sends padding to some others: a second's worth at the speed that it needs. It works up to
+Ordinary copies mostly wait for round trips and disks, and may go to a neighbour behind the same uplink.
+So the peer sends padding to some others: a second's worth at the speed that it needs. It works up to
 that from a little, and stops at the first step that is late, so that it does not fill a link that is far too slow.
 """
 
@@ -47,7 +47,7 @@ class Link:
         if size_bytes <= UNMEASURED_BYTES or min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
             return True
         was_quick = needed <= self._bytes_per_s and age_s < TRUSTED_S
-        if needed <= self._ctx.bundles.lender.bytes_per_s or (was_quick and needed * PROBE_S <= 2 * self._probe_bytes):
+        if was_quick and needed * PROBE_S <= 2 * self._probe_bytes:
             return True
         if not was_quick and age_s < max(self._rest_s, AGAIN_S[0], rest_s * (self._rest_s > 0)):
             return False

@@ -66,10 +66,14 @@ class BetterResults:
         ctx, by_owner = self._ctx, defaultdict[int, list[Label]](list)
         for id in sorted(ids):
             if self._index.lacks(self._shown[id]):
-                by_owner[next(self._writer.nearest(id), ctx.me)].append(self._shown[id])
+                by_owner[[*self._able_holders(id), ctx.me][0]].append(self._shown[id])
         self._on_keeps(Keeps(by_owner.pop(ctx.me, [])), ctx.me)
         for owner, results in by_owner.items():
             ctx.rpc.tell([owner], Keeps(results))
+
+    def _able_holders(self, id: bytes) -> list[int]:
+        failing = self._ctx.members.failing_disks
+        return [peer for peer in self._writer.nearest(id, len(failing)) if peer not in failing]
 
     def _on_keeps(self, request: Keeps, sender: int) -> None:
         for label in request.results:
@@ -89,7 +93,7 @@ class BetterResults:
             if not held.is_archived:
                 await self._archive.put([record], {record.id: held.retention}, sender=maker)
             elif await self._archive.obtain(record, held.retention, maker) == Got.HERE:
-                nearest = list(self._writer.nearest(record.id))
-                holders = (await self._writer.raise_retention([held], nearest, held.retention)).get(record.id, ())
-                if len(holders) == len(nearest) and self._writer.has_enough_peers():  # or the maker tells of it again
+                able, due = self._able_holders(record.id), len(list(self._writer.nearest(record.id)))
+                holders = (await self._writer.raise_retention([held], able[:due], held.retention)).get(record.id, ())
+                if len(holders) == due and self._writer.has_enough_peers():  # or the maker tells of it again
                     await self._writer.write(record, submitted=True, others_wait=False)
