@@ -8,7 +8,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| A link between zones narrows, and a zone is then lost | [Partly fixed](bugs/congested-link-starves-the-other-zone.md). It is open if the link narrows to about a fifth of the rate of new results ([test](../tests/known_issues/test_narrow_links.py)) |
+| A link between zones narrows, and a zone is then lost | [Partly fixed](bugs/congested-link-starves-the-other-zone.md). It is open if the link narrows to a quarter of the rate of new results, or less ([test](../tests/known_issues/test_narrow_links.py)) |
 | A peer's first results take over 8 s to send | [Fixed](bugs/busy-peer-outruns-the-copies-of-its-islands.md), except for each evaluator's first result |
 | Lists of leaders fill a slow link | [Fixed](bugs/small-leaders-fill-the-uplink.md) in simulation |
 | New results have no copy during a large drain | [Fixed](bugs/drain-leaves-copies-behind.md) |
@@ -19,14 +19,14 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | History is lost if a zone is wiped just after zones are renamed | No bug: P9 holds once the copies have moved. In five simulated renamings that took at most a second, and `missing_files` in `status` was above 0 whenever rows were seen in one zone only |
 | Two machines that vanish at once take rows of the history | No bug: the manual promises two copies |
 | Copies are old for a while after a partition heals | No bug: P2 says so, and the link sets the time |
-| A lost entry may return as the worse of two results | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
+| A lost entry may return as the worse of two results | Open. [A fix failed](bugs/lost-entry-is-still-on-an-island.md), as it left intact entries unsaved ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
 | 14 s of notice are too few to hand over a full history | Not reproduced. Three of six real peers with 150 to 194 MB of history left together in 7.9 s over loopback, and all 66,000 rows remained |
 | A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That has no test |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
 | Leavers leave fewer copies if a member that stays is down or full | Open. With a member down, the leavers' folders brought all entries back. With a full one, [the leaver logs](../tests/peer/test_notice_beside_a_full_disk.py) how few copies it leaves |
-| Repair takes over 30 s on a slow link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md). It remains if the link slows later or the ring shrinks, and for the leaders that a finish archives |
+| Repair takes over 30 s on a slow link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md). It remains if the link slows later or the ring shrinks, for the leaders that a finish archives, and where the link is misjudged ([test](../tests/known_issues/test_unmeasured_links.py)) |
 | A segment keeps two copies while all stand-ins are slow | [Fixed](bugs/slow-disks-are-given-spare-copies.md) |
 | A damaged block in one copy of the history is not mended | [Fixed](bugs/damaged-block-is-never-mended.md) |
 | `start_from` takes one machine's share of an unfinished search, and says so | No bug: the other results stay on their machines, and the warning says how to gather them ([test](../tests/optimize/test_share_of_a_ring.py)) |
@@ -55,13 +55,13 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
 | An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). An interpolated or smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
-| `1.200` among decimal commas is read as thousands | No fix possible: the text is the same. The column is [now named](bugs/ambiguous-cells-are-guessed.md) |
+| `1.200` among decimal commas is read as thousands | [Fixed](bugs/ambiguous-cells-are-guessed.md): a new search refuses such a channel unless some log settles it |
 | A restored `minimize` has no record of its function | [Fixed](bugs/restored-minimize-lacks-its-files.md), and a missing record is now a doubt |
 | A noisy winner may have few feasible repeats | [Fixed](bugs/noisy-winner-is-seldom-feasible.md) |
 | A list lacks a leader that only unreachable peers know | Not reproduced. In three simulations, four of seven peers were wiped, and the rest were killed as soon as those had caught up. No exact rank was wrong, and none was called exact where no survivor had the index |
 | Counts are short just after the finish | Not reproduced. In four simulations, four of nine peers were killed within 0.5 s of the finish, and all others gave the exact count |
 | Some evaluations of a group that is down go uncounted | Open: reproduced by retiring one of the group, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). The count is right again once the others are back |
-| `lost_entries` counts an entry that an absent stand-in holds | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_counts_and_repair.py)). A stand-in would have to report before it takes a copy |
+| `lost_entries` counts an entry that an absent stand-in holds | Open. A wider reach was tried in `463184c7`, and hid a true loss ([test](../tests/known_issues/test_counts_and_repair.py)). A stand-in would have to report before it takes a copy |
 | A file that the function had asked for is added unseen | [Fixed](bugs/file-that-was-asked-for.md), [also beyond the first 64](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
@@ -95,7 +95,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 |---|---|
 | Missed notice on starved cores needs `recover` | Open if the leavers are killed before one change of the members is agreed, [despite several attempts](bugs/wave-on-starved-cores.md) ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | A run on slow disks takes over 30 s to end | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) for syncs of up to about 3 s |
-| Copies of large weights lag after many disks were full | The finish is now in time. The unnamed bundles were [a false alarm](bugs/spare-copy-passes-for-a-leak.md) |
+| Copies of large weights lag after many disks were full | The finish is now in time, though a stand-in still finishes a needless copy. The unnamed bundles were [a false alarm](bugs/spare-copy-passes-for-a-leak.md) |
 | A ring stays stuck if little of its full disks is freed | Not reproduced in a ring. Its likely cause is [fixed](bugs/log-cannot-be-written-back.md) |
 | A peer that starts after all others have exited waits for ever | No fix possible: a finish looks like a partition |
 | Native code cannot rename a draft into an output folder | Gone with [the private folders](real-folder.md) |
@@ -138,7 +138,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Most of 97 real peers missed 15 s of notice | [Fixed](bugs/leavers-wait-for-third-copies.md) in a simulation of 24 peers, and not run again on real ones |
 | A peer overruns a grace of 6 s | [Fixed](bugs/failed-leaver-overruns-its-grace.md). On a starved core, a peer still overruns one of 10 s ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | Peers on slow disks miss their notice | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) |
-| So do peers with large weights while others join | [Fixed](bugs/leavers-wait-for-third-copies.md) |
+| So do peers with large weights while others join | [Fixed](bugs/leavers-wait-for-third-copies.md) for that seed. Others with weights of 20 MB still fail ([test](../tests/known_issues/test_new_heirs.py)) |
 | So do distant peers with weights of 1.6 MB | [Fixed](bugs/leavers-wait-for-third-copies.md) |
 | So does half of a ring with weights of 100 MB | Open ([test](../tests/known_issues/test_heavy_wave.py)) |
 | On full cores, too few ranks are exact | Open ([test](../tests/known_issues/test_full_core.py)) |
@@ -207,7 +207,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A ledger may forget an outranked life too early | Not reproduced. In four simulations a peer came back on three old disks, once while cut off. It reported each loss, and no count was too high |
 | A replica may grant a late duplicate of a refused claim | [Fixed](bugs/late-duplicate-of-a-refused-claim.md) |
 | Six failing seeds pass for no known reason | Not reproduced: all six pass on `07b10964`. The generator has changed since they failed, so that shows little |
-| Repair of over 256 bundles on slow disks may take over 30 s | Fixed for a thousand bundles ([test](../tests/peer/test_many_slow_syncs.py)) |
+| Repair of over 256 bundles on slow disks may take over 30 s | [Partly fixed](bugs/bundles-wait-for-each-others-syncs.md): real peers need 32 s for a thousand, where they needed 62 s ([test](../tests/known_issues/test_counts_and_repair.py)) |
 | On a full core, an exact list may lack a result | No fix possible: a peer cannot tell a starved evaluator that has its result from one that is still evaluating. See [what one run showed](bugs/full-core-stays-full.md#a-late-result-passed-for-a-new-one) |
 | A large drain is slow, and leaves unnamed bundles | Open ([test](../tests/known_issues/test_large_drain.py)) |
 | Peers missed their notice on idle links | Not reproduced: seeds 440700698 and 441001041 pass on `07b10964`. Their likely cause is [fixed](bugs/leavers-wait-for-third-copies.md) |
@@ -239,18 +239,32 @@ The models that made and tested the fixes named these.
 | `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
 | In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | [Fixed](bugs/complete-list-after-a-lost-elite.md). No test covers a finder that leaves, or a read of stopped folders |
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Not reproduced in one run |
-| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md) |
+| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md) for `minimize`, which stops evaluating and names `recover`. `run` still goes on under its old rules |
 | The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
 | If the problem starts programs, some added files and edited modules reach its scores unnoticed | Open ([test](../tests/known_issues/test_project_folder.py)) |
 | Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: reproduced with a pipe ([test](../tests/known_issues/test_project_folder.py)) |
-| `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless a program gets that copy and no piece of the name is in the code ([test](../tests/known_issues/test_unseen_edits.py)) |
+| `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless a program gets that copy and the code does not hold its name ([test](../tests/known_issues/test_unseen_edits.py)) |
 | During slow evaluations, a program's read of a shared `*.log` passes for the user's | Open: reproduced ([test](../tests/known_issues/test_project_folder.py)) |
 | A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
 | A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md), also [during its first reader](bugs/edit-behind-the-first-reader.md) and [for a database](bugs/minimize-misses-native-reads.md). It is open for a file that the call made ([test](../tests/known_issues/test_edits_during_a_call.py)) |
 | A fork of a finished ring waits for the folders of machines that had joined it | [Fixed](bugs/fork-ignores-the-gathered-result.md) for `run --from`. `launch --from`, and a fork's run file with `--listen`, still need those folders |
 | A part of an import counts as read if one machine names a backup and another names old folders | [Fixed](bugs/fork-mixes-a-backup-with-folders.md) |
 | The only joiner of a ring of two seemed to exit about 60 s after the finish | No bug, though it does: the first machine stops its peers about 1 s after the finish. A joiner cannot tell that from their crash, and waits 60 s to tell them of the finish |
-| `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | Open: 3 of 5 other seeds take 45.0 to 45.1 s |
+| `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | No bug: the test was wrong, since evaluations could last until its limit. It is [replaced](changed-tests.md#a-reading-of-the-changes-since-07b10964) |
+| In larger or zoned rings, a peer can be the last holder of several segments, and a neighbour on its machine may answer the probe of its link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md) |
+| Latency may make a sound link pass for too slow, so that submits are refused | Open, not tried: the tester could add no delay to a real link |
+| Results that are set aside while their weights are away are in no hand-over | A leaver [now names them](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
+| `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
+| After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |
+| `history` of a restored backup said that 3,662 rows were missing, where 4,074 were | Open, not traced. It showed in one of two runs with a killed peer that had deleted rows for room |
+| In seed 850000321 with `--elastic`, on `5dd78638`, nine peers with weights of 20 MB miss 8 to 14 s of notice while eleven join | Open. They stay members and say so. Their links were not traced |
+| `tests/peer/test_slow_drain.py` once took over 30 s | Not reproduced: seeds 0 to 63 take 21.5 to 29.7 s. On seed 17 of its test of notice, a peer logs `left` at 31.5 s of 30 |
+| Two replacements copy many of the same large weights from the last holder | Open. One real run lost none of 40 entries, with little margin |
+| A `stop` got no answer in `python -m blackbox crowded-reads` on shared cores | Open, not traced |
+| A ring of 64 evaluators in which every result is a leader did not finish 100,000 evaluations of 40 ms in four minutes | No bug: its peers are bound by CPU. It is [a cost of about 10%](cost-of-the-fixes.md) |
+| A host that was launched by name is drained by its address, and another user repeats that | Open: [the repeat is refused](bugs/drain-of-own-machine-fails.md), and changes nothing |
+| A change to a task of rich's progress bar may go unseen on a resume, as one of tqdm's `total` did | Open, by reading. It is fixed for tqdm |
+| The tester of the core ran no ring of over 40 voters | Open, not tried |
 
 ## Where the documents disagree
 

@@ -1,18 +1,21 @@
 # Bugs
 
-One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open. "Partly open" marks a bug of which a part has an expected-to-fail test, or is open among the [known faults](../known-faults.md).
+One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open. "Partly open" marks a bug of which a part has an expected-to-fail test, or is open among the [known issues](../../README.md#known-issues) or the [known faults](../known-faults.md).
 
 ## Lost data and leaked secrets
 
+- [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
+- [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md) (partly open)
+- [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)
 - [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
 - [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
 - [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
-- [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md)
+- [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md) (partly open)
 - [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md) (partly open)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
-- [Machines that waited to join took no large weights, and passed nothing on](waiting-machines-keep-too-little.md)
+- [Machines that waited to join took no large weights, and passed nothing on](waiting-machines-keep-too-little.md) (partly open)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
@@ -22,7 +25,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A damaged block in one copy of the history stayed damaged](damaged-block-is-never-mended.md)
 - [A late duplicate of a refused claim was granted](late-duplicate-of-a-refused-claim.md)
 - [A spare copy was dropped although a holder lacked it](spare-leader-dropped-unconfirmed.md)
-- [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md)
+- [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md) (partly open)
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
 - [An applicant gave way to a twin whose disk was full](applicant-gives-way-to-a-twin-on-a-full-disk.md)
 - [A backup that was copied over a crashed folder was damaged by that folder's log](backup-meets-a-newer-log.md)
@@ -130,7 +133,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A backup exited 0 without entries that the ring had lost](backup-hides-lost-entries.md)
 - [One bad byte cost a backup a whole file of the history](bad-byte-costs-a-whole-history-file.md)
 - [The bulletin starved the copies of the islands](bulletin-starves-the-copies.md)
-- [Bundles waited for each other's syncs, and entries were lost](bundles-wait-for-each-others-syncs.md)
+- [Bundles waited for each other's syncs, and entries were lost](bundles-wait-for-each-others-syncs.md) (partly open)
 - [A file that was still being written was archived empty](changing-file-is-archived-torn.md)
 - [Working in a copy of an input changed the original](copy-of-an-input-destroys-the-original.md)
 - [A damaged disk's weights passed for copies for a minute](damaged-weights-are-found-too-slowly.md)
@@ -187,11 +190,16 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [A fork that was still importing called its ranks exact](importing-fork-calls-ranks-exact.md)
+- [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md)
+- [A backup had rows twice after a kill](backup-doubles-spooled-rows.md) (partly open)
+- [A `configure` after the finish did not reach the gathered result](configure-after-the-finish-is-not-gathered.md)
+- [A run whose members were held in their checks passed for healthy](held-members-pass-for-healthy.md)
 - [A disk that stayed full was held against the structure](lasting-full-disk-fails-structures.md)
-- [A fork kept the scores of a package's old version](fork-keeps-an-old-packages-scores.md)
+- [A fork kept the scores of a package's old version](fork-keeps-an-old-packages-scores.md) (partly open)
 - [A new evaluator rewrote prepared data under running evaluations](reload-rewrites-prepared-data.md) (partly open)
 - [An installed package took the place of the project's own](installed-package-replaces-the-projects.md)
-- [A search of the project makes sound structures fail](search-fails-sound-structures.md) (open)
+- [A search of the project makes sound structures fail](search-fails-sound-structures.md) (partly open)
 - [An edit that a long-lived solver loads between two calls reaches the scores](reads-between-calls-are-forgotten.md)
 - [The history of a restored folder counted as lost until its first start](restored-history-counts-as-lost.md)
 - [The holders of an entry kept different weights for it](holders-keep-different-tied-results.md)
@@ -218,7 +226,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
 - [A noisy run without hashes checked no machine](noisy-run-without-hashes-checks-nothing.md)
 - [`reevaluate` ignored `configure`, and named a poor winner](reevaluate-ignores-configure.md)
-- [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md)
+- [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md) (partly open)
 - [Counts were wrong after a leave, a retirement or a `continue`](counts-wrong-after-leaves-and-continue.md)
 - [A peer that was cut off across a `continue` said that the run had finished](cut-off-peer-says-finished-after-a-continue.md)
 - [The dashboard's best got worse by rounding, and its chart went back](dashboard-best-worsens-by-rounding.md)
@@ -340,7 +348,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A retired peer that returned said that the run took no more submits](retired-peer-says-that-the-run-takes-no-submits.md)
 - [EvoringRingDown stayed silent after a continue](ring-down-alert-silent-after-continue.md)
 - [A rolling restart made the client call a harmless submit deadly](rolling-restart-calls-a-harmless-submit-deadly.md)
-- [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md) (partly open)
+- [Rows that had made room were said to be lost with a crash](rotated-history-is-blamed-on-a-crash.md)
 - [Launchers ended a run that had been continued after `recover`](run-continued-after-recover-is-called-finished.md)
 - [A training script that was named by a joined path was in no hash](script-named-by-a-joined-path-is-not-hashed.md)
 - [A run could be founded twice](second-start-begins-again.md)
@@ -545,16 +553,18 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Hangs, crashes and needless refusals
 
+- [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
+- [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)
 - [A problem that builds its program as it loads was refused](program-that-the-load-builds-is-refused.md)
-- [A look at a shell script's log stops the run](tail-of-a-scripts-log-stops-the-run.md) (open)
-- [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (open)
+- [A look at a shell script's log stops the run](tail-of-a-scripts-log-stops-the-run.md)
+- [After one search of the project, editing code holds a problem that starts programs](one-search-makes-edits-of-code-hold.md) (partly open)
 - [A look at the log of a problem that uses scikit-learn keeps its run from resuming](tail-of-a-log-stops-a-resume.md)
-- [A file that a program writes once, after other evaluations have missed it, stops the run](file-that-a-program-writes-once-holds-the-run.md) (open)
+- [A file that a program writes once, after other evaluations have missed it, stops the run](file-that-a-program-writes-once-holds-the-run.md) (partly open)
 - [`minimize(listen=...)` took one value for a copy of the environment](one-variable-passes-for-a-copy.md)
 - [An unchanged `minimize` that logged with loguru never resumed](logger-keeps-minimize-from-resuming.md)
 - [A problem that only reads a SQLite database in WAL mode cannot be run twice or updated](sqlite-index-joins-the-snapshot.md)
@@ -620,7 +630,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One submit with a 128-bit `founder` made `export` crash](one-large-founder-blocks-export.md)
 - [One large result made a nearly empty archive refuse every submit](one-large-result-refuses-all-submits.md)
 - [One node without the project stops restarts on every node](one-node-without-the-project-stops-the-others.md)
-- [One submit crashed every peer, again and again](one-submit-crashes-every-peer.md)
+- [One submit crashed every peer, again and again](one-submit-crashes-every-peer.md) (partly open)
 - [Two requests at once hung an evaluator for ever](overlapping-requests-hang-an-evaluator.md)
 - [A problem's own cache locked machines out of a noisy run](own-cache-file-locks-machines-out-of-a-noisy-run.md)
 - [A problem's own log locked every machine out of a slow, noisy run](own-log-file-locks-machines-out-of-a-noisy-run.md)
@@ -687,7 +697,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A machine that was replaced before it was retired made its zone count as lost](early-replacement-inflates-a-zone.md)
 - [An export filled the disk of the peer that it asked](export-fills-the-disk.md)
 - [A peer that could not leave overran a short grace](failed-leaver-overruns-its-grace.md) (partly open)
-- [The first machine waited for vanished joiners without a word](first-machine-waits-for-ever.md)
+- [The first machine waited for vanished joiners without a word](first-machine-waits-for-ever.md) (partly open)
 - [A run that stopped for a long hold left its peers running](held-run-leaves-its-peers-running.md)
 - [One hung disk held up submits, downloads and the finish](hung-disk-holds-up-the-ring.md)
 - [Ignored files made a run file too large to read](ignored-files-overfill-the-run-file.md)
@@ -730,7 +740,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
-- [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md)
+- [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md) (partly open)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)
 - [A restart on a smaller side waited 5 s for the holders on the other](restart-waits-for-the-other-side.md) (partly open)
@@ -760,7 +770,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A leaver handed over entries and pins that nobody counted on](leaver-hands-over-what-it-refused.md)
 - [The write-ahead log kept a third of a small disk](log-takes-a-small-disk.md)
 - [After one burst of reads in the project, every report of a training walked all of it](lost-events-slow-every-report.md)
-- [On slow disks, a leave and a finish waited for syncs that they did not need](needless-syncs-of-a-leave-and-a-finish.md)
+- [On slow disks, a leave and a finish waited for syncs that they did not need](needless-syncs-of-a-leave-and-a-finish.md) (partly open)
 - [One write in a new folder counted as two](one-write-in-a-new-folder-counts-twice.md)
 - [Every evaluator got all of Intel's GPUs if CUDA's variable was set too](only-one-makers-gpus-are-shared-out.md)
 - [Tiny bundles waited for each other's round trips](tiny-bundles-wait-for-round-trips.md)
@@ -768,6 +778,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Tests
 
+- [The checker kept an id at a stand-in that had given way](checker-keeps-an-id-at-a-stand-in.md)
+- [A spare copy of large weights passed for a leak](spare-copy-passes-for-a-leak.md)
 - [A simulated fetch replaced a file that was already whole](simulated-fetch-replaces-a-whole-file.md)
 - [The checker took hours to judge a large ring that had shrunk](checker-takes-hours-on-a-large-ring.md)
 - [The checker raised false alarms over bundles, zones and elites](false-alarms-with-bundles-zones-and-elites.md)
