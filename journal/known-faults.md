@@ -263,7 +263,6 @@ The models that made and tested the fixes named these.
 | A `stop` got no answer in `python -m blackbox crowded-reads` on shared cores | Open, not traced |
 | A ring of 64 evaluators in which every result is a leader did not finish 100,000 evaluations of 40 ms in four minutes | No bug: its peers are bound by CPU. It is [a cost of about 10%](cost-of-the-fixes.md) |
 | A host that was launched by name is drained by its address, and another user repeats that | Open: [the repeat is refused](bugs/drain-of-own-machine-fails.md), and changes nothing |
-| A change to a task of rich's progress bar may go unseen on a resume, as one of tqdm's `total` did | Open, by reading. It is fixed for tqdm |
 | The tester of the core ran no ring of over 40 voters | Open, not tried |
 
 ## Where the documents disagree
