@@ -1,10 +1,16 @@
 """Edits of data that a noisy `minimize` takes for writes of its function. Another process makes them."""
 
+import os
+import signal
 import sqlite3
 from contextlib import closing
 
+import pytest
+
+import evoring
 from tests.known_issues.verdict import demand, known
 from tests.optimize.test_edits_during_a_call import EDIT, gains_around
+from tests.optimize.test_native_files import natively
 from tests.optimize.test_unseen_files import pytestmark, shell  # noqa: F401
 
 
@@ -29,3 +35,59 @@ def test_an_edit_of_a_database_is_a_change_although_the_function_runs_a_program(
     shell("touch -d yesterday data.db")
     edit = "sqlite3.connect('data.db').executescript('update settings set gain = 2')"
     demand(gains_around(read_gain, edit, 5) != {1, 2}, "the scores have mixed")
+
+
+def calls():
+    """Counts this one too. The first is the caller's own."""
+    with open("calls", "a") as file:
+        file.write("x")
+        return file.tell()
+
+
+def from_the_database():
+    with closing(sqlite3.connect("data.db")) as database:
+        return database.execute("select gain from settings").fetchone()[0]
+
+
+@pytest.fixture(params=["file", "database"])
+def native_data(request):
+    """Gives a function that reads the gain through native code, and the code that edits it."""
+    with closing(sqlite3.connect("data.db")) as database:
+        database.executescript("create table settings as select 1 as gain")
+    shell("echo 1 > gain; sleep 0.02")
+    if request.param == "file":
+        return lambda: natively("gain"), EDIT
+    return from_the_database, "sqlite3.connect('data.db').executescript('update settings set gain = 2')"
+
+
+@known("the child may have made the change")
+def test_an_edit_of_native_data_during_an_evaluation_with_a_child_is_a_change(native_data):
+    def read_gain():
+        if os.getpid() != caller:
+            os.waitpid(os.fork() or os._exit(0), 0)
+        return read()
+
+    (read, edit), caller = native_data, os.getpid()
+    demand(gains_around(read_gain, edit, 5) != {1, 2}, "the scores have mixed")
+
+
+@known("the killed evaluation may have written more than it has logged")
+def test_an_edit_of_native_data_after_an_evaluation_was_killed_is_a_change(native_data):
+    def read_gain():
+        if calls() == 4:
+            signal.raise_signal(signal.SIGKILL)
+        return read()
+
+    read, edit = native_data
+    demand(gains_around(read_gain, edit, 6) != {1, 2}, "the scores have mixed")
+
+
+@known("an evaluation that uses `trial()` cannot be repeated in place")
+def test_an_edit_behind_a_first_reader_that_uses_its_trial_is_a_change(native_data):
+    def read_gain():
+        if os.getpid() != caller:
+            evoring.trial()
+        return read()
+
+    (read, edit), caller = native_data, os.getpid()
+    demand(gains_around(read_gain, edit, 1) != {1, 2}, "the scores have mixed")

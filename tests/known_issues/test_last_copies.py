@@ -1,12 +1,17 @@
-"""More is acknowledged than a link can copy, and a waiting machine that restarts passes nothing on."""
+"""Entries that are called archived with too few copies, or whose last copies are on machines that wait to join."""
 
 import asyncio
 
 from msgspec.structs import replace
 
+from evoring.model.candidate import Result
+from evoring.model.record import seal
 from evoring.peer.archive.room import Room, Verdict
+from evoring.peer.archive.writes import Writer
+from evoring.peer.search.better import BetterResults
 from evoring.proving.faults import Join, Leave
 from tests.known_issues.verdict import demand, known
+from tests.peer import test_census
 from tests.peer.test_configure import follow
 from tests.peer.test_founding import play
 from tests.peer.test_reunion import ring
@@ -50,3 +55,47 @@ def test_a_waiting_machine_that_has_restarted_passes_its_entries_on():
     has_kept_it, is_passed_on = play(scenario, script, must_pass=False)[1]
     assert has_kept_it
     demand(is_passed_on, "one copy")
+
+
+@known("machines that wait to join do not learn of each other from the member that they ask")
+def test_a_waiting_machine_that_knows_only_lost_ones_finds_the_one_that_recovered_the_ring():
+    async def script(ask, machines):
+        await asyncio.sleep(22 - asyncio.get_running_loop().time())
+        for machine in machines[3:]:
+            machine.launch([machines[0].address], "empty")
+        await asyncio.sleep(20)
+        assert (await ask(3, "recover", True)).given_up == [1, 2]
+        await asyncio.sleep(30)
+        return (await ask(3, "status")).members
+
+    faults = Leave(at_s=20, victims=(1, 2)), Leave(at_s=32, victims=(0,))
+    members = play(replace(ring(3, *faults, spare=2), duration_s=90), script, must_pass=False)[1]
+    demand(len(members) == 2, members)
+
+
+@known("a better result takes over the archived row at its first copy")
+def test_a_better_result_that_was_called_archived_outlives_its_first_holder(monkeypatch):
+    async def keep(writer, request, sender, plain=Writer._keep):
+        is_lost = request.record.fitness == better and writer._ctx.me != 0
+        return None if is_lost else await plain(writer, request, sender)
+
+    async def script(stage, machines):
+        async def offer(api):
+            node = api.node
+            results = BetterResults(node.ctx, node.state.islands, node.archive, node.writer, node.index)
+            node.ctx.spawn(results._keep(record, node.archive.label(record.id), 0))
+            while node.archive.score(record.id) != better:
+                await asyncio.sleep(0.01)
+
+        id = (await machines[0].request("submit", {"f": worse})).id
+        record = seal(bytes.fromhex(id), b'{"f":%d}' % worse, (), Result(better))
+        await test_census.ask(stage, machines[0], offer)
+        before = await machines[0].request("get", id)
+        machines[0].take_down("kill")
+        await asyncio.sleep(10)
+        return before, await machines[1].request("get", id)
+
+    worse, better = -2, -1
+    monkeypatch.setattr(Writer, "_keep", keep)
+    before, after = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=30), script, Inheriting())[1]
+    demand(not before.archived or after.fitness >= before.fitness, (before, after))

@@ -34,6 +34,16 @@ async def test_a_sought_file_that_is_added_during_the_first_evaluation_is_in_no_
         demand((found := await outcome(pool, code)) != 2, found)
 
 
+@known("a file that appears during the first evaluation whose command names it passes for that command's output")
+@on_uvloop
+async def test_an_optional_input_that_is_added_while_a_command_first_names_it_is_in_no_score(home):  # noqa: F811
+    read = "shell('cat gain || echo 1')"
+    with a_pool(home, outputs=("out/",)) as pool:
+        assert await outcome(pool, "shell('echo 1')") == 1
+        await during(pool, home, f"v := {read}, {WAIT}, v", "echo 2 > gain")
+        demand((found := await outcome(pool, read)) != 2, found)
+
+
 @known("a read of a module or a README passes for an editor's if the last evaluation's programs read none")
 @pytest.mark.parametrize("name", ["cost.py", "README"])
 @on_uvloop

@@ -4,7 +4,9 @@ import sys
 from contextlib import suppress
 
 from evoring.model.errors import InvalidInput
+from tests.known_issues.test_edits_during_a_call import calls
 from tests.known_issues.verdict import demand, known
+from tests.optimize.test_code_of_programs import EDIT, by_its_own_path
 from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
@@ -31,3 +33,18 @@ def test_an_edit_of_a_module_that_an_isolated_python_imports_is_a_change():
     shell("echo 'gain = 2  # edited' > model.py")
     with suppress(InvalidInput):
         demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
+
+
+@known("without bytecode, only a read in each evaluation tells an import from the user's look at the file")
+def test_an_edit_of_a_module_that_a_python_with_its_own_path_imports_now_and_then_is_a_change(monkeypatch):
+    def gain(x):
+        return by_its_own_path(x) if calls() % 2 else int(shell("echo 0"))
+
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    shell("echo 'gain = 1' > model.py; sleep 0.02")
+    assert gains(gain, 4) == {0, 1}
+    shell(EDIT)
+    try:
+        demand(not gains(gain, 8) >= {1, 2}, "the scores have mixed")
+    except InvalidInput as refusal:
+        assert "model.py is not as it was" in str(refusal)
