@@ -1,5 +1,6 @@
 """Files of a function that `minimize` does not watch."""
 
+import os
 import sys
 from contextlib import suppress
 
@@ -7,6 +8,7 @@ from evoring.model.errors import InvalidInput
 from tests.known_issues.test_edits_during_a_call import calls
 from tests.known_issues.verdict import demand, known
 from tests.optimize.test_code_of_programs import EDIT, by_its_own_path
+from tests.optimize.test_native_files import natively
 from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
@@ -48,3 +50,18 @@ def test_an_edit_of_a_module_that_a_python_with_its_own_path_imports_now_and_the
         demand(not gains(gain, 8) >= {1, 2}, "the scores have mixed")
     except InvalidInput as refusal:
         assert "model.py is not as it was" in str(refusal)
+
+
+@known("fanotify does not tell a child's read from a stranger's")
+def test_an_edit_of_a_file_that_native_code_reads_in_a_child_is_a_change():
+    def gain(x):
+        child = os.fork() or os._exit(natively("gain"))
+        return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+    shell("echo 1 > gain; sleep 0.02")
+    assert gains(gain, 4) == {1}
+    shell("echo 2 > gain")
+    try:
+        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
+    except InvalidInput as refusal:
+        assert "gain is not as it was" in str(refusal)
