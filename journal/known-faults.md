@@ -261,7 +261,7 @@ The models that made and tested the fixes named these.
 | `tests/peer/test_slow_drain.py` once took over 30 s | Not reproduced: seeds 0 to 63 take 21.5 to 29.7 s. On seed 17 of its test of notice, a peer logs `left` at 31.5 s of 30 |
 | Two replacements copy many of the same large weights from the last holder | Open. One real run lost none of 40 entries, with little margin |
 | A `stop` got no answer in `python -m blackbox crowded-reads` on shared cores | Open, not traced |
-| A ring of 64 evaluators in which every result is a leader did not finish 100,000 evaluations of 40 ms in four minutes | No bug: its peers are bound by CPU. It is [a cost of about 10%](cost-of-the-fixes.md) |
+| A ring of 64 evaluators in which every result is a leader did not finish 100,000 evaluations of 40 ms in four minutes | No bug: its peers are bound by CPU. It is [a cost of about 10%](cost-of-the-fixes.md#a-ring-in-which-every-result-is-a-leader) |
 | A host that was launched by name is drained by its address, and another user repeats that | Open: [the repeat is refused](bugs/drain-of-own-machine-fails.md), and changes nothing |
 | The tester of the core ran no ring of over 40 voters | Open, not tried |
 
