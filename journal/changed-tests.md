@@ -319,7 +319,7 @@ Every test that left `known_issues` kept its trigger, limits and seeds, but for 
 | The four above | As strict. The link's test kept its limit, and is an ordinary test again on 12 seeds; 24 others pass too. `test_they_outlast_the_ring` is stricter, since it counts the results |
 | `test_held_results.py` | **Replaced, and the old test still fails.** It was wrong: it touched the data after the read, and a peer that is not killed also drops that result and keeps a repeat, as the reader saw. The fix covers only undeclared data. A result is still dropped if a declared input gets a new time during its evaluation |
 | A thousand bundles on a slow disk | As strict, but **only the limit has moved,** from 256 syncs at once to 1,024. The test fails with 2,100 bundles, and a real peer still needs over 30 s for a thousand. It remains a known issue |
-| An edited module that `python -E` reads | As strict, but **the fix goes by the command's text.** With `-W ignore` or `-X utf8` before `-E`, the test fails, and the first was seen to give the edited score. That is an expected failure now |
+| An edited module that `python -E` reads | As strict, but **the fix goes by the command's text.** With `-W ignore` or `-X utf8` before `-E`, the test failed, and the first was seen to give the edited score. Both are mended, and are cases of it now |
 | Other tests whose command now hides a name, as with `tee` for `>` | As strict. Each old command is an ordinary test, or has a like one. These fixes read a command's text too, and what they miss has expected failures |
 | `test_slow_links.py` | About as strict. The finish may come 0.6 s later, but must follow the last evaluation by 0.5 s, on six seeds. The old form passes too |
 | `test_lost_zones.py`, the worn zone | The second retirement may come 1.1 s later, and each death must be found 1 s sooner. No promise depends on it, and the old form passes too |
@@ -331,7 +331,7 @@ Every test that left `known_issues` kept its trigger, limits and seeds, but for 
 | The guarantees' example of an unfound copy of a flight | It names fewer kinds of copy, and no longer only logs without a clock. The condition is unchanged, and the bug keeps its expected failure |
 | `stop.evaluations` in the reference | A weaker sentence, for behaviour that `python.md` already stated |
 | A copy of the environment, in `test_unseen_edits.py` | It lost a case with the guess that had served it. That case is among the known issues, and the older ones remain |
-| A script that was only looked at | As strict, but its fix also reads a command's text. A noisy `minimize` then mixed the scores of a module that `python -u -E` imports |
+| A script that was only looked at | As strict, but its fix also reads a command's text. A noisy `minimize` then mixed the scores of a module that `python -u -E` imports. That is mended |
 | An edit of a database during a call | Stricter. The fix does not hold if the function also runs a program, which has an expected failure now |
 | Points that may mark thousands; a fork's gathered entries | Replaced, and as strict. The first demands a refusal, where it had a note. The second demands the entries themselves, where it had a refusal |
 | The sample of format 5 was written anew | The earlier one stays, and runs through the same tests |
@@ -341,3 +341,5 @@ Where that was only for a missing name, the fix alone was taken out: the bare mo
 The four cases of wrong data in `test_held_results.py` had never been seen to fail. All do if every spooled result is trusted.
 
 The two bugs that `test_restart_loops.py` plants no longer breached P2 with ten kills, once probes of the link had become smaller. It now has the 16 kills of the test beside it, and the same assertions.
+
+The check of P8 no longer asks a running fork for exact ranks until its old folders are read, since `top` now rightly [calls none exact](bugs/importing-fork-calls-ranks-exact.md). Seeds 852000087 and 852000119 with `--elastic --zones` showed that.

@@ -190,6 +190,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
 - [A fork that was still importing called its ranks exact](importing-fork-calls-ranks-exact.md)
 - [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md)
 - [A backup had rows twice after a kill](backup-doubles-spooled-rows.md) (partly open)

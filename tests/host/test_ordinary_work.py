@@ -57,7 +57,7 @@ async def test_code_can_be_edited_after_a_search_of_the_project(home):
         assert await with_a_user(pool, home, code, "wc made.py; echo '# note' >> made.py") == 1
 
 
-@pytest.mark.parametrize("options", ["-Em cost", "-u -S -m cost"])
+@pytest.mark.parametrize("options", ["-Em cost", "-u -S -m cost", "-W ignore -E -m cost", "-X utf8 -Em cost"])
 @on_uvloop
 async def test_an_edited_module_that_an_isolated_python_reads_only_now_and_then_is_in_no_score(home, options):
     put(home / "cost.py", "print(1)")

@@ -91,13 +91,3 @@ async def test_an_edited_module_that_a_lasting_program_loads_between_calls_is_in
         put(home / "cost.py", "2"), put(home / "out/go", "")
         await until((home / "out/ready").exists)
         demand((found := await outcome(pool, "self.solver.readline()")) != 2, found)
-
-
-@known("an isolated Python is known by its command's text, and not after an option that takes a value")
-@on_uvloop
-async def test_an_edited_module_that_an_isolated_python_with_other_options_reads_is_in_no_score(home):  # noqa: F811
-    put(home / "cost.py", "print(1)")
-    with a_pool(home) as pool:
-        assert await outcome(pool, "shell('echo 1')") == 1
-        put(home / "cost.py", "print(2)")
-        demand((found := await outcome(pool, "shell(os.sys.executable + ' -W ignore -E -m cost')")) != 2, found)

@@ -1,7 +1,6 @@
 """Files of a function that `minimize` does not watch."""
 
 import os
-import sys
 from contextlib import suppress
 
 from evoring.model.errors import InvalidInput
@@ -21,18 +20,6 @@ def test_an_edit_of_a_file_that_a_program_finds_elsewhere_is_a_change(monkeypatc
     monkeypatch.chdir("project")
     assert gains(gain, 4) == {1}
     shell("echo 2 > ../data/gain")
-    with suppress(InvalidInput):
-        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
-
-
-@known("a Python that does not report its imports is known only by its command's text")
-def test_an_edit_of_a_module_that_an_isolated_python_imports_is_a_change():
-    def gain(x):
-        return int(shell(f"{sys.executable} -u -E -c 'import model; print(model.gain)'"))
-
-    shell("echo 'gain = 1' > model.py; sleep 0.02")
-    assert gains(gain, 4) == {1}
-    shell("echo 'gain = 2  # edited' > model.py")
     with suppress(InvalidInput):
         demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
 

@@ -77,3 +77,14 @@ def test_the_callers_own_modules_must_stay_while_a_pool_imports_them_anew(edited
     Path("model.py").write_text("def gain(): return 1")
     assert ("model.py changed during the search" in call(SCRIPT).stderr) == bool(edited_in)
     assert edited_in or call(SCRIPT.replace("evaluations=5", "evaluations=6")).returncode == 0
+
+
+def test_an_edit_of_a_module_that_an_isolated_python_imports_is_a_doubt():
+    def gain(x):
+        return int(shell(f"{sys.executable} -u -E -c 'import model; print(model.gain)'"))
+
+    shell("echo 'gain = 1' > model.py; sleep 0.02")
+    assert gains(gain, 4) == {1}
+    shell(EDIT)
+    with pytest.raises(InvalidInput, match=r"model\.py is not as it was"):
+        gains(gain, 8)

@@ -12,7 +12,7 @@ from evoring.host.history import files
 from evoring.host.history.files import Files
 from evoring.peer.ports import DiskError
 from evoring.peer.waiting import within
-from evoring.proving.faults import Drain, Join, Kill, Partition, PowerLoss, Stop, UnreadableDisk
+from evoring.proving.faults import Drain, FullDisk, Join, Kill, Partition, PowerLoss, Stop, UnreadableDisk
 from evoring.proving.sim import simulate
 from evoring.proving.sim.bundles import Bundles
 from tests.host.support import on_uvloop
@@ -22,7 +22,7 @@ from tests.peer.test_bundles import heavy
 from tests.peer.test_configure import follow
 from tests.peer.test_narrow_uplinks import narrow
 from tests.peer.test_passing_errors import members
-from tests.peer.watched import events, evolving
+from tests.peer.watched import events, evolving, watch
 
 
 def test_rows_behind_a_hung_disk_are_offered_for_copying(tmp_path, monkeypatch):
@@ -231,3 +231,18 @@ def test_a_drained_peer_stays_while_the_last_copy_of_an_entry_may_be_on_its_volu
     assert len(left := events(run, "left")) == 3 and left[0].time > 80
     breaches = [each.message for verdict in run.report.verdicts for each in verdict.breaches]
     assert not run.errors and all("called only" in each for each in breaches)  # known_issues/test_returned_weights.py
+
+
+def test_entries_that_are_back_are_not_counted_as_lost_while_their_owners_disks_fail(monkeypatch):
+    def look(stage, machines):
+        counts[round(stage.now())] = max([len(node.catalogue.lost) for node in evolving(machines).values()], default=0)
+
+    monkeypatch.setattr(Bundles, "is_unsure", lambda *_: False)
+    away = [
+        UnreadableDisk(at_s=20, for_s=110 if peer else 40, victims=(peer,), share=0, bundles="absent")
+        for peer in range(3)
+    ]
+    full, counts = FullDisk(at_s=20, for_s=110, victims=(1, 2)), {}
+    faults = Stop(at_s=10), *away, full
+    watch(heavy(3, duration_s=130, faults=faults), look, must_pass=False)
+    assert counts[55] > 0 == counts[100]

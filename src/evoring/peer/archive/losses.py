@@ -200,8 +200,11 @@ class LossCounter:
         return holders if current else config.everyone
 
     def _is_in_doubt(self, span: Span, owner: int, doubting: PeerSet) -> bool:
-        """An owner that is down cannot say that a lost entry has come back."""
-        return owner in doubting if self._ctx.members.is_alive(owner) else bool(self._catalogue.lost.within(span))
+        """An owner that is down, or can store nothing, cannot say that a lost entry has come back."""
+        members, has_lost_any = self._ctx.members, bool(self._catalogue.lost.within(span))
+        if not members.is_alive(owner):
+            return has_lost_any
+        return owner in doubting or (has_lost_any and owner in members.failing_disks)
 
     def _acknowledged_in(self, spans: Iterable[Span], room: float = math.inf) -> dict[Span, list[int]]:
         """In the first segments, until their keys fill the room."""

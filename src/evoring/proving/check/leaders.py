@@ -274,6 +274,9 @@ class Truth:
         facts = self._facts
         if not self.has_no_reason_to_doubt(call) or not facts.serving(call.peer, call.begin, call.end):
             return 0  # polls leave out a peer that has been removed, and its check may take minutes
+        read = {each.fields["folder"] for each in facts.events("import_read") if each.time < call.begin - QUIET_S}
+        if len(read) < facts.setup.old_folders and facts.finished_since(call.begin - NEWS_S, call.end) == inf:
+            return 0  # better results may yet be imported
         decided = sorted(each.time for each in facts.epochs.decided.values())
         # A real process knows a config only a moment after it has decided it.
         times = [time for time in (facts.began, *decided, call.end) if time <= call.end]
