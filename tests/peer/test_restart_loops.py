@@ -1,10 +1,15 @@
 """A peer on a narrow link keeps being killed before a copy of its state arrives, and then loses its disk (P2)."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.restart.restore import Restart
 from evoring.peer.saved.admission import Admission
+from evoring.peer.saved.replicator import CACHED_INCARNATIONS, Replicator
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.restarts import FRESH_S, restarts
 from evoring.proving.faults import Kill
@@ -33,3 +38,10 @@ def test_holders_keep_an_old_copy_until_a_newer_one_has_arrived_somewhere(monkey
     monkeypatch.setattr(Restart, "uncopied_commits", lambda _: 0)  # a bug that keeps the link full, and is caught
     monkeypatch.setattr(Admission, "is_proven", True)  # a second one, without which the first does no harm
     assert last_outcome_and_work_lost_s(kills=16, every_s=3, is_too_stale=True)[0] == "recovered"
+
+
+@pytest.mark.parametrize("has_a_newer_copy", [False, True])
+def test_an_owner_lets_a_holder_drop_an_old_version_only_once_a_newer_one_has_a_copy(has_a_newer_copy):
+    owner = Mock(_take_from=AsyncMock(return_value=True), _confirmed={2: Mock()} if has_a_newer_copy else {})
+    owner._ctx.members.incarnation_of.return_value = CACHED_INCARNATIONS
+    assert asyncio.run(Replicator._on_holding(owner, Mock(version=Mock(incarnation=0)), 1)) == has_a_newer_copy
