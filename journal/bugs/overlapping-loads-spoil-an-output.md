@@ -6,6 +6,6 @@
 
 **Cause.** Loads take turns only from the first read on. Since `78f5bb1a`, `Preparations.may_be_misread` lets that read count if no load is under way, whatever earlier loads have left.
 
-**Fix.** Open, and this one is untried: repeat an evaluation that may itself have made the first read. A load avoids the fault if it writes a draft and renames it.
+**Fix.** `78f5bb1a` was undone, so the evaluation that meets the first read is made again after a load with a turn.
 
-**Test.** `tests/known_issues/test_late_fixes.py`, which is expected to fail.
+**Test.** `test_no_score_comes_from_an_output_that_two_loads_wrote_at_once` in `tests/host/test_ordinary_work.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Open, and this one is untried: make an open import an exception to P8, in the checker too, or have `top` say that the import is open.
 
-**Test.** `tests/known_issues/test_late_fixes.py`, which is expected to fail.
+**Test.** `tests/known_issues/test_cut_short.py`, which is expected to fail.

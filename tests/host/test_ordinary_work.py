@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.host.support import on_uvloop, until
+from tests.host.support import on_uvloop
 from tests.host.test_changed_project import LIBC, NO_FANOTIFY, user
 from tests.host.test_evaluator import collect
 from tests.host.test_fork_server import scores
@@ -167,19 +167,12 @@ async def test_a_load_that_saves_what_nothing_reads_waits_for_no_evaluation(home
         assert await scores(pool, f"{WAIT}, 1", "1 / 0", "Path('out/go').touch(), 1") == [1, 1]
 
 
-@pytest.mark.parametrize("other", ["2", "1 / 0"])
 @on_uvloop
-async def test_a_look_at_what_the_load_has_saved_costs_no_evaluation(home, other):
-    with a_pool(home, "Path('out/config.json').write_text('1')", slots=2, outputs=("out/",), timeout_s=20) as pool:
-        assert await outcome(pool, "1") == 1
-        pool.submit([job(100, f"{WAIT}, 1")])
-        await until((home / "out/calls").exists)
-        await scores(pool, other)
-        assert await outcome(pool, "3") == 3
-        user(home, "cat out/config.json; touch out/go")
-        await collect(pool, 1)
-        assert await scores(pool, "1 / 0", *[f"{WAIT}, time.sleep(0.3), 1"] * 6) == [1] * 6
-    assert (home / "out/calls").read_text() == "x" * 7
+async def test_no_score_comes_from_an_output_that_two_loads_wrote_at_once(home):
+    load = "open('out/x', 'w').write('a'); time.sleep(3); open('out/x', 'a').write('b')"
+    with a_pool(home, f"{load}; self.file = open(__file__)", slots=2, outputs=("out/",)) as pool:
+        assert await scores(pool, *["time.sleep(5) or 1"] * 2) == [1, 1]
+        demand((found := await scores(pool, "len(open('out/x').read())")) == [2], found)
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,6 @@
 
     files/NAME   a `Note` on that file of the project
     grown/NAME   how that file was last left, if it begins as the snapshot's does
-    loads/NAME   a load that is under way, or was killed (see `preparations`)
     MARK         one of the marks below, with some words
 
 Losing it can cost a repeat, or hold the run until a file that the problem writes is declared. So a peer keeps `WHOLE`

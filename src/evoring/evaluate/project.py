@@ -79,7 +79,7 @@ class Project:
         self._activity = Activity(self._tree)
         self._pins = Pins(plan, self._tree, self._ledger)
         self._stale = StaleFiles(plan, self._ledger)
-        self.preparations = Preparations(self._tree.root, settings.factory, os.fsdecode(plan.ledger))
+        self.preparations = Preparations(self._tree.root, settings.factory)
         self._call: Call | None = None
         self._kind, self._pid = Kind.LOAD, os.getpid()
         self.runs_programs = self._wants_a_turn = False
@@ -126,8 +126,6 @@ class Project:
                 self._call.listed, self._call.usual = self._activity.listed, self._pins.usual
                 self._call.between, self._call.read_between = self._activity.between, self._activity.read_between
                 self._call.idle_since_ns = self._activity.ended_ns
-                if kind is Kind.LOAD:
-                    self.preparations.begin(self._call.is_alone)
                 audit.begin_call(file_clock_ns())
                 self._programs = _ended_programs()
                 return
@@ -196,8 +194,6 @@ class Project:
             try:
                 return self._judge(call, self._activity.end(), has_failed)
             finally:
-                if call.is_a_load:
-                    self.preparations.end()
                 self._turns.leave()
 
     def pinned_name(self, path: str) -> str | None:
@@ -212,7 +208,8 @@ class Project:
         return name if tree.is_watched(name) else None
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
-        if self._kind is Kind.EVALUATION and self.preparations.may_be_misread():
+        if self._kind is Kind.EVALUATION and self.preparations.may_have_been_read():
+            self._ledger.write(ledger.LOADS_IN_TURN, "yes")
             return Verdict(needs_a_new_process=True)
         self._find_held(call, traffic)
         if call.is_a_load:

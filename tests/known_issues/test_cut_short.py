@@ -1,9 +1,13 @@
-"""What the last fixes before 0.5.0 have left."""
+"""Work that is cut short: an evaluation by a look at an output, and an import by a stop."""
 
 import shutil
 
+from tests.host import support
 from tests.host.support import on_uvloop
+from tests.host.test_changed_project import user
+from tests.host.test_evaluator import collect
 from tests.host.test_fork_server import scores
+from tests.host.test_ordinary_work import WAIT, job, outcome
 from tests.host.test_working_folder import a_pool, home
 from tests.known_issues.verdict import demand, known
 from tests.ring.harness import evoring, until, write_search
@@ -11,13 +15,19 @@ from tests.ring.harness import evoring, until, write_search
 __all__ = ["home"]
 
 
-@known("a read counts if no load is under way, whatever the loads before have left", strict=False)
+@known("a read by the user may be the evaluation's own")
 @on_uvloop
-async def test_no_score_comes_from_an_output_that_two_loads_wrote_at_once(home):
-    load = "open('out/x', 'w').write('a'); time.sleep(3); open('out/x', 'a').write('b')"
-    with a_pool(home, f"{load}; self.file = open(__file__)", slots=2, outputs=("out/",)) as pool:
-        assert await scores(pool, *["time.sleep(5) or 1"] * 2) == [1, 1]
-        demand((found := await scores(pool, "len(open('out/x').read())")) == [2], found)
+async def test_a_look_at_what_the_load_has_saved_costs_no_evaluation(home):
+    with a_pool(home, "Path('out/config.json').write_text('1')", slots=2, outputs=("out/",), timeout_s=20) as pool:
+        assert await outcome(pool, "1") == 1
+        pool.submit([job(100, f"{WAIT}, 1")])
+        await support.until((home / "out/calls").exists)
+        await scores(pool, "2")
+        assert await outcome(pool, "3") == 3
+        user(home, "cat out/config.json; touch out/go")
+        await collect(pool, 1)
+        assert await scores(pool, "1 / 0", *[f"{WAIT}, time.sleep(0.3), 1"] * 6) == [1] * 6
+    demand((calls := (home / "out/calls").read_text()) == "x" * 7, calls)
 
 
 @known("`top` passes over an open import once the run has finished, unlike `export`")
