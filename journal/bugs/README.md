@@ -191,7 +191,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Wrong answers
 
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
-- [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md) (open)
+- [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md)
 - [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md) (open)
 - [A fork that was still importing called its ranks exact](importing-fork-calls-ranks-exact.md)
 - [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md)

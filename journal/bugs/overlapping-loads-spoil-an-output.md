@@ -9,3 +9,5 @@
 **Fix.** `78f5bb1a` was undone, so the evaluation that meets the first read is made again after a load with a turn.
 
 **Test.** `test_no_score_comes_from_an_output_that_two_loads_wrote_at_once` in `tests/host/test_ordinary_work.py`.
+
+**Cost.** The user's first look at such a file repeats the running evaluations.

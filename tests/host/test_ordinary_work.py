@@ -172,7 +172,7 @@ async def test_no_score_comes_from_an_output_that_two_loads_wrote_at_once(home):
     load = "open('out/x', 'w').write('a'); time.sleep(3); open('out/x', 'a').write('b')"
     with a_pool(home, f"{load}; self.file = open(__file__)", slots=2, outputs=("out/",)) as pool:
         assert await scores(pool, *["time.sleep(5) or 1"] * 2) == [1, 1]
-        demand((found := await scores(pool, "len(open('out/x').read())")) == [2], found)
+        assert await scores(pool, "len(open('out/x').read())") == [2]
 
 
 @pytest.mark.parametrize(
