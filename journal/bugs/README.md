@@ -119,7 +119,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [On slow disks, repair was too slow and acknowledged entries were lost](slow-disks-repair-too-slowly.md)
 - [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
 - [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
-- [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md)
+- [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md) (partly open)
 - [Submitting a known result replaced it with a worse one](submit-replaces-a-result-with-a-worse-one.md)
 - [Clients sent the API token to whatever had a dead peer's port](token-sent-to-dead-peers-port.md)
 - [A training script's own log wiped its checkpoints at every restart](training-scripts-log-wipes-its-checkpoints.md)
@@ -191,10 +191,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 ## Wrong answers
 
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
-- [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md) (open)
+- [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md)
 - [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md) (open)
 - [A fork that was still importing called its ranks exact](importing-fork-calls-ranks-exact.md)
-- [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md)
+- [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md) (partly open)
 - [A backup had rows twice after a kill](backup-doubles-spooled-rows.md) (partly open)
 - [A `configure` after the finish did not reach the gathered result](configure-after-the-finish-is-not-gathered.md)
 - [A run whose members were held in their checks passed for healthy](held-members-pass-for-healthy.md)
@@ -344,7 +344,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The row of a prediction was not the log's row](predict-row-numbers-shift.md)
 - [Queued submits made 355 evaluations on a budget of 200](queued-submits-overshoot-the-budget.md)
 - [Peers that stayed done after their limit was raised idled under "healthy"](raised-limit-per-peer-leaves-done-peers-idle.md)
-- [A program, database or mapped file that changed under a running peer set off no check](rebuilt-simulator-goes-unnoticed.md)
+- [A program, database or mapped file that changed under a running peer set off no check](rebuilt-simulator-goes-unnoticed.md) (partly open)
 - [`recover` said that about 0 acknowledged entries were lost when many were](recover-says-nothing-acknowledged-is-lost.md)
 - [reevaluate ranked a run's leaders by edited code](reevaluate-ranks-by-other-code.md)
 - [The remedy for mixed scores cut an import short](remedy-for-mixed-scores-cuts-an-import-short.md)
@@ -558,6 +558,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
 - [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
+- [`minimize` ran every module that was imported lazily](lazy-modules-are-run.md) (partly open)
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
