@@ -19,6 +19,16 @@ The same jobs were timed again on `645a490f`, which also has fanotify, rows in t
 
 The medians differ by 4% or less. Both jobs together took 6% more CPU.
 
+They were timed a last time on `b3b1de5b`, with a third job.
+
+| Job | 0.4.0 | `b3b1de5b` |
+|---|---|---|
+| 50 ms | 25.4, 26.0 and 26.9 s | 27.9, 26.2 and 27.9 s |
+| No cost | 14.0, 16.8 and 16.7 s | 22.8, 22.9 and 18.6 s |
+| 192 slept evaluators of one peer, which log in the project | 3,758, 3,766 and 3,765 a second | 537, 1,074 and 355 a second |
+
+The medians of the first two are 7% and 36% longer. The third is [an open bug](bugs/wide-peer-is-slow.md). It had shown before, and was wrongly put down to a busy machine.
+
 ## A ring in which every result is a leader
 
 A reproduction that first fills an archive with 100,000 entries stopped finishing within its limit. The first guess was that its evaluators took turns, but they did not: the four peers' own processes are bound by CPU, with a flat profile.

@@ -4,6 +4,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
+- [One machine counted as two holders](former-member-counts-as-a-holder.md)
+- [A waiting machine that restarts passes no entries on](restarted-applicant-forgets-the-ring.md) (open)
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
 - [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md) (partly open)
 - [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)
@@ -744,6 +747,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
+- [A peer with 192 quick evaluators does a fraction of its work](wide-peer-is-slow.md) (open)
 - [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md) (partly open)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)

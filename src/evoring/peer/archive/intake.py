@@ -203,7 +203,10 @@ class Intake:
         if not all([await write for write in walk.writes]) or not (is_served or walk.has_received):
             return Stored.CANNOT
         rest = list(walk.wanted.values())  # these came from another sender, or not at all
-        if not is_served or any(self._is_wanted(walk, each) for each in rest):
+        if offer.read_back and not await self._read_all(offer.segment):  # a new entry's bundle may be an old file
+            return Stored.CANNOT
+        weightless = [each for each in walk.listed if not self._archive.has_weights(each.id)]
+        if not is_served or any(self._is_wanted(walk, each) for each in rest + weightless):
             return Stored.NOT_YET
         if offer.only_in and any(map(self._archive.lacks, walk.listed)):
             return Stored.NOT_YET  # a leader that is under this peer's floor, which the sender has yet to hear of

@@ -157,7 +157,7 @@ class Writer:
         return None
 
     def _suffices(self, record: Record, kept: Kept) -> bool:
-        held = len(kept.holders)
+        held = sum(not self._ctx.config.is_former(peer) for peer in kept.holders)
         if kept.is_short:
             return 2 * held > len(self._ctx.config.staying)
         return held >= self._register.copies and not self._lacks_a_zone(record, kept.holders, kept.refusing)
