@@ -3,9 +3,57 @@
 All campaigns are simulated. One of a few hundred seeds often passes with a failure rate of 1 in 1,000, and so shows little. Any change to a peer shifts the timing, so replay a seed
 on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--elastic` for changing members.
 
-## On `13f45e2c`
+## The latest campaigns
 
-At least 303 seeds ran, from 840100000, 840200000 (`--elastic`), 840300000 (`--zones`) and 840400000 (both). Only 840100045 fails, with "a row is written before its bundle is here".
+Of 5,458 fresh seeds, 33 failed. One of them lost an acknowledged entry, and that bug is fixed. Eleven are open, and none of those breaches the checks for lost results.
+Runs that were cut off when a campaign ended are not counted, so the slowest scenarios are a little under-represented.
+The kinds took turns. A seed's remainder after division by 4 gives its options: none, `--elastic`, `--zones`, or both.
+
+| Commit | First seed | Failed, with a fixed roster | `--elastic` | `--zones` | Both |
+|---|---|---|---|---|---|
+| `5dd78638` | 850000000 | 0 of 385 | 2 of 387 | 3 of 386 | 2 of 387 |
+| `c89b6dea` | 851000000 | 0 of 475 | 2 of 475 | 1 of 473 | 0 of 475 |
+| `2dce7304` | 852000000 | 0 of 61 | 1 of 62 | 0 of 60 | 2 of 61 |
+| `0bfdb552` | 853000000 | 1 of 370 | 4 of 374 | 3 of 374 | 10 of 372 |
+| `85469ebc` | 854000000 | 0 of 72 | 1 of 71 | 0 of 68 | 1 of 70 |
+| All | | 1 of 1,363 | 10 of 1,369 | 7 of 1,361 | 15 of 1,365 |
+
+### Mended
+
+| Seeds | Cause |
+|---|---|
+| 853000294 | **An acknowledged entry was lost (P1):** [the last heir trusted a damaged file that it had not read](bugs/heir-trusts-an-old-file.md) |
+| 851001765 | [One machine counted as two holders](bugs/former-member-counts-as-a-holder.md), under its old id and its new one (P1). The checker was right. Nothing was lost |
+| 850000066, 850000154, 850000498, 850001267, 850001419 | [Migrants that were dropped had displaced a peer's own results](bugs/shed-migrants-take-results-with-them.md) (P2). The last two were traced on their commit, and not replayed with the fix |
+| 850001245 | [A stand-in was also let in as a newcomer](bugs/stand-in-is-also-let-in.md) |
+| 852000087, 852000119, 853000003, 853000049, 853000135, 853000447, 853000757, 853000859, 853000861, 853000911, 853000999, 853001087, 853001159, 853001339 | The checker demanded exact ranks of a fork that was still importing, which [rightly calls none exact](bugs/importing-fork-calls-ranks-exact.md). It was [changed](changed-tests.md). The last twelve were replayed, and pass with the same histories |
+
+### Open
+
+None has a test of its own. Every link carries 100 MB/s.
+
+| Seed | What |
+|---|---|
+| 853000666 | **Three peers' islands are in one zone only for 55 to 60 s after the faults (P9).** The weights are 20 MB. One of three zones is lost, and the other two are cut apart for nearly a minute. All three peers then have the same holder in the smaller zone, whose link stays 94% to 100% full. Most other links there are idle for the last 25 s, but nobody stands in for a holder that makes progress |
+| 853001312 | **`lost_entries` is 30 where 26 are lost.** 28 of 31 disks were wiped. Four entries had been archived again from islands 1.2 s before the read, and the ring counts at most every 4 s. Its next count is 26. Why it was still finding and rescuing lost entries 19 s after `recover` is not traced. It fails on `85469ebc` too |
+| 853000158 | **`front` calls itself incomplete in a calm ring.** The run's first results, of 12.6 s each, come all at once. Until there is a floor, a peer sends only three at a time, and more when a poll has indexed those. So some elites wait 2 s for their copies, and are overdue after 1.5 s. The answer is true. The seed passes without that limit, which keeps a large ring's start from swamping it |
+| 851001546 | **`front` is still incomplete 16 s after a cut has healed,** where the checker allows 10 s. The weights are 1.2 MB. One peer has 39 elites without copies at the heal, and goes on finding more. They rise to 58 before they fall, and the polls find none lacking after 17 s. Its link is 41% full, and why it sends no faster is not traced. The answer is true. The seed passes on `4d895977`, where the timing may merely have shifted |
+
+In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md) has more on this kind.
+
+| Seed | Weights, notice | What |
+|---|---|---|
+| 850000321 | 20 MB, 8 and 14 s | Nine peers leave while eleven join. The heirs' links are 85% to 100% full. It fails on `4d895977` too |
+| 853000317 | 20 MB, 8 s | Seven leave while seven join. The heirs' links are 75% to 94% full, and those of the two that the checker blames 88% and 97%. It fails on `4d895977` too |
+| 854000209 | 20 MB, 8 s | Four leave while four join. The newcomers' links are over 90% full in the last 7 s before the leavers exit |
+| 851001281 | 8 MB, 8 s | Five leave just after seven have joined. Two newcomers' links are 99% full. The seed passes on `4d895977`, where the timing may merely have shifted |
+| 853000631 | 8 MB, 10 s | The zones have 15, 4 and 1 peers, and the 4 leave. The lone peer is then the only place for a copy outside the large zone. Its link is 98% full, and no other is over 40%. The checker assumes that all heirs share the load, so it may ask too much. It fails on `4d895977` too |
+| 852000005 | 20 MB, 14 s | Eight of nine peers leave. The last one's link is 68% full, since the links of two senders are full. Over two thirds of what those send goes to peers that are leaving too. Why they go on fetching is not traced. It fails on `4d895977` too |
+| 854000135 | 8 MB, 10 s | Five of nine leave just after a tenth has joined, with round trips of 60 ms between zones. The newcomer's link is the fullest, at 90%. The fetches are not traced |
+
+### Just before them
+
+On `13f45e2c`, at least 303 seeds ran, from 840100000, 840200000 (`--elastic`), 840300000 (`--zones`) and 840400000 (both). Only 840100045 fails, with "a row is written before its bundle is here".
 That was [a fault of the simulator](bugs/simulated-fetch-replaces-a-whole-file.md).
 
 ## After 0.4.0
