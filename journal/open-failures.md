@@ -5,7 +5,7 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 
 ## The latest campaigns
 
-Of 5,458 fresh seeds, 33 failed. One of them lost an acknowledged entry, and that bug is fixed. Eleven are open, and none of those breaches the checks for lost results.
+Of 5,586 fresh seeds, 34 failed. One of them lost an acknowledged entry, and that bug is fixed. Twelve are open, one of them untraced. The checker finds no lost result in those.
 Runs that were cut off when a campaign ended are not counted, so the slowest scenarios are a little under-represented.
 The kinds took turns. A seed's remainder after division by 4 gives its options: none, `--elastic`, `--zones`, or both.
 
@@ -15,8 +15,8 @@ The kinds took turns. A seed's remainder after division by 4 gives its options: 
 | `c89b6dea` | 851000000 | 0 of 475 | 2 of 475 | 1 of 473 | 0 of 475 |
 | `2dce7304` | 852000000 | 0 of 61 | 1 of 62 | 0 of 60 | 2 of 61 |
 | `0bfdb552` | 853000000 | 1 of 370 | 4 of 374 | 3 of 374 | 10 of 372 |
-| `85469ebc` | 854000000 | 0 of 72 | 1 of 71 | 0 of 68 | 1 of 70 |
-| All | | 1 of 1,363 | 10 of 1,369 | 7 of 1,361 | 15 of 1,365 |
+| `85469ebc` | 854000000 | 0 of 102 | 1 of 104 | 0 of 100 | 2 of 103 |
+| All | | 1 of 1,393 | 10 of 1,402 | 7 of 1,393 | 16 of 1,398 |
 
 ### Mended
 
@@ -36,6 +36,7 @@ None has a test of its own. Every link carries 100 MB/s.
 |---|---|
 | 853000666 | **Three peers' islands are in one zone only for 55 to 60 s after the faults (P9).** The weights are 20 MB. One of three zones is lost, and the other two are cut apart for nearly a minute. All three peers then have the same holder in the smaller zone, whose link stays 94% to 100% full. Most other links there are idle for the last 25 s, but nobody stands in for a holder that makes progress |
 | 853001312 | **`lost_entries` is 30 where 26 are lost.** 28 of 31 disks were wiped. Four entries had been archived again from islands 1.2 s before the read, and the ring counts at most every 4 s. Its next count is 26. Why it was still finding and rescuing lost entries 19 s after `recover` is not traced. It fails on `85469ebc` too |
+| 854000283 | **Untraced. Three peers on a smaller side finish no evaluation in a cut of 31 s (P7).** The search space has only 138 structures, and twelve peers had searched it for 18 s before the cut, at 0.3 s each. So there was probably little or nothing left to breed, but that was not checked |
 | 853000158 | **`front` calls itself incomplete in a calm ring.** The run's first results, of 12.6 s each, come all at once. Until there is a floor, a peer sends only three at a time, and more when a poll has indexed those. So some elites wait 2 s for their copies, and are overdue after 1.5 s. The answer is true. The seed passes without that limit, which keeps a large ring's start from swamping it |
 | 851001546 | **`front` is still incomplete 16 s after a cut has healed,** where the checker allows 10 s. The weights are 1.2 MB. One peer has 39 elites without copies at the heal, and goes on finding more. They rise to 58 before they fall, and the polls find none lacking after 17 s. Its link is 41% full, and why it sends no faster is not traced. The answer is true. The seed passes on `4d895977`, where the timing may merely have shifted |
 
