@@ -1,0 +1,22 @@
+"""Random scenarios that fail. See journal/open-failures.md."""
+
+from pathlib import Path
+
+import pytest
+
+from evoring.proving.scenario import load
+from evoring.proving.sim import simulate
+from tests.known_issues.verdict import demand_no_breach, known
+
+BREACHES = {
+    "idle-smaller-side": {"P7": "finished no evaluation on the smaller side"},
+    "late-recount": {"P1": r"30 .*lost|lost.* 30"},
+    "islands-in-one-zone": {"P9": "is in zone2 only"},
+    "incomplete-front": {"elites": "with an incomplete list"},
+}
+
+
+@known("each is traced as far as that page says")
+@pytest.mark.parametrize("name", BREACHES)
+def test_an_open_scenario_keeps_every_promise(name):
+    demand_no_breach(simulate(load(str(Path(__file__).with_name(f"{name}.toml")))), **BREACHES[name])
