@@ -336,9 +336,11 @@ Every test that left `known_issues` kept its trigger, limits and seeds, but for 
 | Points that may mark thousands; a fork's gathered entries | Replaced, and as strict. The first demands a refusal, where it had a note. The second demands the entries themselves, where it had a refusal |
 | The sample of format 5 was written anew | The earlier one stays, and runs through the same tests |
 
-The new tests of 26 commits, most of them fixes of lost data or wrong answers, were run on the source before them. Each commit had a test that failed.
+The new tests of 30 commits, most of them fixes of lost data or wrong answers, were run on the source before them. Each commit had a test that failed.
 Where that was only for a missing name, the fix alone was taken out: the bare mount point, what `rescore` leaves out, an old violation, and a fork's gathered entries. Those tests then failed for the right reason.
 The four cases of wrong data in `test_held_results.py` had never been seen to fail. All do if every spooled result is trusted.
 
 The two bugs that `test_restart_loops.py` plants no longer breached P2 with ten kills, once probes of the link had become smaller. It now has the 16 kills of the test beside it, and the same assertions.
 The second reader found that as strict. But in either form it now passes without the rule that it is named for, by which holders keep an old copy. A direct test of that rule stands beside it, and fails without it.
+
+Two expected failures arrived together with their fixes. That of a package beside its namesake is a case of `test_fork_after_pip.py`, and `optimize/test_lazy_modules.py` covers that of a lazy module.

@@ -28,7 +28,6 @@ Hill = Rarely
 IMPORTS = {
     "by a computed name": "solver = __import__('SOLVER'.lower())",
     "through another": "from outer import solver",
-    "beside a namesake": "import solver",
 }
 
 
@@ -46,9 +45,6 @@ def test_an_upgrade_of_a_package_that_rare_structures_import_has_all_scored_agai
     install("solver", 1, "GAIN = 1")
     search = write_search(project := tmp_path / "project")
     (project / "hill.py").write_text((project / "hill.py").read_text() + RARELY.format(IMPORTS[how]))
-    if how == "beside a namesake":
-        (project / "tools").mkdir()
-        (project / "tools/solver.py").write_text("STEPS = 3")
     evoring("init", search, "--peers", 1, "--out", "old.toml")
     install("solver", 2, "GAIN = 20")
     said = evoring("fork", "old.toml", "--out", "new.toml")

@@ -10,6 +10,7 @@ from tests.ring.harness import evoring, write_search
 
 IMPORTS = {"without __version__": "import solver\n", "for rare structures": "def rarely():\n    import solver\n"}
 IMPORTS["through a namesake"] = "def rarely():\n    import models.solver\n"
+IMPORTS["beside a namesake"] = IMPORTS["for rare structures"]
 
 
 @pytest.mark.parametrize("how", IMPORTS)
@@ -26,9 +27,9 @@ def test_an_upgraded_package_has_all_scored_again(tmp_path, monkeypatch, how):
     monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
     search = write_search(project := tmp_path / "project")
     (project / "hill.py").write_text((project / "hill.py").read_text() + IMPORTS[how])
-    if "models" in IMPORTS[how]:
+    if "namesake" in how:
         (project / "models").mkdir()
-        (project / "models/solver.py").write_text("import solver\n")
+        (project / "models/solver.py").write_text("import solver\n" if "through" in how else "STEPS = 3")
     install(1)
     evoring("init", search, "--peers", 1, "--out", tmp_path / "run.toml")
     assert not rescores("same.toml")
