@@ -168,6 +168,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A power cut took the whole history of a single machine](power-cut-takes-the-history.md)
 - [One read error made a restore drop entries](read-error-makes-a-restore-drop-entries.md)
 - [Short read errors made a fork skip entries](read-errors-make-a-fork-skip-entries.md)
+- [Forks and backups took a volume that was away for an empty one](absent-volume-passes-for-empty.md)
 - [Backups and forks missed results that were set aside, and broke ties their own way](readers-miss-results-set-aside.md)
 - [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
 - [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
@@ -195,10 +196,11 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
 - [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md)
-- [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md) (open)
+- [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md)
 - [A fork that was still importing called its ranks exact](importing-fork-calls-ranks-exact.md)
-- [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md) (partly open)
-- [A backup had rows twice after a kill](backup-doubles-spooled-rows.md) (partly open)
+- [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md)
+- [A live backup lacked a best that was being evaluated again, and a kill could lose it](live-backup-lacks-a-held-best.md) (partly open)
+- [A backup had rows twice after a kill](backup-doubles-spooled-rows.md)
 - [A `configure` after the finish did not reach the gathered result](configure-after-the-finish-is-not-gathered.md)
 - [A run whose members were held in their checks passed for healthy](held-members-pass-for-healthy.md)
 - [A disk that stayed full was held against the structure](lasting-full-disk-fails-structures.md)

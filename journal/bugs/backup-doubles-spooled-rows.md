@@ -8,6 +8,8 @@
 
 **Fix.** The name comes after the segments of the killed session only. Dropping repeated rows in the reader was rejected without being built: a row from the spool takes a place that is free on its own disk, so a place alone does not prove two rows the same.
 
+If the clock was set back before the resume, its first segment could still take that name. So the time in a name is now odd for rows from the spool, and even for all other segments.
+
 **Test.** `tests/host/test_history_from_the_spool.py`.
 
-**Cost.** Up to four segments are read once more after a kill. A backup that has such rows already keeps them. If the clock is set back before the resume, the name may be taken, and the two can still differ.
+**Cost.** Up to four segments are read once more after a kill. A backup that has such rows already keeps them.

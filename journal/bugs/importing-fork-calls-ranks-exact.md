@@ -6,7 +6,7 @@
 
 **Cause.** `top` took the import into account only for a restore. `export` learned of the import from the status of any peer, and one that has not joined knows nothing of it.
 
-**Fix.** `top` calls no rank exact while any import is open. `export` asks a member, also for the settings that it records. The first version also did so in a run that an operator had stopped in mid-import. Two simulated scenarios showed that this broke P8's exact list at the finish, so a finished fork ranks what it has imported.
+**Fix.** `top` calls no rank exact while any import is open. `export` asks a member, also for the settings that it records. The first version also did so in a run that an operator had stopped in mid-import. Two simulated scenarios showed that this broke P8's exact list at the finish, so a finished fork ranked what it had imported. [That was a bug too](stopped-fork-calls-ranks-exact.md).
 
 **Test.** `tests/ring/test_half_imported_forks.py` and `tests/results/test_incomplete.py`.
 

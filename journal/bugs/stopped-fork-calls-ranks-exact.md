@@ -4,8 +4,10 @@
 
 **How it showed.** `top` called 40 ranks exact, with no note, although 40 better leaders had yet to be imported. `export` from the same ring called none exact, and so did `top` once the peers had exited.
 
-**Cause.** `top` in `peer/api.py` passes over an open import once the run has finished. [That was chosen](importing-fork-calls-ranks-exact.md) for the sake of P8's exact list at the finish.
+**Cause.** `top` in `peer/api.py` passed over an open import once the run had finished. [That was chosen](importing-fork-calls-ranks-exact.md) for the sake of P8's exact list at the finish.
 
-**Fix.** Open, and this one is untried: make an open import an exception to P8, in the checker too, or have `top` say that the import is open.
+**Fix.** `top` calls no rank exact while an import is open, as `export`, `front` and the readers of stopped folders do. The checker had demanded the wrong answer: exact ranks of a finished fork with a folder unread. It now forbids any exact rank until every folder is read.
 
-**Test.** `tests/known_issues/test_cut_short.py`, which is expected to fail.
+**Test.** `tests/ring/test_half_imported_forks.py`, and `tests/proving/check/test_reviewed_excuses.py` for the checker.
+
+**Cost.** The checks of exact ranks have nothing to judge in such a run.

@@ -60,3 +60,21 @@ def test_a_backup_and_a_resume_that_has_begun_a_segment_give_the_rows_one_name(t
     in_the_backup = lacking_rows(history, 0, Count(1, SESSION, 1), made)
     write(3, SESSION + 1)
     assert in_the_backup and lacking_rows(history, 0, Count(1, SESSION, 1), made) == in_the_backup
+
+
+def test_a_backup_and_a_resume_with_an_earlier_clock_give_the_spools_rows_one_name(tmp_path, monkeypatch):
+    def write(job, of, clock_s):
+        output = Evaluated(job, [1.0], [clock_s], [0.25], {}, {})
+        with monkeypatch.context() as patch:
+            patch.setattr("time.time", lambda: clock_s)
+            session(tmp_path, lambda log: log.add(Evaluate.one(job, id_of(job), b"1"), output, job, of, 1))
+
+    def name_of_the_spools_rows():
+        (name,) = lacking_rows(next(tmp_path.rglob("*.rows")).parent, 0, Count(1, SESSION, 1), made)
+        return name
+
+    made = [spooled(Scored(2, seal(id_of(2), b"2", (), Result(2.0), Origin(0, 1000.25, "code")), 0.25))]
+    write(1, SESSION, 1001.0)
+    in_the_backup = name_of_the_spools_rows()
+    write(3, SESSION + 1, 900.0)
+    assert (in_the_resume := name_of_the_spools_rows()) == in_the_backup, (in_the_backup, in_the_resume)

@@ -38,3 +38,18 @@ def test_it_lacks_one_whose_peer_is_no_member_any_more(caller):  # noqa: F811
     collected = from_disks(run, [member], 1)
     assert with_held_records(collected, run, [member]).candidates[0].fitness == 0
     assert with_held_records(collected, run, [former]) == collected
+
+
+def test_a_backup_of_the_live_ring_has_it(caller):  # noqa: F811
+    def best_in(source):
+        evoring("export", "--dir", source, "--out", out := Path(f"export-of-{source}"))
+        return read_manifest(out).candidates[0].fitness
+
+    Path("leap").mkdir()
+    wait_for(Path("held").exists)
+    evoring("backup", "--dir", "search", "--out", "backup")
+    caller.send_signal(signal.SIGINT)
+    caller.wait(60)
+    assert best_in("search") == 0
+    assert (best := best_in("backup")) == 0, best
+    assert read_manifest(Path("export-of-backup")).exact_to == 0

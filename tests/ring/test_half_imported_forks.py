@@ -157,3 +157,14 @@ def test_an_upgraded_fork_owes_no_peer_that_had_left_the_old_run(tmp_path, relea
         evoring("run", write_search(tmp_path / "project", for_release=True), "--from", old, "--peers", 1, "--dir", new)
     evoring("run", "--dir", new)
     assert not is_half_imported(load_run(new / "run.toml"), RingFolder(new).all_data())
+
+
+def test_a_fork_that_is_stopped_in_mid_import_calls_no_rank_exact(tmp_path, launch):
+    search, old = write_search(tmp_path / "project", 20), tmp_path / "old"
+    evoring("run", search, "--peers", 2, "--dir", old)
+    shutil.rmtree(old / "peer-1")
+    fork = launch("run", search, "--from", old, "--keep-serving", dir=tmp_path / "new")
+    until(lambda: fork.ask(0, lambda client: client.top(1).candidates), "a leader")
+    evoring("stop", "--dir", fork.folder.path)
+    until(lambda: fork.ask(0, lambda client: client.status().state == "finished"), "the finish")
+    assert not (top := fork.ask(0, lambda client: client.top(1))).exact_to, top

@@ -343,7 +343,7 @@ class Worker:
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)
             scored = msgspec.structs.replace(scored, record=record, inputs=inputs)
-            if record := self._await_verdict(scored, shared, is_suspect):
+            if record := self._await_verdict(scored, shared):
                 return protocol.settled(scored, record)
 
     def _sealed(
@@ -373,11 +373,11 @@ class Worker:
         """The last result. A repeat has no checkpoints, and `rescore` needs weights to excuse a difference."""
         return not (self._trials.has_resumed or (lacks_weights and hasattr(self._problem, "rescore")))
 
-    def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...], is_suspect: bool) -> Record | None:
+    def _await_verdict(self, result: protocol.Scored, shared: tuple[str, ...]) -> Record | None:
         doubted = protocol.Doubted(result, result.inputs, shared)
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             self._spool.append(protocol.encode(result))
-        elif not is_suspect:
+        elif not shared:
             self._spool.append(protocol.encode(doubted))
         self._channel.tell(doubted)
         if record := self._answer_until(protocol.Resume).record:

@@ -226,8 +226,7 @@ class PeerApi:
     @_in_the_node
     async def top(self, k: int, partial: bool = False) -> views.Top:
         check_k(k, self.node.ctx.run)
-        register = self.node.register  # asked first, as the import may end meanwhile
-        is_importing = register.owes_imports and (self.node.ctx.run.fork.restores or not register.finished)
+        is_importing = self.node.register.owes_imports  # first, as the import may end meanwhile
         top = await self._restored(partial).leaderboard.top(k, partial)
         listed = [views.Listed(each.id.hex(), self._fitness(each.score), each.is_archived) for each in top.labels]
         return views.Top(listed, top.unreachable, 0 if is_importing else top.exact_to)

@@ -9,6 +9,7 @@ import math
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +22,7 @@ from evoring.peer import healing
 from evoring.peer.archive import best_copy, catalogue
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Config
+from evoring.peer.ports import DiskError
 from evoring.peer.quorum import stored
 from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
@@ -59,6 +61,7 @@ class Inventory(Message, frozen=True):
     verdict: catalogue.Verdict = catalogue.Verdict()  # on which acknowledged entries are lost
     has_read_undeclared: bool = False  # from a file beside the database
     acknowledged: Sequence[int] = ()  # from a live peer: the keys that are fresh, or all that it knows
+    doubted: Sequence[Held] = ()  # from a live peer: what its spool would give, if it were stopped now
 
 
 def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
@@ -175,7 +178,11 @@ class Inventories:
     async def _answer(self, request: Ask) -> bytes:
         """The disk's thread encodes the answer too, so the peer's loop only passes bytes on."""
         me, is_sound, self._asked_at = self._ctx.me, self._register.caught_up, now()
+        before = self._state.outbox.doubted()  # one that passes during the commit may not be in it
         unsaved = await self._commit() if isinstance(request, AskInventory) else []
+        doubted = {record.ref: record for record in (*before, *self._state.outbox.doubted())}
+        unstored = [doubted[ref] for ref in request.refs if ref in doubted] if isinstance(request, AskRecords) else []
+        await self._sync_weights(unstored)
         known = self._catalogue()  # the disk may not have all of it yet
         verdict, keys = known.verdict, list(known.fresh)
         if isinstance(request, AskInventory) and request.with_all_keys:
@@ -189,15 +196,17 @@ class Inventories:
                 has_read = True
                 with suppress(OSError):
                     has_read = self._ctx.has_read_undeclared()
+                held = [Held(ref, each.fitness, each.size, None) for ref, each in doubted.items()]
                 return msgspec.msgpack.encode(
-                    msgspec.structs.replace(inventory, has_read_undeclared=has_read, acknowledged=keys)
+                    msgspec.structs.replace(inventory, has_read_undeclared=has_read, acknowledged=keys, doubted=held)
                 )
             if isinstance(request, AskCall):
                 with suppress(OSError):
                     return msgspec.msgpack.encode(self._ctx.files_of_the_call())
                 return b""
             batch, room_bytes = [], BATCH_BYTES
-            for record in read_records(connection, request.refs):
+            others = read_records(connection, (ref for ref in request.refs if ref not in doubted))
+            for record in chain(unstored, others):
                 batch.append(record)
                 if (room_bytes := room_bytes - len(record.body)) < 0:
                     break
@@ -206,6 +215,12 @@ class Inventories:
         if not (answer := await self._ctx.store.read(work)):
             raise Unsure(f"the disk of peer {me} has taken no write yet, or cannot be read")
         return answer
+
+    async def _sync_weights(self, records: list[Record]) -> None:
+        """No client can read a worker's draft."""
+        for bundle in filter(None, (record.bundle for record in records)):
+            with suppress(DiskError):
+                await self._ctx.bundles.adopt(bundle)
 
     async def _commit(self) -> list[leaders.Rank]:
         """A result is counted up to a second before it is committed. Gives those that the disk may still lack."""

@@ -298,6 +298,7 @@ class Node:
             *(bundle for head in heads for bundle in head.bundles + head.lacking),
             *self.state.bundles(committed.manifest.version.step if committed else 0),
             *self.replicator.bundles_offered(),
+            *(record.bundle for record in self.outbox.doubted()),
             *(record.bundle for record in (*self.breeder.parents, *self.earlier.refused, best) if record),
         ]
 

@@ -25,7 +25,7 @@ def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -
 
 
 def with_doubted_records(collected: Collected, run: Run, backup: Sealed) -> Collected:
-    """Those that were held on the disks from which a backup was taken. A run that has finished has given them up."""
+    """Those that were held when a backup was taken. A run that has finished has given them up."""
     refs = [ref for ref, each in backup.seal.results.items() if each.is_doubted and backup.seal.finish is None]
     return _with(backup.records(refs), collected, run, backup.folders)
 

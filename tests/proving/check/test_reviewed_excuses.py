@@ -123,3 +123,17 @@ def test_a_smaller_side_may_idle_only_once_it_has_notice(asked_at, may_idle):
     story.event(asked_at, 0, "wish", to="leave")
     story.audit(60, [])
     assert ("finished no evaluation" in story.evidence("P7")) != may_idle
+
+
+@pytest.mark.parametrize(("is_read", "exact_to"), [(False, 0), (False, 1), (True, 0), (True, 1)])
+def test_a_finished_fork_has_exact_ranks_if_and_only_if_its_import_has_ended(is_read, exact_to):
+    story = Story(old_folders=1)
+    story.add(h.Evaluation(4, 5, 0, story.pid[0], ID, "new", 1.0, 1))
+    story.archive(6, ID, (0, 1, 2))
+    if is_read:
+        story.event(10, 0, "import_read", folder="0")
+    for peer in range(story.peers):
+        story.event(30, peer, "finished", declared=peer == 0)
+    story.call(60, 1, "top", [(ID, 1.0)], exact_to=exact_to)
+    assert ("called ranks exact before" in story.evidence("fork")) == (exact_to and not is_read)
+    assert ("called only 0 ranks" in story.evidence("P8")) == (is_read and not exact_to)

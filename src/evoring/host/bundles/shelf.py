@@ -90,6 +90,10 @@ class Shelf:
         self._require_in_place()
         return exists(path)  # the folder may have only just come back
 
+    def holds_any(self) -> bool:
+        """Unlike `survey`, it changes nothing."""
+        return exists(self.folder) and any(map(_FILE.fullmatch, os.listdir(self.folder)))
+
     def probe(self) -> None:
         """Raises unless the disk works for another file."""
         with tempfile.TemporaryFile(dir=self.folder.parent, buffering=0) as file:

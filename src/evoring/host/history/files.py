@@ -263,9 +263,13 @@ class Files:
 
 
 def name_after(names: Iterable[str], peer: int, suffix: str, time_ms: int = 0) -> str:
-    """Later than any of these, whatever the clock says, as the order of names is the order of rotation."""
+    """Later than any of these, whatever the clock says, as the order of names is the order of rotation.
+
+    The time of a segment is odd only if it is given, so that no segment which goes by the clock takes such a name.
+    """
     times = [order_of(name)[0] + 1 for name in names if name.startswith(f"{peer}-")]
-    return f"{peer}-{max([time_ms or int(time.time() * 1000), *times])}{suffix}"
+    least = max([time_ms or int(time.time() * 1000), *times])
+    return f"{peer}-{least + (suffix == SEGMENT and least % 2 != bool(time_ms))}{suffix}"
 
 
 def _write_synced(path: Path, mode: str, content: bytes) -> None:

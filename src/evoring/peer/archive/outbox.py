@@ -39,6 +39,7 @@ class Outbox:
         self.unacknowledged: set[bytes] = set()  # submitted ones that are on every disk with room, which are too few
         self.delivered: dict[bytes, Record] = {}
         self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a check or a sync, and since when
+        self._doubted: dict[bytes, Record] = {}  # by id; those that are no longer `expected` do not count
         self.to_import: Callable[[], Iterable[Rank]] = tuple  # an old run's leaders, which may yet come or be lost
         self.highest_score = -math.inf  # of all that were posted
         self.restoring_since = math.inf  # until that has ended, the saved outbox may have any result
@@ -212,6 +213,15 @@ class Outbox:
 
     def expect(self, record: Record) -> None:
         self.expected[record.id] = self.rank(record), self.expected.get(record.id, (None, now()))[1]
+
+    def expect_after_a_check(self, record: Record) -> None:
+        self._doubted = {each.id: each for each in (*self.doubted(), record)}
+        self.expect(record)
+
+    def doubted(self) -> list[Record]:
+        """The results that are held for a check, and may be leaders if they pass."""
+        held = (each for id, each in self._doubted.items() if id in self.expected and not each.violation)
+        return [each for each in held if each.traits or self.rank(each)[0] > self._floor]
 
     def post_again(self, leader: Record) -> None:
         """For one whose weights nobody holds."""

@@ -194,7 +194,7 @@ class Breeder:
                 continue
             for output in cast(Iterable[Held | Failed], some):
                 if isinstance(output, Held):
-                    self._state.outbox.expect(output.record)
+                    self._state.outbox.expect_after_a_check(output.record)
                 elif output.job in self._breeding.jobs:
                     self._breeding.on_failure(output)
                 elif output.job == COMPLAINT:

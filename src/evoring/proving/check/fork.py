@@ -18,7 +18,7 @@ def check_fork(facts: Facts) -> Verdict:
     return verdict(
         "fork",
         "a fork keeps the old run's results",
-        _left_out(facts, audit) if is_due else (),
+        [*_exact_too_soon(facts), *(_left_out(facts, audit) if is_due else ())],
         exercised=is_due,
         summary=f"{len(facts.events('import_read')):,} imports of {facts.setup.old_folders:,} folders",
     )
@@ -35,11 +35,21 @@ def unfinished_imports(history: History, folders: int) -> set[int]:
     return unfinished
 
 
+def unread_folders(facts: Facts, time: float = inf) -> set[int]:
+    read = {int(event.fields["folder"]) for event in facts.events("import_read") if event.time <= time}
+    return set(range(facts.setup.old_folders)) - read
+
+
+def _exact_too_soon(facts: Facts) -> Iterator[Breach]:
+    for call in facts.answered("top"):
+        if call.exact_to and (unread := unread_folders(facts, call.end)):
+            yield facts.breach(call.end, call.peer, f"called ranks exact before old folder {min(unread)} was imported")
+
+
 def _left_out(facts: Facts, audit: float) -> Iterator[Breach]:
-    read = {int(event.fields["folder"]) for event in facts.events("import_read")}
-    for folder in sorted(set(range(facts.setup.old_folders)) - read):
+    for folder in sorted(unread := unread_folders(facts)):
         yield Breach(audit, (), f"the run finished though old folder {folder} had not been imported")
-    if len(read) < facts.setup.old_folders or may_have_lost_all_copies(facts, audit):
+    if unread or may_have_lost_all_copies(facts, audit):
         return
     inherited = facts.history.all(Inherited)
     for call in (call for call in facts.answered("top") if call.begin >= audit):

@@ -23,6 +23,7 @@ from evoring.proving.check.archive import (
 from evoring.proving.check.conditions import HARMLESS
 from evoring.proving.check.epochs import NOWHERE
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
+from evoring.proving.check.fork import unread_folders
 from evoring.proving.check.quorum import first_loss, may_have_lost_all_copies
 from evoring.proving.check.restarts import is_in_state
 from evoring.proving.check.verdict import Breach, Verdict, verdict
@@ -277,6 +278,8 @@ class Truth:
         read = {each.fields["folder"] for each in facts.events("import_read") if each.time < call.begin - QUIET_S}
         if len(read) < facts.setup.old_folders and facts.finished_since(call.begin - NEWS_S, call.end) == inf:
             return 0  # better results may yet be imported
+        if unread_folders(facts, call.end):
+            return 0  # a stop has cut the import short, and `fork` allows no exact rank
         decided = sorted(each.time for each in facts.epochs.decided.values())
         # A real process knows a config only a moment after it has decided it.
         times = [time for time in (facts.began, *decided, call.end) if time <= call.end]

@@ -29,7 +29,9 @@ class Cut(NamedTuple):
         labels = (seal.results[ref].label(ref, seal.sign) for ref in seal.entries() if ref in fetched)
         kept, _ = elites_among(labels, seal.signs, seal.steps)
         lacks_elites = any(each.is_lacked_by(kept) for each in self.elites) or board.lacks_elites
-        return replace(seal, board=replace(board, gap=max([board.gap, *missed]), lacks_elites=lacks_elites))
+        doubted = [ref for ref, each in seal.results.items() if each.is_doubted and ref not in fetched]
+        gap = max([board.gap, *missed, *(seal.results[ref].label(ref, seal.sign)[:2] for ref in doubted)])
+        return replace(seal, board=replace(board, gap=gap, lacks_elites=bool(doubted and self.elites) or lacks_elites))
 
     def without_the_unfetched(self, seal: Seal, fetched: Container[bytes]) -> Seal:
         """Drops the results that were not fetched, since a whole backup names no leader that it does not hold."""

@@ -129,7 +129,7 @@ def _in_rounds(
             for peer, inventory in zip(peers, threads.map(_Peer.inventory, peers), strict=True):
                 if inventory:
                     merge.add(f"peer {peer.id}", inventory)
-                    offers[peer] = [each.ref for each in inventory.held if each.ref not in writer]
+                    offers[peer] = [ref for ref, *_ in (*inventory.held, *inventory.doubted) if ref not in writer]
                     merge.acknowledged.update(() if turn else inventory.acknowledged)
                     unsaved += inventory.unsaved
             merge.pass_over(heard - (answering := {peer.id for peer in offers}), writer)

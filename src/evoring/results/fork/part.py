@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol, TypeVar
 
+from evoring.host.bundles.shelf import VOLUME, Shelf
+from evoring.host.folder import DATABASE
 from evoring.model.candidate import ID_BYTES
 from evoring.model.elites import repeat_of
 from evoring.model.errors import InvalidInput, Unsure
@@ -20,6 +22,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.seal import Seal, Sealed
 from evoring.results.seal.together import Together
+from evoring.system.bundles.format import BUNDLES
 
 T = TypeVar("T")
 
@@ -50,6 +53,7 @@ class Part:
         the import, so its parts go by the ids alone, and an entry that both have is in the same part of both.
         """
         self.archive_bytes = source.seal.archive_bytes() / (merge.share_of_keys() if merge else 1)
+        self._disks, self._held = (source.folders, merge.held) if merge else ((), {})
         if gathered:
             self.archive_bytes = max(self.archive_bytes, gathered.seal.archive_bytes())
             source = Together(source, gathered)
@@ -59,7 +63,7 @@ class Part:
         self._starts: Mapping[int, Trace] = merge.latest if merge else {}
         self._stamps: Sequence[Stamp] = merge.own_stamps() if merge else ()
         # A parent that is only kept for a child may have the score of an earlier run, so it is never an item.
-        self._parents = {ref[:ID_BYTES]: ref for ref in (*(merge.held if merge else ()), *self.seal.results)}
+        self._parents = {ref[:ID_BYTES]: ref for ref in (*self._held, *self.seal.results)}
         self.items = _items(self.seal, id)
         self.files = sorted(self.seal.history)
         self._members: Iterable[int] = self.seal.members or [id]
@@ -115,6 +119,21 @@ class Part:
         if (record := next(found, None)) is None and not self.has_copies:
             raise InvalidInput("; ".join(self.source.notes))
         return repeat_of(record, self.seal.sign) if record and item.is_outdone else record
+
+    def require_the_volumes(self, missed: Iterable[Record]) -> None:
+        """Raises what MAY_PASS if the weights of these records may only be away.
+
+        A volume may have no mark. But a disk has had the weights of each entry that it holds.
+        """
+        shelves = [Shelf(disk / BUNDLES) for disk in self._disks]
+        for shelf in shelves:
+            shelf.folder.with_name(DATABASE).stat()
+            if shelf.lacks_its_volume():
+                mark = shelf.folder.with_suffix(VOLUME)
+                raise Unsure(f"the volume of {shelf.folder} is not mounted; if it is gone for good, delete {mark}")
+        has_held = any(each.ref in self._held and self._held[each.ref].retention for each in missed)
+        if has_held and not any(shelf.holds_any() for shelf in shelves):
+            raise Unsure(f"{shelves[0].folder} holds none of its peer's weights")
 
     def is_doubted(self, record: Record) -> bool:
         return record.ref in self.seal.results and self.seal.results[record.ref].is_doubted

@@ -8,8 +8,8 @@ for data that no snapshot covers. Otherwise the result is scored again, and its 
 import asyncio
 import functools
 from collections import Counter, deque
-from collections.abc import Sequence
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
 
 from evoring.evaluate.problem import are_alike, is_close
 from evoring.model.elites import original_of
@@ -127,8 +127,16 @@ class Reader:
             else:
                 raise InvalidInput(f"its file for the weights of {record.id.hex()} is missing or damaged")
 
-    def _with_bundles(self, part: Part, records: Sequence[Record]) -> AbstractAsyncContextManager[tuple[Record, ...]]:
-        return self._intake.with_bundles(records, list(map(str, part.source.folders)))
+    @asynccontextmanager
+    async def _with_bundles(self, part: Part, records: Sequence[Record]) -> AsyncIterator[tuple[Record, ...]]:
+        """A bundle counts as missing only if it is so before and after its volume is seen to be in place."""
+        folders = list(map(str, part.source.folders))
+        async with AsyncExitStack() as held:
+            found = await held.enter_async_context(self._intake.with_bundles(records, folders))
+            if missed := [each for each in records if each not in found]:
+                await self._source.call(lambda: part.require_the_volumes(missed))
+                found = await held.enter_async_context(self._intake.with_bundles(records, folders))
+            yield found
 
     async def _add(self, part: Part, item: Item, record: Record) -> None:
         async def rescore() -> Record | None:

@@ -122,7 +122,8 @@ class Folders:
     def history(self) -> list[Store]:
         rows = self._spooled_rows
         spools = Store("the spools", lambda: {name: size_of(name, rows[name]) for name in rows}, rows.__getitem__)
-        return [history_in(folder, self._is_strict, self.errors) for folder in self.folders] + [spools] * bool(rows)
+        disks = [history_in(each, each / DATABASE in self._refs, self._is_strict, self.errors) for each in self.folders]
+        return disks + [spools] * bool(rows)
 
     def __enter__(self) -> Self:
         return self
@@ -188,11 +189,15 @@ def databases_in(run: Run, folders: Sequence[Path]) -> list[Path]:
     raise InvalidInput(f"there is no {DATABASE} in {', '.join(map(str, folders[:3]))}")
 
 
-def history_in(folder: Path, is_strict: bool, errors: list[str]) -> Store:
+def history_in(folder: Path, had_a_database: bool, is_strict: bool, errors: list[str]) -> Store:
     """Readers note a store that is Unsure, and go on without it. One that `is_strict` raises OSError instead."""
 
     def call(reader: Callable[..., T], *arguments: str) -> T:
         try:
+            if found := reader(folder / HISTORY, *arguments):
+                return found
+            if had_a_database:  # an absence counts only while the disk is in place
+                (folder / HISTORY if (folder / HISTORY).is_symlink() else folder / DATABASE).stat()
             return reader(folder / HISTORY, *arguments)
         except OSError as error:
             if is_strict:

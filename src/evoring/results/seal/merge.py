@@ -209,6 +209,8 @@ class Merge:
                 retention = retention if _leads(each.label(ref, self._run.problem.sign), floor, kept) else None
             if retention or ref in members or ref in outboxes or each.is_doubted:
                 results[ref] = each if retention == each.retention else replace(each, retention=retention)
+        for doubted in (each for disk in self._disks.values() for each in disk.doubted):
+            results.setdefault(doubted.ref, Listed(doubted.fitness, doubted.size_bytes, is_doubted=True))
         return results
 
     def _emptied(self, members: list[int], unread: list[int]) -> int:

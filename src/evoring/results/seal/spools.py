@@ -28,8 +28,10 @@ def held_records(folders: Sequence[Path]) -> Iterator[Record]:
 
 def _entries(folder: Path, standing: Standing) -> list[Scored | Raised]:
     try:
-        if recall_or_raise(folder, Passes).standing == standing:
-            return Spool(folder / SPOOL).salvage()
+        if (passes := recall_or_raise(folder, Passes)).standing == standing:
+            entries = (spool := Spool(folder / SPOOL)).salvage()
+            doubted = spool.doubted if standing == Standing.IN_DOUBT else []
+            return [*entries, *(each for each in doubted if set(each.inputs) <= set(passes.fingerprints))]
     except (FileNotFoundError, NotADirectoryError, Stalled):  # a resume leaves such a spool out too
         pass
     except OSError as error:
