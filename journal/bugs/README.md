@@ -8,7 +8,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
 - [A waiting machine that restarts passes no entries on](restarted-applicant-forgets-the-ring.md) (open)
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
-- [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md) (partly open)
+- [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md)
 - [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)
 - [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
 - [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
@@ -169,6 +169,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [One read error made a restore drop entries](read-error-makes-a-restore-drop-entries.md)
 - [Short read errors made a fork skip entries](read-errors-make-a-fork-skip-entries.md)
 - [Forks and backups took a volume that was away for an empty one](absent-volume-passes-for-empty.md)
+- [A backup deleted files that its own volume had hidden for a moment](backup-sweeps-what-was-away.md)
 - [Backups and forks missed results that were set aside, and broke ties their own way](readers-miss-results-set-aside.md)
 - [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
 - [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
@@ -197,6 +198,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
 - [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md)
 - [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md)
+- [A finished folder without weights had exact ranks](finished-folder-is-exact-without-weights.md)
 - [A fork that was still importing called its ranks exact](importing-fork-calls-ranks-exact.md)
 - [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md)
 - [A live backup lacked a best that was being evaluated again, and a kill could lose it](live-backup-lacks-a-held-best.md) (partly open)
@@ -204,7 +206,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A `configure` after the finish did not reach the gathered result](configure-after-the-finish-is-not-gathered.md)
 - [A run whose members were held in their checks passed for healthy](held-members-pass-for-healthy.md)
 - [A disk that stayed full was held against the structure](lasting-full-disk-fails-structures.md)
-- [A fork kept the scores of a package's old version](fork-keeps-an-old-packages-scores.md) (partly open)
+- [A fork kept the scores of a package's old version](fork-keeps-an-old-packages-scores.md)
 - [A new evaluator rewrote prepared data under running evaluations](reload-rewrites-prepared-data.md) (partly open)
 - [An installed package took the place of the project's own](installed-package-replaces-the-projects.md)
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (partly open)
@@ -582,6 +584,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Thirteen full neighbours blocked submits and the finish](full-neighbours-block-writes.md)
 - [No rank was exact just after a new best](new-best-voids-a-list.md)
 - [A fork that scored large weights again never ended](fork-of-large-weights-never-ends.md)
+- [A pitch fork with another horizon spent its budget on failures](pitch-fork-with-another-horizon.md)
 - [A limit on a measured time passed for a changed function](measured-violation-passes-for-a-change.md)
 - [Two launchers held the same port](two-launchers-hold-one-port.md)
 - [A smaller side idled after a bad network](smaller-side-idles-after-a-bad-network.md)

@@ -15,8 +15,8 @@ That left four routes, which a model found by reading. Each was shown to be acce
 | A peer with a database is given a backup, or a remembered path comes to hold one | The kind is checked at every look, and not only when the path is first named |
 | `evoring run` chooses the backup in its own copy of the run file, and another machine is launched with the original | The kind is among the terms that peers compare |
 | One machine has an older backup, whose parts lack the later entries | The run file has the count of evaluations of the backup that was named, and one with fewer is refused. That covers restores and gathered results too |
-| A run file of 0.4.0 names no kind | A peer refuses a part if the ring's account shows that it has begun on the other kind |
+| A run file of 0.4.0 names no kind | A peer refuses a part if the ring's account shows that it has begun on the other kind. Two peers could still begin on different kinds at once, so none begins on a backup any more |
 
 **Test.** `tests/ring/test_fork_of_one_kind.py`.
 
-**Cost.** To launch a cluster from a backup, `evoring fork` must be given that backup too. A fork that 0.4.0 made can still mix the kinds if two of its peers begin on different ones before either has heard from the other. That needs a backup which was named before the upgrade, or to a peer with a database.
+**Cost.** To launch a cluster from a backup, `evoring fork` must be given that backup too. A fork that 0.4.0 made, and that had not opened its backup before the upgrade, must be made again.

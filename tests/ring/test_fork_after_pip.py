@@ -39,3 +39,44 @@ def test_an_upgraded_package_has_all_scored_again(tmp_path, monkeypatch, how):
     unnoted = replace(old.reference, packages={}, requirements={})
     write_run(replace(old, reference=unnoted), tmp_path / "run.toml", update=True)
     assert rescores("unnoted.toml")
+
+
+RARELY = """
+class Rarely(Hill):
+    def evaluate(self, structure, parents):
+        if structure["x"] > 100:
+            {}
+            return Result(solver.GAIN)
+        return super().evaluate(structure, parents)
+
+Hill = Rarely
+"""
+HIDDEN = {
+    "by a computed name": "solver = __import__('SOLVER'.lower())",
+    "through another": "from outer import solver",
+}
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+@pytest.mark.parametrize("how", HIDDEN)
+def test_an_upgrade_of_a_package_that_rare_structures_import_has_all_scored_again(
+    tmp_path, monkeypatch, how, is_listed
+):
+    def install(name, version, code, needs=""):
+        (site / f"{name}.dist-info").mkdir(parents=True, exist_ok=True)
+        (site / f"{name}.dist-info/METADATA").write_text(f"Name: {name}\nVersion: {version}\n{needs}")
+        (site / f"{name}.py").write_text(code)
+
+    site = tmp_path / "site-packages"
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
+    install("outer", 1, "import solver", "Requires-Dist: solver\n")
+    install("solver", 1, "GAIN = 1")
+    search = write_search(project := tmp_path / "project")
+    (project / "hill.py").write_text((project / "hill.py").read_text() + RARELY.format(HIDDEN[how]))
+    evoring("init", search, "--peers", 1, "--out", tmp_path / "old.toml")
+    if not is_listed:  # as in the run file of an earlier release
+        old = load_run(tmp_path / "old.toml")
+        write_run(replace(old, reference=replace(old.reference, installed={})), tmp_path / "old.toml", update=True)
+    install("solver", 2, "GAIN = 20")
+    said = evoring("fork", tmp_path / "old.toml", "--out", tmp_path / "new.toml")
+    assert load_run(tmp_path / "new.toml").fork.rescore, said.stdout + said.stderr

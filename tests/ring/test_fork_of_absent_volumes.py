@@ -2,11 +2,15 @@
 
 import json
 import shutil
+from contextlib import suppress
 
 import pytest
 
 from evoring.launch.folder import RingFolder
+from evoring.model.errors import InvalidInput
 from evoring.model.history import catalogue
+from evoring.results.backup import taking, writer
+from evoring.results.backup.folder import Backup
 from evoring.results.seal.folders import Folders
 from tests.ring.harness import events, evoring, until, write_search
 
@@ -57,3 +61,38 @@ def test_the_history_of_a_folder_that_has_gone_away_is_not_taken_for_empty(old, 
         old.rename(tmp_path / "away")
         with pytest.raises(FileNotFoundError):
             catalogue(source.history())
+
+
+def test_a_backup_of_such_a_folder_says_that_it_lacks_the_history(old, tmp_path):
+    run = (ring := RingFolder(old)).load_run()
+    with Folders(run, ring.all_data()) as source, writer.writing(tmp_path / "backup", run) as out:
+        out.add_from(source, source.seal.results)
+        old.rename(tmp_path / "away")
+        assert "history could not be read" in " ".join(taking.from_stopped(source, out)[1])
+
+
+@pytest.mark.parametrize(("owner", "read"), [(Backup, "damaged"), (writer, "paths_in"), (writer, "_backups_of")])
+def test_a_backup_whose_own_volume_is_away_for_a_moment_keeps_its_files(old, tmp_path, monkeypatch, owner, read):
+    def while_away(*arguments):
+        backup.rename(away := tmp_path / "away")
+        try:
+            return plain(*arguments)
+        finally:
+            away.rename(backup)
+
+    evoring("backup", "--dir", old, "--out", backup := tmp_path / "backup")
+    plain, before = getattr(owner, read), Backup.open(backup)
+    with monkeypatch.context() as patch, suppress(InvalidInput):
+        patch.setattr(owner, read, while_away)
+        with writer.writing(backup, RingFolder(old).load_run()) as out:
+            out.commit(before.seal, [])
+    assert not before.damaged()
+
+
+def test_a_finished_folder_without_weights_has_no_exact_rank(old):
+    def exact_to():
+        return json.loads(evoring("top", "--dir", old, "--json").stdout)["exact_to"]
+
+    assert exact_to() >= 10
+    shutil.rmtree(old / "peer-0/bundles")
+    assert exact_to() == 0

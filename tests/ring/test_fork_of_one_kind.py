@@ -96,7 +96,25 @@ def test_a_fork_whose_file_names_no_kind_keeps_to_the_one_that_it_began_with(old
 
     evoring("fork", old / "ring/run.toml", "--out", tmp_path / "new.toml")
     intake = MagicMock(run=replace(load_run(tmp_path / "new.toml"), format_at_init=4), imports=Imports(), note=note)
+    if kinds[0] == "backup":  # as 0.4.0 noted when it opened one
+        note(Imports(members=(1, peerset.pack(peerset.of(range(8))))))
+        with pytest.raises(InvalidInput, match="this run imports a backup"):
+            asyncio.run(read("ring"))
     asyncio.run(read(kinds[0]))
     with pytest.raises(InvalidInput, match="this run imports"):
         asyncio.run(read(kinds[1]))
     asyncio.run(read(kinds[0]))
+
+
+def test_two_of_its_peers_that_have_not_heard_of_each_other_do_not_begin_on_both(old, tmp_path):
+    async def begin(kind):
+        source = _OldRun(run, old / kind, tmp_path / "peer-0")
+        await source.call(source.look)
+        async with _Importer(source, MagicMock(run=run, imports=Imports()), None)._opened(0):
+            pass
+
+    evoring("fork", old / "ring/run.toml", "--out", tmp_path / "new.toml")
+    run = replace(load_run(tmp_path / "new.toml"), format_at_init=4)
+    asyncio.run(begin("ring"))
+    with pytest.raises(InvalidInput, match="this run imports the old peers' folders"):
+        asyncio.run(begin("backup"))

@@ -164,8 +164,12 @@ def _is_known_to_score_alike(run: Run, old: Run) -> bool:
 
 def _has_same_packages(run: Run, old: Run) -> bool:
     """One that the code imports, and that the old run did not note, may have had any version."""
-    from evoring.evaluate.packages import imports_of, requirements_of
+    from evoring.evaluate.packages import imports_of, may_import_others, requirements_of
 
+    if not old.reference.installed.items() <= run.reference.installed.items():
+        return False
+    if not old.reference.installed and run.problem.has_project and may_import_others(run):
+        return False
     versions, pins = old.reference.packages, old.reference.requirements
     imported = imports_of(run) & run.reference.requirements.keys() if run.problem.has_project else set()
     are_same = all(versions.get(name, each) == each for name, each in run.reference.packages.items())

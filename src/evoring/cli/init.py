@@ -51,7 +51,7 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
 
 def new_run(search: Search, peers: int | None, old: Run | None = None, file: Path | None = None) -> Run:
     """`old` is the run that it is a fork of. What the search's `file` leaves open is fitted to large candidates."""
-    from evoring.evaluate.packages import imports_of, requirements_of
+    from evoring.evaluate.packages import imports_of, installed, requirements_of
     from evoring.results.reference import with_reference
 
     search = replace(search, problem=with_record_of_split(search.problem, old))
@@ -64,6 +64,8 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
     run = with_reference(run, say)
     if run.problem.has_project:  # for a fork to compare; `join` demands only those that an evaluation has imported
         run = with_packages(run, {}, requirements_of(imports_of(run)))
+    if not run.is_pitch:
+        run = replace(run, reference=replace(run.reference, installed=installed()))
     return with_fitted(run, settings_in(file), say) if file else run
 
 

@@ -7,7 +7,7 @@ import re
 import shlex
 import subprocess
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
@@ -21,6 +21,7 @@ from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
 
 _IMPORT = re.compile(r"""(?m)(?:^|[;:])[ \t]*(?:from (\w+)\S* import|import ([\w., ]+))|import_module\(["'](\w+)""")
+_COMPUTED = re.compile(r"""__import__|import_module\((?!["'][\w.]+["']\))""")
 _distributions = functools.cache(metadata.packages_distributions)  # it reads the list of every installed file
 
 
@@ -30,21 +31,40 @@ def requirements_of(packages: Iterable[str]) -> dict[str, str]:
     return {name: f"{each.name}=={each.version}" for name in names if (each := _distribution(name))}
 
 
+def installed() -> dict[str, str]:
+    """By pip's names. Of two with one name, the first on the path counts."""
+    found = [each.metadata for each in metadata.distributions()]
+    named = {each["Name"]: each["Version"] for each in found[::-1] if each and "Name" in each and "Version" in each}
+    return {name: named[name] for name in sorted(named.keys() - OWN_PACKAGES)}
+
+
+def may_import_others(run: Run) -> bool:
+    """Than those that its code names: by a computed name, or through a package that has requirements."""
+    texts = _modules_of(run)
+    packages = filter(None, map(_distribution, imports_of(run) - OWN_PACKAGES))
+    return any(map(_COMPUTED.search, texts)) or any(each.requires for each in packages)
+
+
 def imports_of(run: Run) -> set[str]:
     """The names that the problem's modules import anywhere, perhaps only for some structures.
 
     It goes by their text, since parsing a large project would cost a launcher much time and memory. The project's
     own modules are among them, since `models/xgboost.py` may import an installed namesake.
     """
+    names = ",".join("".join(each) for text in _modules_of(run) for each in _IMPORT.findall(text))
+    return set(re.findall(r"(?:^|,) *(\w+)", names)) - sys.stdlib_module_names
+
+
+def _modules_of(run: Run) -> Iterator[str]:
+    """The text of each that the problem's settings or another of them names."""
     folder, files = snapshot.store(run, Path(run.folder)), dict[str, list[str]]()
     for name in (name for name, entry in run.project.files.items() if entry and name.endswith(".py")):
         files.setdefault(Path(name.removesuffix("/__init__.py")).stem, []).append(name)
-    words, found = set(re.findall(r"\w+", f"{run.problem.factory} {run.problem.options}")), set[str]()
+    words = set(re.findall(r"\w+", f"{run.problem.factory} {run.problem.options}"))
     while named := [name for stem in files.keys() & words for name in files.pop(stem)]:
         for text in ((folder / name).read_text(errors="replace") for name in named):
             words.update(re.findall(r"\w+", text))
-            found.update(re.findall(r"(?:^|,) *(\w+)", ",".join(map("".join, _IMPORT.findall(text)))))
-    return found - sys.stdlib_module_names
+            yield text
 
 
 def with_packages(run: Run, modules: list[str]) -> Run:

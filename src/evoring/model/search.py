@@ -220,6 +220,7 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     packages: dict[str, str] = {}  # the versions of those that the problem imported
     requirements: dict[str, str] = {}  # what pip calls each of them, as in "scikit-learn==1.5.0"
     traits: Traits | None = None  # of the structure's result
+    installed: dict[str, str] = {}  # the version of every package on the machine of `init`, for a fork to compare
 
     def record(self) -> Record | None:
         if not self.structure:

@@ -80,11 +80,14 @@ class PitchProblem:
         return result
 
     def rescore(self, candidate: Candidate) -> Result:
-        """The fitness of a candidate's weights as they are, with no training. It then stands for these flights."""
+        """The fitness of a candidate's weights as they are, with no training. It then stands for these flights.
+
+        Weights for another target or horizon are of no use, so that structure is trained anew.
+        """
         self._breeder.parse(candidate.structure)
         network = Network.decode(candidate.weights)
         if (network.task.target, network.task.horizon) != (self.data.task.target, self.data.task.horizon):
-            raise InvalidInput(f"this network predicts {network.task.target}, {network.task.horizon} ahead")
+            return self.evaluate(candidate.structure, ())
         network.task = msgspec.structs.replace(
             self.data.task.of(network.inputs), change_spread=network.task.change_spread
         )

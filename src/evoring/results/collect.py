@@ -137,6 +137,13 @@ def has_weights(record: Record, folders: Iterable[Path]) -> bool:
     return not (bundle := record.bundle) or on_disks(bundle, [each / BUNDLES for each in folders]).exist()
 
 
+def is_in_reach(record: Record, folders: Iterable[Path]) -> bool:
+    """Whether its weights can be read now."""
+    with suppress(Unsure):
+        return has_weights(record, folders)
+    return False
+
+
 def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     seal, sign = source.seal, run.problem.sign
     found: dict[bytes, Candidate] = {}

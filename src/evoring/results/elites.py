@@ -4,6 +4,7 @@ import msgspec
 
 from evoring.model import elites, views
 from evoring.model.search import Run
+from evoring.results.collect import is_in_reach
 from evoring.results.seal.seal import Sealed
 
 
@@ -14,15 +15,17 @@ def elites_of(run: Run, source: Sealed, kind: elites.Kind) -> views.Elites:
     members = kept.front if kind == "front" else kept.niches
     others = [ref for label, ref in refs.items() if label.id not in members]
     refs = {label: ref for label, ref in refs.items() if label.id in members}
-    bodies = ((each.ref, each.open()) for each in source.records([ref for ref in refs.values() if ref]))
-    read = {ref: (msgspec.json.decode(body.structure), body.metrics) for ref, body in bodies}
+    read, whole = {}, set(others)
+    for record in source.records([ref for ref in refs.values() if ref]):
+        read[record.ref] = msgspec.json.decode((body := record.open()).structure), body.metrics
+        whole.update([record.ref] * is_in_reach(record, source.folders))
     listed = []
     for label in sorted(refs, reverse=True):
         traits, described = elites.unpack(label.traits), read.get(refs[label], (msgspec.UNSET, msgspec.UNSET))
         fields = label.id.hex(), label.score * seal.sign + 0.0, label.is_archived, traits.objectives, traits.niche
         listed.append(views.Elite(*fields, *described))
     coarse = elites.too_coarse(run.problem, [each.objectives for each in listed]) if resolution else ()
-    is_complete = seal.lacks_elites({*read, *others}) not in (True, kind)
+    is_complete = seal.lacks_elites(whole) not in (True, kind)
     return views.Elites(listed, len(seal.unread), is_complete, resolution, coarse)
 
 

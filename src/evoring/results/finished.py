@@ -10,7 +10,7 @@ from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import agreed_on, noting_errors, untouched
 from evoring.launch.folder import RingFolder
 from evoring.model import limits, views
-from evoring.model.candidate import Candidate, parse_id, require_weights
+from evoring.model.candidate import ID_BYTES, Candidate, parse_id, require_weights
 from evoring.model.elites import Order, order_of
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
@@ -20,7 +20,7 @@ from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, led_by
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
-from evoring.results.collect import has_weights, lineages_of, saved_records, top_of
+from evoring.results.collect import has_weights, is_in_reach, lineages_of, saved_records, top_of
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
@@ -67,11 +67,12 @@ class FinishedRing:
         best, sign = self.best(), self._run.problem.sign
         with self._source() as source:
             top = top_of(source.seal)
+            exact_to = _first_without_weights(source, top.candidates[:k], top.exact_to)
         head = views.Listed(best.id, best.fitness, any(each.archived for each in top.candidates if each.id == best.id))
         below = [
             e for e in top.candidates if (e.fitness * sign, e.id) < (best.fitness * sign, best.id) and e.id != best.id
         ]
-        return views.Top([head, *below][:k], top.unreachable, top.exact_to)
+        return views.Top([head, *below][:k], top.unreachable, exact_to)
 
     def front(self, *, partial: bool = False) -> views.Elites:
         with self._source() as source:
@@ -136,3 +137,11 @@ class FinishedRing:
             raise errors[0] if errors else NotFound(f"no peer's disk holds {key.hex()}")
         best = max(held.values(), key=standing)
         return candidate_in(best, list(self._folders.values())), archived, list(held)
+
+
+def _first_without_weights(source: Sealed, listed: list[views.Listed], at_most: int) -> int:
+    """Its place in the list."""
+    ids = {bytes.fromhex(each.id) for each in listed}
+    records = source.records([ref for ref in source.seal.entries() if ref[:ID_BYTES] in ids])
+    whole = {(each.id.hex(), each.fitness) for each in records if is_in_reach(each, source.folders)}
+    return min([at_most, *(place for place, each in enumerate(listed) if (each.id, each.fitness) not in whole)])

@@ -25,6 +25,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from evoring.host.absence import exists
 from evoring.host.folder import FUNCTION
 from evoring.migrate.backups import files_outside_the_seal
 from evoring.model.errors import Conflict, InvalidInput, NotFound, cannot_read
@@ -32,7 +33,7 @@ from evoring.model.files import load_run_as_written
 from evoring.model.history import SEGMENT, Store
 from evoring.model.record import Bundle, Record
 from evoring.model.search import Fork, Run
-from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE
+from evoring.results.backup.mark import FORMAT, INCOMPLETE, MARK, PACKS, WHOLE, is_backup
 from evoring.results.seal.seal import Seal
 from evoring.system.bundles.format import BUNDLES, BundleDamaged, checked
 from evoring.system.terminal import warn
@@ -136,7 +137,7 @@ class Backup:
         places = self.contents.places
         for (pack, offset, length), ref in sorted((places[ref], ref) for ref in refs if ref in places):
             path, record = self.path / PACKS / self.contents.packs[pack], None
-            with _unless_missing(path), suppress(msgspec.DecodeError, UnicodeError), path.open("rb", 0) as file:
+            with self._unless_missing(path), suppress(msgspec.DecodeError, UnicodeError), path.open("rb", 0) as file:
                 record = _decode_record(os.pread(file.fileno(), length, offset))
             if record and record.is_intact() and record.ref == ref:
                 yield record
@@ -148,7 +149,7 @@ class Backup:
 
     def file(self, digest: str, may_be_damaged: bool = False) -> bytes:
         """Raises NotFound if it is missing or damaged, and InvalidInput if it cannot be read."""
-        with _unless_missing(path := self.path / FILES / digest):
+        with self._unless_missing(path := self.path / FILES / digest):
             if hashlib.sha256(content := path.read_bytes()).hexdigest() == digest or may_be_damaged:
                 return content
         raise NotFound(_damage(path))
@@ -156,7 +157,7 @@ class Backup:
     def files_of_the_call(self) -> dict[str, bytes]:
         """Those that are intact."""
         found = {}
-        with _unless_missing(self.path / FUNCTION):
+        with self._unless_missing(self.path / FUNCTION):
             found = {} if self.contents.call else files_outside_the_seal(self.path)
         for name, digest in self.contents.call.items():
             with suppress(NotFound):
@@ -171,7 +172,7 @@ class Backup:
         """Reads every pack and file. Gives those that do not have their hash, each with a sentence that says so."""
 
         def is_intact(name: str) -> bool:
-            with _unless_missing(self.path / name), suppress(BundleDamaged), (self.path / name).open("rb") as file:
+            with self._unless_missing(self.path / name), suppress(BundleDamaged), (self.path / name).open("rb") as file:
                 if name in bundles:
                     return all(checked(file, bundles[name]))
                 return hashlib.file_digest(file, "sha256").hexdigest() == self.contents.snapshot.get(
@@ -184,6 +185,18 @@ class Backup:
         with ThreadPoolExecutor(THREADS) as threads:
             verdicts = zip(names, threads.map(is_intact, names), strict=True)
             return {name: _damage(self.path / name) for name, verdict in verdicts if not verdict}
+
+    @contextmanager
+    def _unless_missing(self, path: Path) -> Iterator[None]:
+        """Any other error may pass, as may a volume's absence. A file that is taken for damaged is deleted."""
+        try:
+            try:
+                yield
+            except FileNotFoundError as error:
+                if not is_backup(self.path) or exists(Path(error.filename or path)):
+                    raise
+        except OSError as error:
+            raise InvalidInput(cannot_read(path, error)) from None
 
 
 def has_a_later_one(path: Path) -> bool:
@@ -241,17 +254,6 @@ def locked(path: Path, to_write: bool) -> Iterator[None]:
         except BlockingIOError:
             raise Conflict(f"another backup or restore is using {path}; try again when it has ended") from None
         yield
-
-
-@contextmanager
-def _unless_missing(path: Path) -> Iterator[None]:
-    """Any other error may pass, and must not have the file taken for damaged, as that deletes it."""
-    try:
-        yield
-    except FileNotFoundError:
-        pass
-    except OSError as error:
-        raise InvalidInput(cannot_read(path, error)) from None
 
 
 def _damage(path: Path) -> str:

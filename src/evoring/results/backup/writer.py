@@ -1,5 +1,6 @@
 """Adds a backup to a folder. `folder.py` has the layout, and the order that keeps the last backup whole."""
 
+import errno
 import hashlib
 import os
 import re
@@ -69,12 +70,12 @@ def writing(path: Path, run: Run) -> Iterator["Writer"]:
         with locked(path, to_write=True):
             if not (path / MARK).stat().st_size:
                 (path / MARK).write_text('{"holds": "a backup of an evoring run; see `evoring restore --help`"}\n')
-            _sweep(path)  # what a killed backup has left may fill the disk
+            _sweep(path, place := path.stat())  # what a killed backup has left may fill the disk
             try:
                 with ThreadPoolExecutor(PACKS_AT_ONCE) as threads:
-                    yield Writer(path, run, threads)
+                    yield Writer(path, place, run, threads)
             finally:
-                _sweep(path)
+                _sweep(path, place)
     except OSError as error:
         kept = ". The last backup there is as it was" * (path / WHOLE).exists()
         file = f" ({error.filename})" * bool(error.filename)  # it may be one that was being read
@@ -84,7 +85,7 @@ def writing(path: Path, run: Run) -> Iterator["Writer"]:
 class Writer:
     """Threads may add records and files at the same time."""
 
-    def __init__(self, path: Path, run: Run, threads: ThreadPoolExecutor) -> None:
+    def __init__(self, path: Path, place: os.stat_result, run: Run, threads: ThreadPoolExecutor) -> None:
         self.added_bytes = 0
         self.history: dict[str, tuple[int, str]] = {}  # the size and the hash of each file
         self.earlier: list[Seal] = []  # of this run
@@ -92,7 +93,7 @@ class Writer:
         self.unread: list[str] = []  # why weights were left out that may be intact
         self.elapsed_s = 0.0  # how long the run had been running at its last backup
         self.call: dict[str, str] = {}  # the hash of each file that `minimize` keeps beside its ring
-        self._serial = 0
+        self._serial, self._place = 0, place
         self._path, self._run, self._began = path, run, time.time()
         self._places: dict[bytes, tuple[str, int, int]] = {}
         self._snapshots: dict[bytes, str | None] = {}  # of every record that is in a pack or about to be
@@ -102,7 +103,7 @@ class Writer:
         self._unwritten_bytes = 0
         self._threads, self._writes = threads, deque[Future[None]]()
         self._lock = threading.Lock()
-        for backup in _backups_of(run, path):
+        for backup in _backups_of(run, path, place):
             self._reuse(backup)
 
     def __contains__(self, ref: object) -> bool:
@@ -187,6 +188,7 @@ class Writer:
         contents = replace(contents, serial=self._serial + 1, call=self.call)
         for folder in (PACKS, FILES, BUNDLES):
             sync(self._path / folder)
+        _require_in_place(self._path, self._place)
         _write_seal(self._path, contents)
         for name in () if lacks else (INCOMPLETE + COPY, INCOMPLETE):
             (self._path / name).unlink(missing_ok=True)
@@ -269,12 +271,19 @@ class Writer:
         return digest
 
 
-def _backups_of(run: Run, path: Path) -> list[Backup]:
+def _backups_of(run: Run, path: Path, place: os.stat_result) -> list[Backup]:
     """Those that a new one builds on, the latest last. Raises InvalidInput if the folder is another run's.
 
     A restored run may go on in the folder that it came from, even if an earlier attempt has added to that.
     """
-    whole, other = (read_contents(path / name) or read_contents(path / (name + COPY)) for name in (WHOLE, INCOMPLETE))
+
+    def read(name: str) -> Contents | None:
+        if contents := read_contents(path / name):
+            return contents
+        _require_in_place(path, place)
+        return read_contents(path / name)
+
+    whole, other = (read(name) or read(name + COPY) for name in (WHOLE, INCOMPLETE))
     found = [each for each in (whole, other if not whole or has_a_later_one(path) else None) if each]
     if found and not any(_is_of(run, each) for each in found):
         raise InvalidInput(f"{path} holds a backup of another run, {found[0].run_id}; give another --out")
@@ -293,17 +302,26 @@ def _mended(segment: bytes, earlier: Path) -> bytes:
     return segment
 
 
-def _sweep(path: Path) -> None:
+def _require_in_place(path: Path, place: os.stat_result) -> None:
+    """An absence counts only if it is seen both before and after this."""
+    if not os.path.samestat(path.stat(), place):
+        raise OSError(errno.ESTALE, "a volume was mounted or unmounted there meanwhile")
+
+
+def _sweep(path: Path, place: os.stat_result) -> None:
     """Deletes the files that no seal names. If a seal is damaged, nobody can tell which those are."""
     named: set[str] = set()
     for seal in (path / name for name in SEALS):
-        if (paths := paths_in(seal)) is None and seal.exists():
+        paths = paths_in(seal)
+        _require_in_place(path, place)
+        if paths is None and seal.exists():
             return
         named |= paths or set()
     sync(path)
     for folder in (PACKS, FILES, BUNDLES):
         for name in os.listdir(path / folder):
             if f"{folder}/{name}" not in named and _OWN_NAME.fullmatch(name):
+                _require_in_place(path, place)
                 (path / folder / name).unlink()
     for drafts in path.glob(".evoring-*"):
         shutil.rmtree(drafts)

@@ -53,7 +53,7 @@ class Part:
         the import, so its parts go by the ids alone, and an entry that both have is in the same part of both.
         """
         self.archive_bytes = source.seal.archive_bytes() / (merge.share_of_keys() if merge else 1)
-        self._disks, self._held = (source.folders, merge.held) if merge else ((), {})
+        self._own, self._held = source, merge.held if merge else {}
         if gathered:
             self.archive_bytes = max(self.archive_bytes, gathered.seal.archive_bytes())
             source = Together(source, gathered)
@@ -93,12 +93,20 @@ class Part:
         )
 
     def require_the_kind_in(self, known: Imports) -> None:
-        """Raises InvalidInput if the ring has begun on the other kind of part. Only folders leave traces of starts."""
+        """Raises InvalidInput if the ring has begun on the other kind of part. Only folders leave traces of starts.
+
+        No peer is the first to read a backup, since another might be the first to read a folder just then.
+        """
         has_folders = known.starts or known.folders or known.is_settled
-        of_a_backup = peerset.unpack(known.members[1]) == peerset.of(range(PARTS_OF_A_BACKUP))
-        if (has_folders or (known.read and of_a_backup)) and bool(has_folders) != self.has_copies:
-            kind = "the old peers' folders" if has_folders else "a backup"
-            raise InvalidInput(f"this run imports {kind}, and nothing else can stand for that")
+        has_a_backup = not has_folders and peerset.unpack(known.members[1]) == peerset.of(range(PARTS_OF_A_BACKUP))
+        may_be_its_own = not (known.read or self._starts) and known.members == self.facts().members
+        if self.has_copies and has_a_backup and not may_be_its_own:
+            raise InvalidInput("this run imports a backup, and nothing else can stand for that")
+        if not (self.has_copies or has_a_backup or (self._fork.imports_a_backup and not has_folders)):
+            raise InvalidInput(
+                "this run imports the old peers' folders. To import a backup instead, write a new run file with "
+                "`evoring fork --from`, and launch every machine with it"
+            )
 
     def folders(self, known: Imports) -> tuple[tuple[int, int], ...]:
         """The folders that this part stands for.
@@ -125,7 +133,7 @@ class Part:
 
         A volume may have no mark. But a disk has had the weights of each entry that it holds.
         """
-        shelves = [Shelf(disk / BUNDLES) for disk in self._disks]
+        shelves = [Shelf(disk / BUNDLES) for disk in self._own.folders if self.has_copies]
         for shelf in shelves:
             shelf.folder.with_name(DATABASE).stat()
             if shelf.lacks_its_volume():
