@@ -252,7 +252,7 @@ The models that made and tested the fixes named these.
 | The only joiner of a ring of two seemed to exit about 60 s after the finish | No bug, though it does: the first machine stops its peers about 1 s after the finish. A joiner cannot tell that from their crash, and waits 60 s to tell them of the finish |
 | `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | No bug: the test was wrong, since evaluations could last until its limit. It is [replaced](changed-tests.md#a-reading-of-the-changes-since-07b10964) |
 | In larger or zoned rings, a peer can be the last holder of several segments, and a neighbour on its machine may answer the probe of its link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md) |
-| Latency may make a sound link pass for too slow, so that submits are refused | Open, not tried: the tester could add no delay to a real link |
+| Latency may make a sound link pass for too slow, so that submits are refused | Not reproduced in simulation, with round trips of 0.2 s ([test](../tests/peer/test_repairable_acknowledgements.py)). The tester could add no delay to a real link |
 | Results that are set aside while their weights are away are in no hand-over | A leaver [now names them](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
 | `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
 | After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |

@@ -1,12 +1,16 @@
 """Islands stay current in the other zone when the link between the zones narrows (P2, P9)."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.copies.crossing import Crossing
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.shared_link import narrow_the_link
+from tests.peer.test_configure import follow
 from tests.peer.watched import calm, evolving, watch
 
 NARROW_FROM_S, DURATION_S = 8, 55
@@ -66,3 +70,21 @@ def test_no_island_loses_members_to_a_congested_link(monkeypatch):
 
     narrowed(monkeypatch, 0.35, 100_000, 0, look, NARROW_FROM_S + 5)
     assert all(each == sorted(each) and each[-1] == 8 for each in sizes.values()), sizes
+
+
+def test_a_payload_whose_sending_was_cancelled_does_not_congest_the_link_for_good():
+    congested = []
+
+    def send_and_cancel(crossing):
+        with pytest.raises(asyncio.CancelledError), crossing.carrying(3):
+            raise asyncio.CancelledError
+        asyncio.get_running_loop().call_later(2, lambda: congested.append(crossing.is_congested))
+
+    async def script(stage, machines):
+        crossing = Crossing(evolving(machines)[0].ctx)
+        stage.clock.post(stage.now(), machines[0].processes[0].loop, lambda: send_and_cancel(crossing))
+        await asyncio.sleep(3)
+
+    scenario = calm(4, warm_up=0, duration_s=10)
+    follow(replace(scenario, ring=replace(scenario.ring, sites=2, zones=True)), script)
+    assert congested == [False]
