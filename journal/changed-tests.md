@@ -346,3 +346,7 @@ The check of P8 no longer asks a running fork for exact ranks until its old fold
 The second reader found that as strict. But in either form it now passes without the rule that it is named for, by which holders keep an old copy. A direct test of that rule stands beside it, and fails without it.
 
 Two expected failures arrived together with their fixes. That of a package beside its namesake is a case of `test_fork_after_pip.py`, and `optimize/test_lazy_modules.py` covers that of a lazy module.
+
+## A copy that nobody has fetched
+
+`test_the_caller_may_not_read_other_data_than_joiners_are_sent` demanded a refusal after an edit although no machine had joined. Such a call [now ships the edited file](bugs/removed-file-is-still-shipped.md). So the test notes a joined machine first, and demands the same refusal.

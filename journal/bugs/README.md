@@ -4,6 +4,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A file that was ignored later still went to joiners and forks](file-ignored-later-is-sent.md)
+- [`minimize` sent what the user had removed before any machine joined](removed-file-is-still-shipped.md)
+- [Room for large weights was measured on the wrong volume](room-is-measured-on-the-wrong-volume.md)
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
 - [A waiting machine that restarts passes no entries on](restarted-applicant-forgets-the-ring.md) (open)

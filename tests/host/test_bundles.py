@@ -219,3 +219,12 @@ async def test_a_limit_on_threads_fails_no_more_than_one_call(tmp_path, monkeypa
             with pytest.raises(DiskError):
                 await port.adopt(bundle)
         assert await port.adopt(bundle)
+
+
+@on_uvloop
+async def test_room_is_measured_on_the_volume_that_has_the_bundles(tmp_path, monkeypatch):
+    usage, free = shutil.disk_usage(tmp_path), {tmp_path: 1, tmp_path / "bundles": 10**12}
+    async with store(tmp_path) as port:
+        await kept(port)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: usage._replace(free=free[path]))
+        assert await port.free_bytes() == 10**12

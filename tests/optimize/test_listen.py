@@ -111,13 +111,14 @@ def test_what_the_program_sets_in_the_functions_own_module_is_sent_and_its_varia
 
 
 def test_the_caller_may_not_read_other_data_than_joiners_are_sent(tmp_path):
-    """The first call ships the file, and does not read it."""
+    """The first call ships the file, and does not read it. That copy stays once a machine has joined."""
     (tmp_path / "project").mkdir()
     (rare := tmp_path / "project/rare").write_text("1")
     with ExitStack() as held:
         port = reserve("127.0.0.1", 0, held)
         same = {"term": '(p["x"] == 7 and int(open("rare").read()))', "listen": f"127.0.0.1:{port}"}
         assert call(tmp_path, evaluations=3, **same).returncode == 0
+        RingFolder(tmp_path / "project/ring").note_contacts(Contacts((f"127.0.0.1:{reserve('127.0.0.1', 0, held)}",)))
         rare.write_text("2")
         done = call(tmp_path, evaluations=6, points=[{"x": 7}], **same)
     assert done.returncode and "rare changed" in done.stderr.splitlines()[-1]
@@ -189,3 +190,19 @@ def test_a_spent_budget_stops_the_evaluations_while_the_ring_lacks_the_majority_
         ask("recover", "--confirm", "--dir", tmp_path / "project/ring")
         assert json.loads(caller.communicate(timeout=PATIENCE_S)[0])[0] >= 2
     assert "failed" not in said.read_text()
+
+
+@pytest.mark.parametrize("clean_up", [os.unlink, lambda path: path.write_text("")])
+def test_what_is_cleaned_up_before_any_machine_has_joined_can_no_longer_be_fetched(tmp_path, clean_up):
+    def copies():
+        return [each.read_text() for each in tmp_path.glob("project/ring/**/tokens.py")]
+
+    (tmp_path / "project").mkdir()
+    (tokens := tmp_path / "project/tokens.py").write_text("secret = 1")
+    with ExitStack() as held:
+        options = {"listen": f"127.0.0.1:{reserve('127.0.0.1', 0, held)}", "http_port": 0}
+        call(tmp_path, evaluations=3, **options).check_returncode()
+        assert copies() == ["secret = 1"]
+        clean_up(tokens)
+        assert json.loads(call(tmp_path, evaluations=6, **options).stdout)[0] == 6
+    assert "secret = 1" not in copies()

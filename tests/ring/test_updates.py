@@ -1,12 +1,19 @@
 """An update succeeds only if every peer runs its snapshot, however the ring was named."""
 
 import shutil
-from contextlib import closing
+from contextlib import ExitStack, closing
+
+import pytest
+from msgspec.structs import replace
 
 from evoring.evaluate import updates
 from evoring.evaluate.credentials import Credentials
 from evoring.evaluate.snapshot import STORE, with_snapshot
-from evoring.model.files import load_run
+from evoring.launch.addresses import reserve
+from evoring.launch.fetching import fetch_project
+from evoring.model.errors import Unsure
+from evoring.model.files import load_run, with_directory, write_run
+from evoring.model.search import configured
 from tests.ring.harness import Launchers, contents, evoring, refusal, until
 from tests.ring.test_fitness import PROBLEM, edit, search_of
 from tests.ring.test_joining import HERE
@@ -75,3 +82,40 @@ def test_a_log_of_the_problems_own_is_no_edit_but_breeding_that_changes_scores_i
     assert "changes hill.py. " in evoring("update", *ring).stdout and (project / "log").exists()
     edit(project, "hill.py", logs.replace("parents, rng):", "parents, rng):\n        shape.height = abs"))
     assert "but the edited project gives" in refusal("update", *ring, "--same-fitness")
+
+
+def test_a_ring_is_not_opened_until_an_update_has_taken_out_what_is_now_ignored(tmp_path):
+    search, ring = search_of(project := tmp_path / "project", noisy=True), ("--dir", tmp_path / "ring")
+    search.write_text(search.read_text() + "evaluations = 2\n")
+    edit(project, "patients.csv", "private")
+    evoring("run", search, "--peers", 1, *ring)
+    search.write_text(search.read_text().replace("[problem]", '[problem]\nignore = ["*.csv"]'))
+    with ExitStack() as held:
+        address = f"127.0.0.1:{reserve('127.0.0.1', 0, held)}"
+        opening = "run", search, *ring, "--listen", address, "--http-port", 0
+        assert "would be sent patients.csv" in refusal(*opening)
+        evoring("update", *ring, "--same-fitness")
+        evoring(*opening)
+    assert "patients.csv" not in updates.latest(load_run(tmp_path / "ring/run.toml")).project.files
+
+
+def test_an_earlier_invitation_fetches_no_file_that_is_now_ignored(tmp_path, new_ring):
+    search = search_of(project := tmp_path / "project")
+    edit(project, "patients.csv", "private")
+    run = load_run((ring := new_ring(search, 1)).run_file)
+    write_run(configured(run, {"problem.ignore": ("*.csv",)}), ring.run_file, update=True)
+    ring.start()
+    with pytest.raises(Unsure, match=r"patients\.csv.* is now ignored"):
+        fetch_project(
+            replace(with_directory(run, str(tmp_path / "none")), folder=str(tmp_path / "other")), ring.at[-1:]
+        )
+    assert not list(tmp_path.glob("other/**/patients.csv"))
+
+
+def test_a_fork_without_a_search_file_leaves_out_what_that_file_has_since_come_to_ignore(tmp_path):
+    search = search_of(project := tmp_path / "project")
+    evoring("init", search, "--peers", 1, "--out", tmp_path / "run.toml")
+    edit(project, "patients.csv", "private")
+    search.write_text(search.read_text().replace("[problem]", '[problem]\nignore = ["*.csv"]'))
+    evoring("fork", tmp_path / "run.toml", "--out", tmp_path / "new.toml")
+    assert load_run(tmp_path / "new.toml").project.files == load_run(tmp_path / "run.toml").project.files

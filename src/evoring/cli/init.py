@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from evoring.cli.reading import with_record_of_split
 from evoring.evaluate import snapshot
+from evoring.evaluate.ignores import with_later_ignores
 from evoring.evaluate.updates import latest, operator_key, with_packages
 from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
@@ -54,6 +55,8 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
     from evoring.evaluate.packages import imports_of, requirements_of
     from evoring.results.reference import with_reference
 
+    if old and not file and old.problem.has_project:  # the snapshot is of today's project, and the settings are old
+        search = replace(search, problem=with_later_ignores(old, latest(old).project.files).problem)
     search = replace(search, problem=with_record_of_split(search.problem, old))
     run = snapshot.with_snapshot(create_run(search, peers, {}), old=old)
     if run.problem.has_project:

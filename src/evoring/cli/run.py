@@ -109,6 +109,8 @@ def run(
     remember(the_run, old, folder)
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers or [0]):
+        if search and resume.apply_edits(folder, the_run, search) and folder.any_running():
+            warn(resume.STILL_RUNNING)
         _run(listening.applied_to(plan), the_run, search, resuming, keep_serving, listening)
 
 
@@ -116,8 +118,6 @@ def _run(
     plan: Plan, the_run: Run, search: Search | None, resuming: bool, keep_serving: bool, listening: Listening
 ) -> None:
     folder = plan.folder
-    if search and resume.apply_edits(folder, the_run, search) and folder.any_running():
-        warn(resume.STILL_RUNNING)
     if not isinstance(search, Run):  # whose own [reference] counts
         _record_hashes(folder)
     if resuming:

@@ -12,6 +12,7 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from evoring.evaluate.contents import is_an_idle_journal, own_cache, some_of, walk
 from evoring.model.errors import InvalidInput
@@ -72,6 +73,14 @@ class Withheld:
             if place in self.declared:
                 return place
         return ""
+
+
+def ignored_among(settings: ProblemSettings, names: Iterable[str]) -> list[str]:
+    """Those that `ignore` covers. It may have been edited since they were put in a snapshot."""
+    if not settings.ignore or settings.is_a_call:  # each call of `minimize` checks what it ships
+        return []
+    withheld = Withheld(replace(settings, inputs=(), outputs=(), trials_dir=""))
+    return [name for name in names if withheld.pattern_for(settings.path_of(name))]
 
 
 class Selection:

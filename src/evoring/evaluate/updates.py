@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate import snapshot
 from evoring.evaluate.credentials import key_file
+from evoring.evaluate.selection import ignored_among
 from evoring.evaluate.workspace import remember_the_project
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import write_private
@@ -95,6 +96,11 @@ def _holds_snapshots(run: Run, folder: str) -> bool:
 def latest(run: Run) -> Run:
     """With the snapshot that its peers should run now."""
     return _with(run, _latest(run))
+
+
+def ignored_files(run: Run) -> list[str]:
+    """Those of the latest snapshot that no machine may be sent."""
+    return ignored_among(run.problem, (name for name, entry in latest(run).project.files.items() if entry))
 
 
 def later(run: Run, serial: int) -> tuple[Run, int] | None:

@@ -166,7 +166,8 @@ def check_room(run: Run, folders: list[Path], evaluators: int) -> list[str]:
             for name in ("peer.db*", "bundles/*")
             for file in folder.glob(name)
         )
-        place = next(path for path in (folders[0], *folders[0].absolute().parents) if path.exists())
+        places = folders[0] / "bundles", folders[0], *folders[0].absolute().parents  # the first may be a volume
+        place = next(path for path in places if path.exists())
         free = shutil.disk_usage(place).free
         budgets.append(("disk", disk_need(run, evaluators), used + free, f"{place} has {spell_bytes(free)} free"))
     warnings = []

@@ -14,7 +14,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
-from evoring.evaluate import rungs
+from evoring.evaluate import rungs, updates
 from evoring.evaluate.check import Check
 from evoring.evaluate.culprits import Attempts, Culprits
 from evoring.evaluate.memory import Memory, recall
@@ -73,7 +73,8 @@ class Lifetime:
         self._options = options
         self._setup = setup
         self._adapt = adapt
-        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from))
+        ignored = tuple(updates.ignored_files(run))
+        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from), ignored=ignored)
         self._scrapes = Scrapes()
         self._told_to_exit = asyncio.Event()
         self._is_hurried = False  # by Ctrl-C

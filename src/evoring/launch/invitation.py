@@ -6,6 +6,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from evoring.evaluate import updates
+from evoring.evaluate.contents import some_of
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
@@ -29,6 +31,11 @@ def for_joiners(run: Run) -> Run:
         if not (run.project.files and (shipped := RingFolder(Path(run.folder)).shipped).exists()):
             raise InvalidInput('this search has not shipped its function; call it again with listen="HOST:PORT"')
         return load_run(shipped)
+    if ignored := updates.ignored_files(run):
+        raise InvalidInput(
+            f"machines that join would be sent {some_of(ignored)}, which the run's snapshot holds though it is now "
+            "ignored. Take it out with `evoring update`, or fork the run"
+        )
     return run
 
 

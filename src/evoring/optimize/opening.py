@@ -1,11 +1,13 @@
 """Makes the run that other machines get of a search by `minimize`. It runs in the launcher.
 
 The caller's evaluators stay forks in its own folder. The others work in a snapshot of that folder, which also holds the
-function. Both runs name that snapshot, and so belong to one ring. Later calls keep it, so invitations stay good.
+function. Both runs name that snapshot, and so belong to one ring. Later calls keep it, so that invitations stay
+good, unless one of its files has changed before any machine has joined.
 """
 
 import os
 import random
+import shutil
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -68,11 +70,18 @@ def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
         change = f"were not held to {some_of(unpinned)}" if unpinned else differences(ours, terms_of(shipped))
         raise InvalidInput(f"other machines have joined this search, and {change}. Undo that, or use start_from")
     lists = [(each.problem.ignore, each.problem.outputs, each.problem.noisy) for each in (ours, shipped)]
+    is_alike = is_alike and lists[0] == lists[1] and _is_current(shipped, shipment)
     with suppress(InvalidInput):  # its copy is damaged
-        if is_alike and lists[0] == lists[1] and snapshot.store(shipped, folder.path):
+        if is_alike and snapshot.store(shipped, folder.path):
             return shipped
     folder.shipped.unlink()
     return None
+
+
+def _is_current(shipped: Run, shipment: Shipment) -> bool:
+    """What the user has taken out of a file may be a secret."""
+    files = ((name, entry) for name, entry in shipped.project.files.items() if entry and name != FUNCTION)
+    return all(snapshot.holds(Path(shipment.files.get(name, name)), entry) for name, entry in files)
 
 
 def _ignored_now(run: Run, shipped: Run, shipment: Shipment) -> list[str]:
@@ -101,6 +110,9 @@ def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], 
     snapshot.store(shipped, folder.path)
     write_run(shipped, folder.shipped)
     snapshot.remove_draft(shipped)
+    for copy in list((folder.path / snapshot.STORE).glob("*/files")):
+        if copy.parent.name != shipped.snapshot and (copy / FUNCTION).exists():  # an earlier invitation would fetch it
+            shutil.rmtree(copy.parent)
     files = [
         name.removeprefix(f"{MODULES}/") for name, each in shipped.project.files.items() if each and name != FUNCTION
     ]

@@ -32,15 +32,18 @@ class InUse(msgspec.Struct):
     snapshot: str = ""
     folders: tuple[str, ...] = ()  # where it looks for updates
     serial: int = 0  # of the last update that it has found
+    ignored: tuple[str, ...] = ()  # files that it sends to nobody, though a snapshot holds them
 
 
 def key_of(run: Run) -> str:
     return proof(run.secret.encode(), "project")
 
 
-def read_part(run: Run, wanted: Wanted) -> bytes:
+def read_part(run: Run, wanted: Wanted, ignored: tuple[str, ...] = ()) -> bytes:
     if not hmac.compare_digest(wanted.key.encode(), key_of(run).encode()):
         raise InvalidInput("only the holder of an invitation may fetch the project")
+    if wanted.name in ignored:
+        raise InvalidInput("that file is now ignored, so take it out of the run's snapshot with `evoring update`")
     name = f"{wanted.snapshot}/files/{wanted.name}" if wanted.snapshot else f"update-{run.run_id}.json"
     for folder in filter(None, (run.folder, *run.copied_from)) if stays_inside(name) else ():
         with suppress(OSError, UnicodeError), Path(folder, STORE, name).open("rb") as file:

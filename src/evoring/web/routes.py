@@ -180,7 +180,8 @@ class Routes:
 
     async def _project(self, request: web.BaseRequest) -> web.StreamResponse:
         wanted = await _read_json(request, project.Wanted)
-        async with self._downloads.of(lambda: asyncio.to_thread(project.read_part, self._run, wanted)) as part:
+        arguments = self._run, wanted, self._in_use.ignored
+        async with self._downloads.of(lambda: asyncio.to_thread(project.read_part, *arguments)) as part:
             self._budget.charge(limits.LOOKUP_PRICE_S + len(part) * limits.BYTE_PRICE_S)
             return await send(request, answer(part, "application/octet-stream"))
 

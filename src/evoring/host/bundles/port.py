@@ -188,8 +188,12 @@ class FileBundles(CheckedBundles):
         self._in_turn(gone, partial(self._shelf.delete, gone)).add_done_callback(end)
 
     async def free_bytes(self) -> int:
+        def measure() -> int:
+            """The folder may have a volume of its own, and is made only for the first bundle."""
+            return shutil.disk_usage(self.folder if self.folder.exists() else self.folder.parent).free
+
         with contextlib.suppress(DiskError):
-            return (await self._on_thread(partial(shutil.disk_usage, self.folder.parent))).free
+            return await self._on_thread(measure)
         return 0
 
     async def _give_up_the_unreadable(self) -> None:
