@@ -56,6 +56,7 @@ class Activity:
         self._names: dict[str, str | None] = {}  # by path; None if it is not watched
         self._began_ns, self._has_gaps = 0, False
         self._before: Listing = {}  # only without inotify
+        tree.on_exempt = self._remove
 
     def follow(self, on_news: Callable[[], None]) -> None:
         """From now on a thread takes the events in as they come."""
@@ -109,6 +110,11 @@ class Activity:
         self.own.add(path)
         self._watch.add(path, _KINDS)
         self._watch.add(path + _BYTECODE, OPENED | READ)
+
+    def _remove(self, top: str) -> None:
+        """A folder is watched before it is known to be a tool's. A peer's database makes an event for every page."""
+        for path in {top, *self._watch.remove(top)}:
+            self.own.remove(path)
 
     def _take(self) -> dict[str, Traffic]:
         for path, kinds in self._watch.events():

@@ -14,8 +14,9 @@ from evoring.evaluate import audit
 from evoring.evaluate.watch import CREATED, IS_A_FOLDER, READ
 
 _INIT = 0x1 | 0x2 | 0xC00  # FAN_CLOEXEC, FAN_NONBLOCK and FAN_REPORT_DFID_NAME
-_ADD, _FROM_HERE = 0x1, -100
+_ADD, _REMOVE, _DONT_FOLLOW, _FROM_HERE = 0x1, 0x2, 0x4, -100
 _ON_CHILDREN, _LOST = 0x8000000, 0x4000  # the other kinds have inotify's numbers
+_KINDS = READ | CREATED | IS_A_FOLDER | _ON_CHILDREN
 _EVENT = struct.Struct("I4xQ4xi12xI4x")  # its size, its kinds, the process, and the size of the handle before the name
 _HANDLE_AT = 28  # with the id of its file system
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -30,10 +31,14 @@ class Openings:
         self._kinds: dict[str, int] = {}
 
     def add(self, folder: str, further_kinds: int = 0) -> None:
-        kinds = ctypes.c_uint64(further_kinds | READ | CREATED | IS_A_FOLDER | _ON_CHILDREN)
+        kinds = ctypes.c_uint64(further_kinds | _KINDS)
         has_failed = _libc.fanotify_mark(self._descriptor, _ADD, kinds, _FROM_HERE, os.fsencode(folder)) < 0
         if has_failed and ctypes.get_errno() not in (errno.ENOENT, errno.ENOTDIR, errno.EACCES):
             self._is_blind = self._has_gaps = True
+
+    def remove(self, folder: str) -> None:
+        kinds = ctypes.c_uint64(_KINDS)
+        _libc.fanotify_mark(self._descriptor, _REMOVE | _DONT_FOLLOW, kinds, _FROM_HERE, os.fsencode(folder))
 
     def forget(self) -> None:
         self._kinds, self._has_gaps = {}, self._is_blind

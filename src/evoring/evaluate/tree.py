@@ -35,6 +35,7 @@ class Tree:
     def __init__(self, settings: ProblemSettings, plan: Plan) -> None:
         self.root = os.fsdecode(plan.project)
         self._prefix = os.path.join(self.root, "")
+        self.on_exempt: Callable[[str], None] = lambda path: None
         self.entries: dict[str, str] = {}  # of the snapshot's files
         self.links: dict[str, str] = {}  # those on the way to them, and where each leads
         folders = {name: os.path.realpath(self._prefix + name) for name in set(map(os.path.dirname, plan.files))}
@@ -82,6 +83,7 @@ class Tree:
         """It has turned out to be a tool's."""
         if folder and folder not in self.folders:
             self._exempt.add(folder)
+            self.on_exempt(self.path_of(folder))
 
     def files(self, top: str = "", before_listing: Callable[[str], None] = lambda path: None) -> Iterator[str]:
         waiting, room = deque([top]), MOST_FOLDERS

@@ -45,6 +45,13 @@ class Watch:
         elif ctypes.get_errno() not in (errno.ENOENT, errno.ENOTDIR, errno.EACCES):
             self.is_blind = True
 
+    def remove(self, top: str) -> list[str]:
+        """A folder and those below it, which it gives. Events that wait already still come."""
+        found = {number: path for number, path in self._paths.items() if f"{path}/".startswith(f"{top}/")}
+        for number in found:
+            _libc.inotify_rm_watch(self.descriptor, number)
+        return list(found.values())
+
     def add_all(self, paths: Iterable[str]) -> None:
         """Files and folders, each folder before its contents. The links and folders on the way to them count too.
 
