@@ -1,25 +1,36 @@
 """Every evaluator of a machine watches the project, so what others do there must cost each of them little."""
 
 import os
+import random
+import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from evoring.evaluate.activity import Activity
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.tree import Tree
+from evoring.evaluate.watch import Watch
 from evoring.model.search import ProblemSettings
 
 
-def watching(folder, *files):
-    plan = Plan(project=os.fsencode(folder), files=dict.fromkeys(files, ""))
-    activity = Activity(Tree(ProblemSettings(directory=str(folder)), plan))
-    activity._watch_all()
-    activity.begin()
-    return activity
+@pytest.fixture
+def watching(request):
+    def watch(folder, *files):
+        plan = Plan(project=os.fsencode(folder), files=dict.fromkeys(files, ""))
+        activity = Activity(Tree(ProblemSettings(directory=str(folder)), plan))
+        request.addfinalizer(activity._watch.close)
+        if activity.own._descriptor >= 0:
+            request.addfinalizer(lambda: os.close(activity.own._descriptor))
+        activity._watch_all()
+        activity.begin()
+        return activity
+
+    return watch
 
 
 @pytest.mark.parametrize("comes", ["before", "after", "in two steps"])
-def test_the_data_folder_of_another_peer_makes_no_events(tmp_path, comes):
+def test_the_data_folder_of_another_peer_makes_no_events(tmp_path, watching, comes):
     (tmp_path / "disk-10").mkdir()
     activity = None if comes == "before" else watching(tmp_path)
     (tmp_path / "disk-1/spool").mkdir(parents=True)
@@ -36,3 +47,48 @@ def test_the_data_folder_of_another_peer_makes_no_events(tmp_path, comes):
 
     assert {path for path, _ in activity._watch.events()} == {f"{tmp_path}/disk-10/data.csv"}
     assert {name for _, _, name, _ in activity.own.events()} <= {"data.csv"}
+
+
+def use(path, mode):
+    with open(path, mode) as file:
+        if mode in ("r", "r+"):
+            file.read()
+        elif mode != "a+":
+            file.write("1")
+
+
+def test_the_work_of_a_watch_does_not_grow_with_the_evaluators_that_read_the_data_and_write_a_log(tmp_path, watching):
+    for name in ("data.csv", "fitness.log"):
+        use(tmp_path / name, "w")
+    noted = []
+    for evaluators in (4, 192):
+        activity = watching(tmp_path, "data.csv")
+        activity._note = Mock(wraps=activity._note)
+        for _ in range(evaluators):
+            use(tmp_path / "data.csv", "r")
+            use(tmp_path / "fitness.log", "a")
+        use(tmp_path / "data.csv", "w")
+        use(tmp_path / "data.csv", "r")
+        traffic = activity.end()
+        assert traffic["data.csv"].is_read_first and traffic["data.csv"].is_read_after
+        assert traffic["fitness.log"].is_written and not traffic["fitness.log"].is_read
+        noted.append(activity._note.call_count)
+    assert noted[0] == noted[1]
+
+
+def test_skipping_repeated_events_changes_no_finding(tmp_path, watching):
+    rng, names = random.Random(0), ("data.csv", "fitness.log", "runs/data.csv")
+    use(tmp_path / "data.csv", "w")
+    skipping, plain = (watching(tmp_path, "data.csv") for _ in range(2))
+    plain._watch.events = lambda _: Watch.events(plain._watch)
+    for _ in range(300):
+        plain._began_ns = skipping._began_ns
+        for _ in range(rng.randrange(40)):
+            path = tmp_path / rng.choice(names)
+            path.parent.mkdir(exist_ok=True)
+            use(path, rng.choice(("r", "r", "r", "r+", "a", "a+", "w")) if path.exists() else "w")
+            if rng.random() < 0.05:
+                shutil.rmtree(path.parent) if path.parent != tmp_path else path.unlink()
+        step = rng.choice((Activity.begin, Activity.so_far, Activity.end))
+        assert step(skipping) == step(plain)
+        assert skipping.between == plain.between

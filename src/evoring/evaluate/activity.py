@@ -12,6 +12,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import astuple
 
 from evoring.evaluate import watch
 from evoring.evaluate.contents import FOLDER, state_of
@@ -56,6 +57,7 @@ class Activity:
         self._names: dict[str, str | None] = {}  # by path; None if it is not watched
         self._began_ns, self._has_gaps = 0, False
         self._before: Listing = {}  # only without inotify
+        self._was_news = True  # the last event
         tree.on_exempt = self._remove
 
     def follow(self, on_news: Callable[[], None]) -> None:
@@ -117,7 +119,9 @@ class Activity:
             self.own.remove(path)
 
     def _take(self) -> dict[str, Traffic]:
-        for path, kinds in self._watch.events():
+        """Many evaluators do the same to the same files, and each gets the events of all. So repeats are skipped."""
+        for path, kinds in self._watch.events(lambda: self._was_news):
+            self._was_news = bool(kinds & (CREATED | REMOVED))
             if path is None:
                 self._has_gaps = True
             elif path.endswith(_BYTECODE):
@@ -125,11 +129,17 @@ class Activity:
             elif kinds & IS_A_FOLDER and kinds & (OPENED | READ):
                 self.listed.add(self._tree.name_of(path))
             elif name := self._name_of(path):
+                before = self._known_of(name)
                 self._note(name, kinds)
                 if name in self._tree.entries and not name.endswith(".py"):  # Pythons report what they read
                     self._note_for_the_next_call(name, kinds)
+                self._was_news |= self._known_of(name) != before
         self.own.take()
         return self._traffic
+
+    def _known_of(self, name: str) -> object:
+        file, for_the_next_call = self._traffic.get(name), self._since_the_end.get(name)
+        return file and astuple(file), for_the_next_call and astuple(for_the_next_call)
 
     def _name_of(self, path: str) -> str | None:
         if path not in self._names:

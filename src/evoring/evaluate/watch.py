@@ -8,7 +8,7 @@ import errno
 import os
 import select
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -80,8 +80,11 @@ class Watch:
                 found[path] = found.get(path, 0) | kinds & ~IS_A_FOLDER
         return found if is_whole else None
 
-    def events(self) -> Iterator[tuple[str | None, int]]:
-        """Each path with its kind of change, in order. None stands for events that were lost."""
+    def events(self, was_news: Callable[[], bool] = lambda: True) -> Iterator[tuple[str | None, int]]:
+        """Each path with its kind of change, in order. None stands for events that were lost.
+
+        `was_news` is asked after each. If it was none, its waiting repeats are left out until another event is news.
+        """
         while self._events.poll(0):
             try:
                 events, place = os.read(self.descriptor, _READ_BYTES), 0
@@ -89,14 +92,18 @@ class Watch:
                 self.is_blind, self._events = True, select.poll()
                 yield None, 0
                 return
+            known: set[bytes] = set()
             while place < len(events):
                 number, kinds, _, size = _EVENT.unpack_from(events, place)
-                place += _EVENT.size + size
+                event = events[place : (place := place + _EVENT.size + size)]
                 if kinds & _IGNORED:
                     self._paths.pop(number, None)
-                elif (path := self._paths.get(number)) and size:
-                    yield f"{path}/{os.fsdecode(events[place - size : place].rstrip(bytes(1)))}", kinds
-                else:
+                elif event not in known:
+                    if (path := self._paths.get(number)) and size:
+                        path = f"{path}/{os.fsdecode(event[-size:].rstrip(bytes(1)))}"
                     yield path, kinds
+                    known.add(event)
+                    if was_news():
+                        known.clear()
             if len(events) < _READ_BYTES // 2:  # that was all, and busy processes would keep adding more
                 return
