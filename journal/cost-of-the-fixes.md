@@ -27,7 +27,9 @@ They were timed a last time on `b3b1de5b`, with a third job.
 | No cost | 14.0, 16.8 and 16.7 s | 22.8, 22.9 and 18.6 s |
 | 192 slept evaluators of one peer, which log in the project | 3,758, 3,766 and 3,765 a second | 537, 1,074 and 355 a second |
 
-The medians of the first two are 7% and 36% longer. The third is [an open bug](bugs/wide-peer-is-slow.md). It had shown before, and was wrongly put down to a busy machine.
+The medians of the first two are 7% and 36% longer. The third was [a bug](bugs/wide-peer-is-slow.md), and makes 3,324 to 3,385 a second since its fix. It had shown before, and was wrongly put down to a busy machine.
+
+Profiles of a job like the second, on a busy machine, showed no single mistake. About a third of an evaluator's time goes to the lock, the watch and the judgement around each call of the problem, in many small parts. Nothing stood out in a peer.
 
 ## A ring in which every result is a leader
 

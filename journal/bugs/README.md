@@ -747,7 +747,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
-- [A peer with 192 quick evaluators does a fraction of its work](wide-peer-is-slow.md) (open)
+- [A peer with 192 quick evaluators did a fraction of its work](wide-peer-is-slow.md)
 - [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md) (partly open)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)

@@ -3,14 +3,15 @@
 import os
 import random
 import shutil
-from unittest.mock import Mock
+from contextlib import closing
+from unittest.mock import Mock, call
 
 import pytest
 
 from evoring.evaluate.activity import Activity
 from evoring.evaluate.plan import Plan
 from evoring.evaluate.tree import Tree
-from evoring.evaluate.watch import Watch
+from evoring.evaluate.watch import CLOSED_AFTER_WRITING, MODIFIED, READ, Watch
 from evoring.model.search import ProblemSettings
 
 
@@ -92,3 +93,14 @@ def test_skipping_repeated_events_changes_no_finding(tmp_path, watching):
         step = rng.choice((Activity.begin, Activity.so_far, Activity.end))
         assert step(skipping) == step(plain)
         assert skipping.between == plain.between
+
+
+def test_many_reads_of_a_declared_input_are_decoded_once_and_hide_no_edit(tmp_path, monkeypatch):
+    use(data := tmp_path / "data.csv", "w")
+    with closing(Watch()) as watch:
+        watch.add_all([str(tmp_path)])
+        for mode in 96 * "r" + "a" + 96 * "r":
+            use(data, mode)
+        monkeypatch.setattr(os, "fsdecode", decode := Mock(wraps=os.fsdecode))
+        assert watch.changes() == {str(data): READ | MODIFIED | CLOSED_AFTER_WRITING}
+        assert decode.call_args_list.count(call(b"data.csv")) == 4

@@ -73,7 +73,7 @@ class Watch:
         """The kinds of change since the last call, by path. None: anything may have changed."""
         found: dict[str, int] = {}
         is_whole = not self.is_blind
-        for path, kinds in self.events():
+        for path, kinds in self.events(was_news=lambda: False):
             if path is None:
                 is_whole = False
             else:
