@@ -6,7 +6,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
-- [A waiting machine that restarts passes no entries on](restarted-applicant-forgets-the-ring.md) (open)
+- [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
 - [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md) (partly open)
 - [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)

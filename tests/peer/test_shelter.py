@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.model.search import ArchiveSettings
@@ -94,3 +95,85 @@ def test_each_machine_that_waits_takes_the_entries_with_their_weights(bundle_byt
     faults = Leave(at_s=20, victims=(1, 2)), Join(at_s=22, victims=(3,)), Leave(at_s=32, victims=(0,))
     workload = Shape(cost_s=0.5, weights_bytes=40, bundle_bytes=bundle_bytes)
     assert play(ring(3, *faults, spare=2, workload=workload), script, must_pass=False)[1] == []
+
+
+async def at(time_s):
+    await asyncio.sleep(time_s - asyncio.get_running_loop().time())
+
+
+def restart(machine, *join):
+    machine.take_down("kill")
+    machine.launch([each.address for each in join], "intact")
+
+
+ALL_ARE_LOST = Leave(at_s=20, victims=(1, 2)), Join(at_s=22, victims=(3,)), Leave(at_s=32, victims=(0,))
+
+
+def test_a_waiting_machine_that_has_restarted_passes_its_entries_on():
+    async def script(ask, machines):
+        await asyncio.sleep(3)
+        id = bytes.fromhex((await ask(0, "submit", STRUCTURES[0])).id)
+        await at(34)
+        restart(machines[3], machines[0])
+        await asyncio.sleep(11)
+        machines[4].launch([machines[3].address], "empty")
+        await asyncio.sleep(3)
+        return [bool(machines[place].processes[0].peer.node.archive.label(id)) for place in (3, 4)]
+
+    scenario = replace(ring(3, *ALL_ARE_LOST, spare=2), duration_s=55)
+    assert play(scenario, script, must_pass=False)[1] == [True, True]
+
+
+@pytest.mark.parametrize("bundle_bytes", [0, 300_000])
+def test_a_waiting_machine_that_has_restarted_recovers_the_ring(bundle_bytes):
+    async def script(ask, machines):
+        await asyncio.sleep(3)
+        entries = await asyncio.gather(*(ask(0, "submit", each) for each in STRUCTURES[:5]))
+        for time_s in (34, 37):
+            await at(time_s)
+            restart(machines[3])
+        await asyncio.sleep(12)
+        assert isinstance(await ask(3, "best"), Unsure)
+        assert len((await ask(3, "recover", True)).given_up) == 2
+        await asyncio.sleep(5)
+        assert [(await ask(3, "record", each.id)).id.hex() for each in entries] == [each.id for each in entries]
+
+    workload = Shape(cost_s=0.5, weights_bytes=40, bundle_bytes=bundle_bytes)
+    play(replace(ring(3, *ALL_ARE_LOST, spare=1, workload=workload), duration_s=80), script, must_pass=False)
+
+
+def test_a_waiting_machine_that_restarts_brings_its_entries_to_a_ring_that_was_started_anew():
+    async def script(ask, machines):
+        await asyncio.sleep(3)
+        id = (await ask(0, "submit", STRUCTURES[0])).id
+        await at(34)
+        machines[4].launch([], "empty")
+        await asyncio.sleep(2)
+        await insist(ask, 4, 1)
+        restart(machines[3], machines[4])
+        await asyncio.sleep(15)
+        assert (await ask(4, "get", id)).archived
+
+    play(replace(ring(3, *ALL_ARE_LOST, spare=2), duration_s=60), script, must_pass=False)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_waiting_machine_that_knows_only_lost_ones_finds_the_one_that_recovered_the_ring(restarts):
+    async def script(ask, machines):
+        if restarts:
+            await asyncio.sleep(3)
+            await ask(0, "submit", STRUCTURES[0])
+        await at(22)
+        for machine in machines[3:]:
+            machine.launch([machines[0].address], "empty")
+        await asyncio.sleep(20)
+        if restarts:
+            machines[4].take_down("kill")
+        assert len((await ask(3, "recover", True)).given_up) == 2
+        if restarts:
+            machines[4].launch([machines[0].address], "intact")
+        await asyncio.sleep(30)
+        return (await ask(3, "status")).members
+
+    faults = Leave(at_s=20, victims=(1, 2)), Leave(at_s=32, victims=(0,))
+    assert len(play(replace(ring(3, *faults, spare=2), duration_s=90), script, must_pass=False)[1]) == 2

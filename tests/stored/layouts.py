@@ -5,6 +5,7 @@ import msgspec
 from evoring.host.owner import Owner
 from evoring.model.record import Body, Record
 from evoring.peer.archive.catalogue import Verdict
+from evoring.peer.change.joining import Sheltered
 from evoring.peer.healing import Healed
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
@@ -37,6 +38,7 @@ META_TYPES = {
     "owner": Owner,
     "recent/": tuple[int, list[bytes]],
     "register": RunState,
+    "sheltered": Sheltered,
     "slots/": bytes,
     "stands_in": int,
 }

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from evoring.peer.archive.best_copy import keep_the_best
 from evoring.peer.archive.budget import budget_of
-from evoring.peer.change.joining import APPLICANTS_ANSWER, Admitted
+from evoring.peer.change.joining import APPLICANTS_ANSWER, SHELTERED, Admitted
 from evoring.peer.healing import note_healing
 from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
@@ -288,6 +288,7 @@ class Lifecycle:
             meta.put(connection, IDENTITY, self._ctx.me)
             meta.put(connection, GRANT, self._ctx.members.mine.granted)
             meta.put(connection, STANDS_IN, self._ctx.me if self._ctx.members.mine.stands_in else ANYONE)
+            meta.delete(connection, SHELTERED)
             return True
 
         while not await self._ctx.store.write(write):

@@ -6,6 +6,8 @@ nobody knows of a ring, the applicants can found one (`founding`). Where no memb
 `recover` has one of them *stand in*: it starts an absent member's id, as any machine may, and its disk counts as lost.
 
 An applicant passes on the rows of the members that answer it, since it may be the only join address that they share.
+While nobody can let them in, applicants are also told of each other, and they may hold the last copies of entries. Such
+a *shelter* saves what it knows of the ring. That is no vote: after a restart it counts only as an old welcome would.
 
 A welcome holds the config and the whole table, and all applicants ask the same few join addresses. So a member sends
 only so many rows a second, and refers further applicants to other members. The first welcome goes out through a tree.
@@ -22,7 +24,7 @@ from msgspec.structs import replace
 
 from evoring.model import limits
 from evoring.model.errors import Unsure
-from evoring.peer.archive.intake import FOR_SHELTERS, Intake
+from evoring.peer.archive.intake import FOR_SHELTERS, SHELTER_EVERY_S, Intake
 from evoring.peer.change.coordinator import Coordinator
 from evoring.peer.change.founding import (
     ASK_S,
@@ -46,9 +48,12 @@ from evoring.peer.quorum.register import Register
 from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import ANYONE, Message, Request
 from evoring.peer.rpc.scatter_gather import DIRECT_PEERS
+from evoring.peer.storage.store import until_readable
 from evoring.peer.waiting import AutoResetEvent, now, until, within
 
+SHELTERED = "sheltered"
 SEEDS_AT_ONCE = 3
+FELLOWS_NAMED = 8
 ROWS_PASSED_ON = 4
 SEATS = limits.PEERS + 1  # of one machine and folder: each member that moves away takes one with it
 GRANT_S = 3.0
@@ -73,6 +78,16 @@ class ApplyReply(Message, frozen=True):
     mine: MemberState | None = None  # from a member
     lacks_holders: bool = False  # it reaches too few members with room for the copies of its entries
     referral: str = ""  # the address of another member, from one that is too busy to send a welcome
+    fellows: Sequence[str] = ()  # the addresses of applicants, from one that cannot let them in
+
+
+class Sheltered(Message, frozen=True):
+    """The ring whose entries an applicant holds."""
+
+    run_state: RunState
+    config: Config
+    rows: list[MemberState]
+    fellows: list[str]
 
 
 class Apply(Request[ApplyReply], frozen=True):
@@ -132,6 +147,8 @@ class Joining:
         self._is_applying = self._has_relayed = False
         self._rows: list[MemberState] = []
         self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
+        self._fellows: list[str] = []  # the addresses of other applicants, the latest heard of first
+        self._saved: object = None  # tells whether `Sheltered` has changed
         self._asking: set[str] = set()
         self._taken: set[int] = set()  # ids of this process's seats, with which other processes run
         self._stands_in_for: int | None = None
@@ -150,6 +167,8 @@ class Joining:
         me = self._me = replace(self._me, has_islands=has_islands, granted=ctx.members.mine.granted)
         self.founding.view = Election(me, me)
         while (id := await self._free_id()) is None:
+            if now() - max(began, self.founding.referred_at) > SHELTER_EVERY_S and await self._recall_the_ring():
+                continue
             known = self._addresses()
             asked = ctx.rng.sample(known, min(len(known), 1 if ctx.config.is_started else SEEDS_AT_ONCE))
             caller = [ctx.rpc.last_caller] if ctx.rpc.last_caller else []  # the join addresses may all have moved
@@ -203,7 +222,31 @@ class Joining:
     def _addresses(self) -> list[str]:
         """The join addresses may all leave before this process is let in."""
         rows = self._rows or self._ctx.members.table()
-        return [*self._seeds, *self._ctx.behind_seeds(), *(row.address for row in rows if row.peer != self._ctx.me)]
+        members = (row.address for row in rows if row.peer != self._ctx.me)
+        return [*self._seeds, *self._ctx.behind_seeds(), *members, *self._fellows]
+
+    def _hear_of(self, fellows: Sequence[str]) -> None:
+        known = dict.fromkeys([*fellows, *self._fellows])
+        self._fellows = [each for each in known if each != self._me.address][: limits.PEERS]
+
+    async def _save_the_ring(self) -> None:
+        ctx = self._ctx
+        known = ctx.config.version, set(self._addresses())
+        if ctx.is_applicant and ctx.config.is_started and known != self._saved and not ctx.store.has_just_failed:
+            self._saved, ring = known, Sheltered(self._register.run_state, ctx.config, self._rows, self._fellows)
+            if not await ctx.store.put(SHELTERED, ring):
+                self._saved = None
+
+    async def _recall_the_ring(self) -> bool:
+        """Only once no ring has answered for a while. The run may have been started anew, and two rings never mix."""
+        ctx = self._ctx
+        if ctx.config.is_started or not self._intake.may_have_the_last_copies:
+            return False
+        ring = await until_readable(lambda: ctx.store.get(SHELTERED, Sheltered))
+        if ring and not ctx.config.is_started:
+            self._hear_of(ring.fellows)
+            self._on_welcome(Welcome(ring.run_state, ring.config, ring.rows))
+        return ctx.config.is_started
 
     async def _free_id(self) -> int | None:
         while (id := self.id) is not None and id not in self._taken and await self._runs_elsewhere(id):
@@ -255,6 +298,7 @@ class Joining:
         answer = await self._ctx.rpc.call(ANYONE, request, ASK_S, 8 if application else 2, address) or ApplyReply()
         self._asking.discard(address)
         self.founding.on_answer(address, answer.election)
+        self._hear_of(answer.fellows)
         if answer.mine and answer.mine not in self._heard:
             self._heard.append(answer.mine)
         if answer.referral:
@@ -270,10 +314,13 @@ class Joining:
                 self._informants = [address]
             if self._ctx.config is not config:
                 self._wake.set()
+        if (answer.lacks_holders or self._intake.may_have_the_last_copies) and self.id is None:
+            await self._save_the_ring()
 
     def _on_welcome(self, welcome: Welcome) -> bool:
         if self._ctx.config.ring in (0, welcome.config.ring):  # two rings may have answered at once
-            self._rows = welcome.rows or self._rows
+            if welcome.config.version >= self._ctx.config.version or not self._rows:
+                self._rows = welcome.rows or self._rows
             self._register.merge(welcome.run_state, welcome.config)
         if welcome.onward and not self._has_relayed:  # a repeat must not multiply on its way down the tree
             self._has_relayed, count = True, len(welcome.onward)
@@ -313,10 +360,13 @@ class Joining:
         self._welcomes_paid_at = max(self._welcomes_paid_at, now()) + len(rows) / WELCOME_ROWS_PER_S
         able = ctx.members.up & ctx.config.staying - ctx.members.failing_disks
         are_few = len(able) - bool(ctx.store.trouble) < self._register.copies
+        if is_stuck := are_few or ctx.members.margin < 0:
+            self._hear_of([applicant.address])
         return ApplyReply(
             Welcome(self._register.run_state, ctx.config, rows, is_latest),
             mine=None if ctx.is_applicant else ctx.members.mine,
             lacks_holders=self._intake.may_have_the_last_copies if ctx.is_applicant else are_few,
+            fellows=self._fellows[:FELLOWS_NAMED] if is_stuck else (),
         )
 
 
