@@ -25,7 +25,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That has no test |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
-| Leavers leave fewer copies if a member that stays is down or full | Open. With a member down, the leavers' folders brought all entries back. With a full one, [the leaver logs](../tests/peer/test_notice_beside_a_full_disk.py) how few copies it leaves |
+| Leavers leave fewer copies if a member that stays is down or full | [Open](bugs/leaver-gives-up-early-on-an-absent-heir.md), unless it is back in time ([test](../tests/known_issues/test_absent_heirs.py)) |
 | Repair takes over 30 s on a slow link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md). It remains if the link slows later or the ring shrinks, for the leaders that a finish archives, and where the link is misjudged ([test](../tests/known_issues/test_unmeasured_links.py)) |
 | A segment keeps two copies while all stand-ins are slow | [Fixed](bugs/slow-disks-are-given-spare-copies.md) |
 | A damaged block in one copy of the history is not mended | [Fixed](bugs/damaged-block-is-never-mended.md) |
@@ -60,7 +60,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A noisy winner may have few feasible repeats | [Fixed](bugs/noisy-winner-is-seldom-feasible.md) |
 | A list lacks a leader that only unreachable peers know | Not reproduced. In three simulations, four of seven peers were wiped, and the rest were killed as soon as those had caught up. No exact rank was wrong, and none was called exact where no survivor had the index |
 | Counts are short just after the finish | Not reproduced. In four simulations, four of nine peers were killed within 0.5 s of the finish, and all others gave the exact count |
-| Some evaluations of a group that is down go uncounted | Open: reproduced by retiring one of the group, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). The count is right again once the others are back |
+| Some evaluations of a group that is down go uncounted | [Fixed](bugs/retiring-part-of-a-group-drops-its-counts.md) |
 | `lost_entries` counts an entry that an absent stand-in holds | Open. A wider reach was tried in `463184c7`, and hid a true loss ([test](../tests/known_issues/test_counts_and_repair.py)). A stand-in would have to report before it takes a copy |
 | A file that the function had asked for is added unseen | [Fixed](bugs/file-that-was-asked-for.md), [also beyond the first 64](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
@@ -253,7 +253,7 @@ The models that made and tested the fixes named these.
 | `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | No bug: the test was wrong, since evaluations could last until its limit. It is [replaced](changed-tests.md#a-reading-of-the-changes-since-07b10964) |
 | In larger or zoned rings, a peer can be the last holder of several segments, and a neighbour on its machine may answer the probe of its link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md) |
 | Latency may make a sound link pass for too slow, so that submits are refused | Open, not tried: the tester could add no delay to a real link |
-| Results that are set aside while their weights are away are in no hand-over | A leaver [now names them](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
+| Results that are set aside while their weights are away are in no hand-over | A leaver [waits for the archived ones](bugs/drain-takes-a-worse-result-for-a-copy.md). It [names the rest](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
 | `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
 | After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |
 | `history` of a restored backup said that 3,662 rows were missing, where 4,074 were | Open, not traced. It showed in one of two runs with a killed peer that had deleted rows for room |

@@ -12,5 +12,3 @@ so the total stood still until the others had made up the difference.
 **Tests.** `test_a_group_that_is_down_stays_counted_when_a_newcomer_joins`, and `test_a_newcomer_in_a_group_that_is_down_does_not_spend_that_groups_evaluations_again`.
 
 **Rejected on paper.** To hand the newcomer the old sum works until the groups split, when no one relay covers it. To keep the total from falling hides the fall, and still counts too few.
-
-**What is left.** If only some members of such a group are retired, or a removal and a join fall between the same two censuses, a part of its sum may go uncounted until those members return or their islands are adopted. We have not staged that.

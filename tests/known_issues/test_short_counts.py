@@ -1,9 +1,9 @@
 """The count of evaluations can lack work whose results the ring has."""
 
 from evoring.peer.saved.manifest import SESSIONS_KEPT
-from evoring.proving.faults import Kill, Partition, Retire, Terminate
+from evoring.proving.faults import Kill, Partition, Terminate
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_census import group, made, observe, ring, small_groups  # noqa: F401
+from tests.peer.test_census import made
 from tests.peer.test_history_copies import last_nodes
 from tests.peer.watched import calm
 
@@ -23,15 +23,3 @@ def test_a_state_that_turns_up_after_many_restarts_is_counted():
 
     assert uncounted(3) < 10  # the kills take a few
     demand((count := uncounted(SESSIONS_KEPT + 2)) < 10, count)
-
-
-@known("the last sum of a silent group stands only while that group keeps its members, or gains some")
-def test_a_group_that_is_down_stays_counted_when_one_of_it_is_retired():
-    gone = max(map(group, range(4)), key=len)
-
-    def uncounted(*faults):
-        run, _, said = observe(ring(Kill(at_s=10, for_s=32, victims=gone), *faults, duration_s=50))
-        return min(made(run, time) - told.evaluations for time, told in said if 34 < time < 40)
-
-    assert uncounted() <= 7 * len(gone)
-    demand((count := uncounted(Retire(at_s=20, victims=gone[:1]))) <= 7 * len(gone), count)

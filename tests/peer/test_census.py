@@ -8,6 +8,7 @@ from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.api import PeerApi
 from evoring.peer.membership import peerset, totals
+from evoring.peer.node import Node
 from evoring.peer.termination import groups
 from evoring.proving.faults import Drain, FullDisk, Join, Kill, Leave, Recover, Retire
 from evoring.proving.history import Evaluation
@@ -94,6 +95,31 @@ def test_a_group_that_is_down_as_a_whole_stays_counted():
     assert late and all(
         made(run, time - 4) - 6 * len(group(1)) <= told.evaluations <= made(run, time) for time, told in late
     )
+
+
+@pytest.mark.parametrize("rest_at_s", [None, 20.2, 21, 27], ids=lambda at_s: f"the rest are retired at {at_s}")
+def test_a_group_that_is_down_stays_counted_when_one_of_it_is_retired(rest_at_s):
+    gone = max(map(group, range(4)), key=len)
+    faults = [Kill(at_s=10, for_s=32, victims=gone), Retire(at_s=20, victims=gone[:1])]
+    faults += [Retire(at_s=rest_at_s, victims=gone[1:])] if rest_at_s else []
+    run, _, said = observe(ring(*faults, duration_s=50))
+    assert min(made(run, time) - told.evaluations for time, told in said if 34 < time < 40) <= 7 * len(gone)
+    assert all(told.evaluations <= made(run, time) for time, told in said)
+
+
+def test_a_group_that_is_retired_in_two_steps_is_counted_once_when_all_its_states_turn_up_later(monkeypatch):
+    def adopt(node, owner, snapshot, plain=Node._adopt):
+        if asyncio.get_running_loop().time() > 35:
+            plain(node, owner, snapshot)
+
+    monkeypatch.setattr(Node, "_adopt", adopt)
+    gone = max(map(group, range(4)), key=len)
+    faults = Kill(at_s=10, for_s=32, victims=gone), Retire(at_s=20, victims=gone[:2]), Retire(at_s=27, victims=gone[2:])
+    run, _, said = observe(ring(*faults, duration_s=60), must_pass=False)
+    for since in (34, 54):
+        uncounted = [made(run, time) - told.evaluations for time, told in said if since < time < since + 6]
+        assert min(uncounted) <= 7 * len(gone)
+    assert all(told.evaluations <= made(run, time) for time, told in said)
 
 
 def group_with_a_newcomer():

@@ -11,7 +11,7 @@ from evoring.proving.faults import Kill
 from tests.peer.test_bundles import MB, heavy, rest
 from tests.peer.test_configure import follow
 from tests.peer.test_two_results import ID, made, with_niches
-from tests.peer.watched import evolving
+from tests.peer.watched import events, evolving
 
 
 async def archive_tied_results(machines):
@@ -48,22 +48,29 @@ def test_a_tied_result_that_a_client_has_read_outlives_the_holder_that_gave_it()
     assert later == read
 
 
+async def plain(machine, score):
+    return seal(ID, b'{"n":1}', (), Result(score), bundle=(await made(machine, score, 0)).bundle)
+
+
+async def set_a_result_aside(stage, machines):
+    nodes = await rest(machines, 3)
+    nodes = {peer: node for peer, node in nodes.items() if peer in node.writer.nearest(ID)}
+    for peer, node in nodes.items():
+        node.ctx.spawn(node.archive.put([better := await plain(machines[peer], -4.0)], {ID: Retention.ARCHIVED}))
+    await asyncio.sleep(1)
+    stage.harmed.add(name := better.bundle.name)
+    away = {peer: machines[peer].medium.files.pop(name) for peer in nodes}
+    for peer, node in nodes.items():
+        await node.ctx.bundles.port.verify(better.bundle)
+        node.ctx.spawn(node.archive.put([await plain(machines[peer], -5.0)], {ID: Retention.PINNED}))
+    return name, away
+
+
 @pytest.mark.parametrize("faults", [(), (Kill(at_s=12, for_s=1, victims=(0, 1, 2)),)], ids=["running", "restarted"])
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_a_result_whose_weights_were_away_takes_its_row_back_from_a_worse_one(faults, has_moved):
-    async def plain(machine, score):
-        return seal(ID, b'{"n":1}', (), Result(score), bundle=(await made(machine, score, 0)).bundle)
-
     async def script(stage, machines):
-        nodes = await rest(machines, 3)
-        for peer, node in nodes.items():
-            node.ctx.spawn(node.archive.put([better := await plain(machines[peer], -4.0)], {ID: Retention.ARCHIVED}))
-        await asyncio.sleep(1)
-        stage.harmed.add(name := better.bundle.name)
-        away = {peer: machines[peer].medium.files.pop(name) for peer in nodes}
-        for peer, node in nodes.items():
-            await node.ctx.bundles.port.verify(better.bundle)
-            node.ctx.spawn(node.archive.put([await plain(machines[peer], -5.0)], {ID: Retention.PINNED}))
+        name, away = await set_a_result_aside(stage, machines)
         await asyncio.sleep(15)
         for node in evolving(machines).values() if has_moved else ():
             node.ctx.spawn(node.archive.drop([node.archive.label(ID)]))
@@ -74,3 +81,18 @@ def test_a_result_whose_weights_were_away_takes_its_row_back_from_a_worse_one(fa
         return [(node.archive.label(ID).score, node.ctx.bundles.has(name)) for node in evolving(machines).values()]
 
     assert follow(heavy(3, size=MB, duration_s=60, faults=faults), script)[1] == [(-4.0, True)] * 3
+
+
+def test_a_drain_waits_for_the_weights_of_a_result_that_gave_its_row_to_a_worse_one():
+    async def script(stage, machines):
+        name, away = await set_a_result_aside(stage, machines)
+        await asyncio.sleep(5)
+        await machines[0].request("drain", tuple(away))
+        await asyncio.sleep(30)
+        for peer, file in away.items():
+            machines[peer].medium.files[name] = file
+        await asyncio.sleep(30)
+        return [(node.archive.label(ID).score, node.ctx.bundles.has(name)) for node in evolving(machines).values()]
+
+    run, kept = follow(heavy(6, size=MB, duration_s=85), script)
+    assert kept == [(-4.0, True)] * 3 and len(events(run, "left")) == 3

@@ -30,6 +30,7 @@ ANSWERS_S = 0.05
 DRAIN_S = 1.0
 FLUSH_S = 3.0
 EVALUATING_SHARE = 1 / 3  # of the time to leave
+GOING_SHARE, LEAST_GOING_S = 1 / 3, 30.0  # kept for leaving without the members that cannot take copies
 LEAVE_FINISHED_S = 1.5  # a finished ring in which all have notice does not wait for newcomers
 TOLD_THE_COUNTS = 3
 FILES_NAMED = 8
@@ -85,6 +86,7 @@ class Lifecycle:
         node, ctx = self._node, self._ctx
         node.register.exiting = True
         node.evaluates_until = now() + (ends - now()) * EVALUATING_SHARE
+        node.awaits_all_until = ends - max((ends - now()) * GOING_SHARE, LEAST_GOING_S)
         node.wishes.take_notice(ends - now())
         node.breeder.pause()
         began = now()

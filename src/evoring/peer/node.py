@@ -137,6 +137,7 @@ class Node:
         self.evolving = False
         self.is_replaced = False
         self.evaluates_until = math.inf  # if it has notice. Later results are saved, but the hand-over does not wait
+        self.awaits_all_until = 0.0  # likewise: the members that stay, even if they are down or cannot store
         self.not_handed_over: list[str] = []  # at the last look
 
     def _wire_the_copies_of_the_state(self) -> None:
@@ -339,7 +340,7 @@ class Node:
     def _heirs(self) -> PeerSet:
         """Those that stay. A peer with notice goes in any case, so it waits only a while for any that cannot store."""
         members, staying = self.ctx.members, self.ctx.config.staying
-        if now() <= self.evaluates_until or members.margin < 0:
+        if now() <= max(self.evaluates_until, self.awaits_all_until) or members.margin < 0:
             return staying
         return staying & members.up - self.progress.failing_disks() or staying & members.up or staying
 

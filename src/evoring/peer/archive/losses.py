@@ -22,7 +22,7 @@ from evoring.peer.archive.catalogue import EVERYWHERE, Catalogue, Edition, Verdi
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.keyset import Fingerprint, fingerprint, key_of
 from evoring.peer.archive.poll import LeaderPoll
-from evoring.peer.archive.store import ArchiveStore, label_of
+from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Span, Version
@@ -34,6 +34,7 @@ from evoring.peer.waiting import now
 
 CHECK_EVERY_S = 4.0
 KEYS_CHECKED_AT_ONCE = 1 << 16  # beyond one segment
+LABELS_ASKED_AT_ONCE = 500
 CELL_BITS = 48  # a row names the ring's 65,536 cells, in place of keys
 CELLS = KEYS >> CELL_BITS
 CHANGED = "the members have just changed, or one has fallen silent; try again"
@@ -54,8 +55,13 @@ class AskHeld(Query[Held], frozen=True):
         return Held({key for each in answers for key in each.whole}, {key for each in answers for key in each.keys})
 
 
-class AskReadable(AskHeld, frozen=True):
-    """An entry whose weights cannot be read is not yet lost, but is no copy either."""
+class AskReadable(Query[set[int]], frozen=True):
+    """Answered with the places of those that a peer has. Unreadable weights or a worse result are no copy."""
+
+    labels: list[Label]
+
+    def combine(self, answers: list[set[int]]) -> set[int]:
+        return {place for answer in answers for place in answer}
 
 
 class Known(Message, frozen=True):
@@ -94,10 +100,10 @@ class LossCounter:
         self._checked_at = -math.inf
         self._compared: tuple[object, bool] = None, False  # what `doubts_own_segment` last looked at, and found
         self._searched = catalogue.lost  # the verdict that `still_in` last looked at
-        self._held_by_others: set[bytes] = set()  # of the entries whose weights this peer has lost
+        self._held_by_others: set[Label] = set()  # of the entries whose weights this peer has lost
         self._asked_at = -math.inf
         ctx.rpc.serve(AskHeld, self._on_ask_held)
-        ctx.rpc.serve(AskReadable, self._on_ask_held)
+        ctx.rpc.serve(AskReadable, self._on_ask_readable)
         ctx.rpc.serve(AskKnown, self._on_ask_known)
         scatter.subscribe(Verdict, lambda verdict, _: catalogue.accept(verdict))
 
@@ -128,17 +134,17 @@ class LossCounter:
 
     def may_have_a_last_copy(self) -> bool:
         """For a leaver, of an acknowledged entry whose weights count as lost here. They may only be away."""
-        ids = self._archive.archived_without_weights() - self._held_by_others
-        if ids and now() - self._asked_at > CHECK_EVERY_S:
+        labels = self._archive.archived_without_weights() - self._held_by_others
+        if labels and now() - self._asked_at > CHECK_EVERY_S:
             self._asked_at = now()
-            self._ctx.spawn(self._ask_for_others(ids, self._ctx.config))
-        return bool(ids)
+            self._ctx.spawn(self._ask_for_others(sorted(labels)[:LABELS_ASKED_AT_ONCE]))
+        return bool(labels)
 
-    async def _ask_for_others(self, ids: set[bytes], config: Config) -> None:
-        unheld, _ = await self._unheld(
-            self._acknowledged_in(sorted(set(map(config.span_of, ids)))), config, AskReadable
-        )
-        self._held_by_others |= {id for id in ids if key_of(id) not in unheld}
+    async def _ask_for_others(self, labels: list[Label]) -> None:
+        held = (await self._scatter.poll(AskReadable(labels))).answer
+        self._held_by_others.update(labels[place] for place in held)
+        if len(held) == len(labels):
+            self._asked_at = -math.inf
 
     async def check(self, doubting: PeerSet) -> None:
         """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""
@@ -233,21 +239,25 @@ class LossCounter:
                 return {key for key in keys if key >> CELL_BITS not in cells}
         return set()
 
-    def _keys_held(self, span: Span, counts: Callable[[bytes], bool] = bool) -> list[int]:
+    def _keys_held(self, span: Span) -> list[int]:
         segment = self._archive.segments.get(span)
-        return list(map(key_of, filter(counts, segment.entries))) if segment else []
+        return list(map(key_of, segment.entries)) if segment else []
 
     def _on_ask_held(self, query: AskHeld, sender: int) -> Held | None:
         if query.version != self._ctx.config.version:
             return None
         held = Held(set(), set())
         for span, wanted in query.segments:
-            keys = self._keys_held(span, self._archive.has_weights if isinstance(query, AskReadable) else bool)
+            keys = self._keys_held(span)
             if fingerprint([key for key in keys if key in self._catalogue.published]) == wanted:
                 held.whole.add(span[0])
             else:
                 held.keys.update(keys)
         return held
+
+    def _on_ask_readable(self, query: AskReadable, sender: int) -> set[int]:
+        labels = query.labels if self._ctx.members.stays(self._ctx.me) else []
+        return {place for place, label in enumerate(labels) if not self._archive.lacks(label)}
 
     def _on_ask_known(self, query: AskKnown, sender: int) -> Known:
         catalogue, me = self._catalogue, self._ctx.me

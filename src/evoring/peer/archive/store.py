@@ -168,8 +168,9 @@ class ArchiveStore:
         """The rows that no segment lists for lack of their bundles, and that a drain therefore passes over."""
         return len(self._lost) + len(self.aside)
 
-    def archived_without_weights(self) -> set[bytes]:
-        return {id for id, label in self._lost.items() if label.is_archived}
+    def archived_without_weights(self) -> set[Label]:
+        aside = (label_of(record, self._ctx.sign, retention) for record, retention in self.aside.values())
+        return {label for label in (*self._lost.values(), *aside) if label.is_archived}
 
     def score(self, id: bytes) -> float | None:
         label = self._labels.get(id)

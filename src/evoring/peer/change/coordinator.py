@@ -75,6 +75,7 @@ class Coordinator:
         self._fetch_accounts = fetch_accounts
         self._has_all_rows = has_all_rows
         self._fetched: dict[int, Account] = ctx.members.by_peer()
+        self._of_their_groups: dict[int, Account] = {}  # also former members, who share a sum with some of those
         self._applications: list[Application] = []  # whose askers are waiting
         self._places: dict[int, Place] = {}  # likewise
         self._batcher = Batcher(ctx.spawn, self._settle, lambda: max(SPACING_S, self._lull_s / 2))
@@ -135,11 +136,15 @@ class Coordinator:
 
     async def fetch_totals(self, peers: PeerSet) -> None:
         """Call this before proposing to remove these peers, since in a large ring only their groups have their rows."""
-        self._fetched |= await self._fetch_accounts(peers)
+        accounts = await self._fetch_accounts(peers)
+        self._fetched |= accounts
+        sums = {each.group for each in self._fetched.values()} - {None}
+        accounts = {**self._of_their_groups, **accounts}
+        self._of_their_groups = {peer: each for peer, each in accounts.items() if each.group in sums}
 
     def totals(self) -> Mapping[int, Account]:
-        here = self._accounts()
-        return {**here, **{peer: each.merge(here.get(peer, each)) for peer, each in self._fetched.items()}}
+        here, fetched = self._accounts(), self._of_their_groups | self._fetched
+        return {**here, **{peer: each.merge(here.get(peer, each)) for peer, each in fetched.items()}}
 
     async def on_heartbeat(self) -> None:
         is_quiet = now() - self._register.agreement_changed_at > ABANDONED_S or self._reconfigurer.promises_lead_nowhere

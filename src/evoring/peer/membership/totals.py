@@ -93,8 +93,12 @@ class FormerTotals(msgspec.Struct, array_like=True, frozen=True):
     def credited(self, known: Mapping[int, Account], removed: Iterable[int] = ()) -> "FormerTotals":
         """With the members that are removed now, and with whatever more is known of those that are listed."""
         listed, sessions = [], 0
-        for id, credit in reversed([*self.listed, *((id, known.get(id, Account())) for id in removed)]):
+        new = [(id, known.get(id, Account())) for id in removed]
+        sums = {account.group for _, account in new} - {None}
+        for id, credit in reversed([*self.listed, *new]):
             account = credit.merge(known[id]) if id in known else credit
+            if id in known and known[id].group in sums and not account.group:  # it went before the rest of its group
+                account = replace(account, group=known[id].group)
             sessions += len(account.sessions or ())
             listed.append(
                 (id, account if sessions <= SESSIONS_LISTED else Account(account.totals, None, group=account.group))

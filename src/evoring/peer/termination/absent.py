@@ -1,19 +1,20 @@
-"""Keeps the counts of a group whose peers are all down, when a newcomer joins it or the groups are redrawn.
+"""Keeps the counts of a group whose peers are all down, when its members change or the groups are redrawn.
 
 Only its own peers had its rows. Its last sum is therefore set apart, with the members that it covers. Each census adds
 what that sum has beyond their rows and credits, until every one of them has a row again or has been removed.
 """
 
-from collections.abc import Iterator, Sequence
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import astuple, replace
 
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.membership.totals import Totals
+from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.rpc.calls import Message
-from evoring.peer.termination.groups import cut, groups_of
+from evoring.peer.termination.groups import cut, groups_of, index_of
 from evoring.peer.termination.rows import Row
 from evoring.peer.termination.sums import AbsentGroup, Sums, digest_of
 
@@ -33,17 +34,27 @@ class Found(Message, frozen=True):
 def absent_groups(last: Sums, config: Config, up: PeerSet) -> list[AbsentGroup]:
     """Those of the last census, and any of its groups that is down and is no group of this config."""
     groups, absent = groups_of(config.everyone), list(last.absent)
-    if last.groups and last.next_id != config.next_id:
+    if last.groups and [each.members for each in last.groups] != list(map(digest_of, groups)):
         earlier = cut(peerset.of(peer for peer in config.everyone if peer < last.next_id), len(last.groups))
-        for members, part in zip(earlier, last.groups, strict=True):
-            if part.members == digest_of(members) and members not in groups and members and not members & up:
+        for index, (left, part) in enumerate(zip(earlier, last.groups, strict=True)):
+            if left and not left & up and (members := _covered(left, index, last, config)) and members not in groups:
                 absent.append(AbsentGroup(peerset.pack(members), part.totals, peerset.pack(members), part.totals))
     return absent
 
 
-def still_absent(absent: list[AbsentGroup], found: list[Sequence[Found]], config: Config) -> Iterator[AbsentGroup]:
+def _covered(left: PeerSet, index: int, last: Sums, config: Config) -> PeerSet | None:
+    """Whom a group's last sum covers, by its digest: those that are left of it, and any that were removed since."""
+    removed = (peer for peer, _ in reversed(config.former.listed) if peer < last.next_id)
+    of_the_group = (peerset.of([peer]) for peer in removed if index_of(peer, len(last.groups)) == index)
+    candidates = itertools.accumulate(of_the_group, lambda members, peer: members | peer, initial=left)
+    return next((each for each in candidates if digest_of(each) == last.groups[index].members), None)
+
+
+def still_absent(
+    absent: list[AbsentGroup], found: list[Sequence[Found]], config: Config, accounts: Mapping[int, Account]
+) -> Iterator[AbsentGroup]:
     """`found` has each relay's answers, in the order of `absent`. A rest only shrinks, so nothing counts twice."""
-    credits = dict(config.former.listed) if absent else {}
+    credits = dict(config.former.credited(accounts).listed) if absent else {}
     for at, group in enumerate(absent):
         members, answers = peerset.unpack(group.members), [each[at] for each in found]
         rowless = members & config.everyone - peerset.unpack(peerset.union(each.with_rows for each in answers))

@@ -161,7 +161,7 @@ class Census:
         counts = await asyncio.gather(*(ctx.spawn(self._ask(each, request(at))) for at, each in enumerate(groups)))
         answers = [count for count in counts if count]
         progress.merge(*(count.table for count in answers if count.relay != ctx.me))
-        absent = list(still_absent(absent, [count.found for count in answers], config))
+        absent = list(still_absent(absent, [count.found for count in answers], config, progress.accounts()))
         sums = Sums(era=era, began=began, next_id=config.next_id, absent=tuple(absent))
         sums = self._add_up(groups, counts, progress.former_total_under(config), sums)
         silent = peerset.of(peer for group, count in zip(groups, counts, strict=True) if not count for peer in group)
@@ -226,12 +226,13 @@ class Census:
         return table
 
     async def accounts_of(self, peers: PeerSet) -> dict[int, Account]:
-        """For the config that removes these peers. Raises Unsure."""
+        """For the config that removes these peers. A group's sum also covers its former members. Raises Unsure."""
         are_here = self._progress.is_whole and all(peer in self._progress.rows for peer in peers)
         rows = [] if are_here else (await self.rows_of(peers, latest=True)).rows
         accounts = dict.fromkeys(peers, Account())
         for group in self._known_only_by_sum():
-            if not (members := peerset.unpack(group.members)) - peers:
+            members = peerset.unpack(group.members)
+            if (left := members & self._ctx.config.everyone) and not left - peers:
                 accounts |= dict.fromkeys(members, Account(group=(digest_of(members), group.totals)))
         return accounts | {row.peer: replace(accounts[row.peer], totals=row.totals) for row in rows}
 
