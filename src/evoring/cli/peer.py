@@ -41,6 +41,7 @@ def peer(
     exiting: Exiting = USUAL_EXIT,
     local: Annotated[bool, Parameter(show=False)] = False,  # given by `run` and `minimize`
     gathered: Annotated[Path | None, Parameter(show=False)] = None,  # likewise
+    resting: Annotated[Path | None, Parameter(show=False)] = None,  # likewise
     left_status: Annotated[int, Parameter(show=False)] = 0,  # a launcher cannot count on the disk to tell it
 ) -> None:
     """Run one peer in the foreground.
@@ -82,7 +83,7 @@ def peer(
     seen = tuple(address for each in last_seen for address in each.split(","))
     options = PeerOptions(id=id, data=data, events=events, listen=listen, http=http, advertise=advertise)
     options = replace(options, join=join, last_seen=seen, machine=machine, zone=zone_label(zone), is_local=local)
-    options = replace(options, evaluators=evaluators, first_slot=first_slot, gathered=gathered)
+    options = replace(options, evaluators=evaluators, first_slot=first_slot, gathered=gathered, resting=resting)
     options = replace(options, fence=partial(exit_if_taken_over, data.absolute()) if left_status else None)
     _run_and_exit(load_run(run_file), exiting.applied_to(options), old, left_status)
 

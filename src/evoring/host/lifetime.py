@@ -229,6 +229,7 @@ class Lifetime:
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
                 detain_until_gathered(peer, mark) if (mark := self._options.gathered) else _forever(),
+                self._rest_when_told(peer),
                 follow_project(self._run, self._setup, pool, self._log, self._in_use),
                 sweeper.run(),
                 oom.guard(cgroups, pool.pids, self._log) if (cgroups := cgroups_that_die_whole()) else _forever(),
@@ -270,6 +271,14 @@ class Lifetime:
         workers = len(self._setup.workers)
         async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, workers, self._in_use):
             await _forever()
+
+    async def _rest_when_told(self, peer: Peer) -> None:
+        while mark := self._options.resting:
+            rests = await asyncio.to_thread(os.path.exists, mark)
+            if peer.node.serving:
+                peer.node.breeder.rest(rests)
+            await asyncio.sleep(LOOK_S)
+        await _forever()
 
     async def _heed_the_fence(self) -> None:
         """Also for a peer with nothing to write."""

@@ -8,6 +8,7 @@
     contacts.json        where members on other machines were last seen; it is there once any may have joined
     shipped.toml         for `minimize`: the run as those machines get it, whose snapshot holds the function
     gathered/            a backup of the whole ring, taken at its finish; gathered.ok goes if it goes on elsewhere
+    resting              its peers begin no children: new stop rules are met, which the ring has yet to take
     launcher.lock        has a byte for each machine and peer, locked by the launcher that looks after that peer there
     peer-I/              the peer's own data; peer-I.N/ once it has been taken over (see takeover.py), if marked so
     peer-I.lock          locked for as long as the process in peer-I/ lives; likewise peer-I.N.lock
@@ -94,6 +95,10 @@ class RingFolder:
     @property
     def contacts_file(self) -> Path:
         return self.path / "contacts.json"
+
+    @property
+    def resting(self) -> Path:
+        return self.path / "resting"
 
     @property
     def gathered(self) -> Path:

@@ -9,6 +9,7 @@ import os
 import shlex
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -111,7 +112,6 @@ class Hosting:
         self._written: Contacts | None = None
         self._epoch, self._look_at = 0, 0.0
         self._advice = ""
-        self.is_overdue = False  # the wanted rules are met, and members are absent
 
     def look(self, client: Client, status: Status, wanted: StopRules | None = None) -> None:
         """The ring may lack the majority to take the `wanted` rules. Raises Unsure."""
@@ -123,8 +123,11 @@ class Hosting:
             is_known = all(each.http for each in members if each.up or not (others.peers or each.id in ours))
             self._epoch, self._look_at = status.epoch, time.monotonic() + LOOK_S * is_known
         absent = [each for each in status.absent if each not in ours]
-        self.is_overdue = bool(absent and wanted and _would_finish(client, status, wanted))
-        is_due = self.is_overdue or (absent and _would_finish(client, status, status.stop))
+        is_overdue = bool(absent and wanted and _would_finish(client, status, wanted))
+        if is_overdue != os.path.exists(self._folder.resting):
+            with suppress(OSError):  # the next look tries again
+                (Path.touch if is_overdue else Path.unlink)(self._folder.resting)
+        is_due = is_overdue or (absent and _would_finish(client, status, status.stop))
         advice = self._remedy(absent, status) if is_due else ""
         if advice not in ("", self._advice):
             self._report(advice)

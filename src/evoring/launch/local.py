@@ -42,11 +42,6 @@ class LocalRing:
         self._down: list[int] = []
         self._silence = Silence(folder, report)
 
-    @property
-    def is_overdue(self) -> bool:
-        """Whether stop rules are met that the ring has yet to take, as when it lacks a majority."""
-        return bool(self._hosting and self._hosting.is_overdue)
-
     def connect(self, patience_s: float = 0.0) -> Client:
         addresses = list(self._supervisor.http_addresses().values())
         if not addresses:

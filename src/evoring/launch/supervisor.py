@@ -243,6 +243,7 @@ class Supervisor:
         )
         options += ("--local",) if plan.is_local else ()
         options += ("--gathered", str(plan.folder.gathered_mark.absolute())) if plan.gathers else ()
+        options += ("--resting", str(plan.folder.resting.absolute())) if plan.gathers and not plan.is_local else ()
         options += ("--exit-when-finished",) if plan.exit_when_finished else ()
         others = [address for peer, address in last_seen.items() if peer != slot.peer]
         others += [each for each in plan.folder.contacts().peers if each not in (*last_seen.values(), *plan.join)]

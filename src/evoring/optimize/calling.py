@@ -1,8 +1,6 @@
 """The problem of the runs that `minimize` and `maximize` make: it calls the caller's function, in an evaluator."""
 
 import math
-import os
-import time
 from collections.abc import Sequence
 from random import Random
 
@@ -12,7 +10,7 @@ from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
 from evoring.optimize import absences, randomness, shipping, task
 from evoring.optimize.additions import Additions
-from evoring.optimize.doubts import LOOK_S, Doubts
+from evoring.optimize.doubts import Doubts
 from evoring.optimize.problem import FunctionProblem
 from evoring.optimize.reads import TRIES, Reads
 
@@ -73,17 +71,7 @@ class CallersProblem(FunctionProblem):
             self._additions.end()
         return not (changed or (reads.was_overtaken and can_repeat))
 
-    def _rest(self) -> None:
-        while not self._task.has_joined and os.access(f"{self._task.scratch}/{task.RESTING}", os.F_OK):
-            weights.job.show_life()
-            time.sleep(LOOK_S / 5)
-
-    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
-        self._rest()
-        return super().breed(parents, rng)
-
     def random(self, rng: Random) -> Structure:
-        self._rest()
         seed = None if self._task.has_joined else self.identity.get("seed")
         return super().random(rng if seed is None else randomness.next_draw(self._task.scratch, int(seed)) or rng)
 

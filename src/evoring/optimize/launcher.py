@@ -53,7 +53,6 @@ from evoring.optimize import (
 )
 from evoring.optimize.identities import namesakes_of, voucher_for
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried, aims_of
-from evoring.optimize.task import RESTING
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
 from evoring.results.backup.mark import refuse_as_a_ring
@@ -242,19 +241,13 @@ def _search(folder: RingFolder, run: Run, request: Request) -> None:
         ring = LocalRing(folder, run, supervisor, _note, request.listening)
         while True:
             try:
-                with _watching(lambda: _let_rest(request, ring.is_overdue)):
-                    ring.follow(stop, _Follower().show, raise_a_clash)
+                ring.follow(stop, _Follower().show, raise_a_clash)
                 break
             except NoRoom:
                 _double_the_room(ring, run)
         with ring.connect(gathered.PATIENCE_S) as client:
             if gathered.is_needed(folder, client):
                 gathered.gather(client, folder, _note, lambda: keeping.of_folder(folder))
-
-
-def _let_rest(request: Request, is_due: bool) -> None:
-    with suppress(OSError):
-        (Path.touch if is_due else Path.unlink)(Path(request.scratch, RESTING))
 
 
 def _has_finished(folder: RingFolder, run: Run, request: Request) -> bool:

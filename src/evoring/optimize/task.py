@@ -9,8 +9,6 @@ from typing import Any
 from evoring.evaluate.contents import file_clock_ns
 from evoring.optimize.space import Space
 
-RESTING = "resting"  # while the scratch folder has this file, no evaluator makes a new structure
-
 
 @dataclass
 class Task:

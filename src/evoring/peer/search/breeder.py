@@ -79,7 +79,7 @@ class Breeder:
             ctx, state, evaluating, self.submits, pace, repeats, failures, self._passing_on, migration
         )
         self.weights = Weights(ctx, evaluator, state, replicator.holders, self._take, self._held_back_share)
-        self._paused = self._is_running = False
+        self._paused = self._rests = self._is_running = False
         self._counted = 0  # evaluations, when outputs were last taken
         replicator.on_room = wake.set
 
@@ -151,7 +151,7 @@ class Breeder:
         return len(self._evaluating) < self._allowance_for_children()
 
     def _allowance_for_children(self) -> float:
-        return 0 if self._is_paused or self.submits.waiting else self._allowance() - self.submitted
+        return 0 if self._is_paused or self._rests or self.submits.waiting else self._allowance() - self.submitted
 
     def _takes_work(self) -> bool:
         return self._is_running and not self._is_paused and self._allowance() > 0
@@ -245,6 +245,12 @@ class Breeder:
     def resume(self) -> None:
         if self._paused:
             self._paused = False
+            self.feed()
+
+    def rest(self, rests: bool) -> None:
+        """Unlike a pause, this holds back only children."""
+        has_rested, self._rests = self._rests, rests
+        if has_rested and not rests and self._is_running:
             self.feed()
 
     def feed(self) -> None:

@@ -7,14 +7,12 @@ from collections import deque
 
 from evoring.client import Client
 from evoring.launch.addresses import reserve
-from tests.known_issues.verdict import demand, known
 from tests.optimize.test_listen import HERE
 from tests.ring.harness import PATIENCE_S, until, write_search
 
 MOST_UNDER_WAY = 100  # evaluations, which take 5 s
 
 
-@known("only the evaluators of `minimize` rest until the ring has taken the new rules")
 def test_run_stops_evaluating_at_a_new_budget_that_the_ring_cannot_take(tmp_path, launch, held):
     def run(budget):
         search = write_search(tmp_path / "project", f"evaluations = {budget}")
@@ -38,4 +36,8 @@ def test_run_stops_evaluating_at_a_new_budget_that_the_ring_cannot_take(tmp_path
     until(lambda: "evoring recover --confirm" in second.output, "the remedy")
     spent, counts = second.await_evaluations(0, 2), deque(maxlen=20)
     until(rests_or_overruns, "the evaluations to stop or to go on")
-    demand(counts[-1] <= MOST_UNDER_WAY, f"{counts[-1]} more evaluations after a budget of 2 was spent")
+    assert counts[-1] <= MOST_UNDER_WAY
+
+    second.process.send_signal(signal.SIGINT)
+    second.process.wait(PATIENCE_S)
+    run(10**6).await_evaluations(0, spent + 2 * MOST_UNDER_WAY)
