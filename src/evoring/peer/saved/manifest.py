@@ -88,7 +88,7 @@ class VersionVector(Message, frozen=True):
         watermark = max(self.watermark, other.watermark)
         by_step = sorted((*self.earlier, *other.earlier, other.current), key=lambda session: session.step)
         latest = {session.session: session for session in by_step if session.session != self.current.session}
-        counted = None if self._has_forgotten(other.current) and self.includes(other.current) else other.current
+        counted = None if self._has_forgotten(other.current) else other.current
         sessions = sorted(latest.values(), key=lambda session: (session.began, session.incarnation))
         sessions = [session for session in sessions if not watermark.hides(session) or session is counted]
         for session in sessions[:-SESSIONS_KEPT]:
