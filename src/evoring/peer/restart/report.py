@@ -78,8 +78,7 @@ class Evidence:
 
     def is_all_to_be_had(self) -> bool:
         """Whether this is known to be a smaller side, whose news of this peer shows nothing newer than was found."""
-        is_alone = len(self._answered) == 1
-        heads, is_cut_off = self.heads(), (self._is_cut_off or is_alone) and self._ctx.members.margin < 0
+        heads, is_cut_off = self.heads(), self._is_cut_off and self._ctx.members.margin < 0
         return is_cut_off and all(any(_is_close_to(heard, stamp) for stamp in heads) for heard in self.heard)
 
     def is_conclusive(self) -> bool:
