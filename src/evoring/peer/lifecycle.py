@@ -184,15 +184,11 @@ class Lifecycle:
         await until_readable(node.archive.load)
         node.loaded = node.serving = True
         await ctx.has_passed.wait()
-        applied = await until_readable(lambda: ctx.store.get("applied", tuple[int, str]))
-        await ctx.store.put("applied", (ctx.session, ctx.mark()))
-        has_no_config = not ctx.config.is_started and not node.register.began_on_a_copy
         ctx.log("applying", life=ctx.session)
         ctx.rpc.open_only(*APPLICANTS_ANSWER)
         taken = admitted.taken if admitted else ()
         admitted = self._admitted = await node.joining.apply(bool(node.snapshots.manifests), taken)
-        has_applied = has_no_config and applied == (admitted.granted, ctx.mark())
-        if (admitted.is_new or has_applied) and ctx.config.by_id[admitted.id].voter:
+        if admitted.is_new and ctx.config.by_id[admitted.id].voter:  # a founder, which has promised nothing
             node.register.trust_the_disk()
         if admitted.id != ctx.me:
             await asyncio.gather(within(FLUSH_S, node.register.sync()), asyncio.sleep(ANSWERS_S))
