@@ -340,7 +340,7 @@ class Node:
     def _heirs(self) -> PeerSet:
         """Those that stay. A peer with notice goes in any case, so it waits only a while for any that cannot store."""
         members, staying = self.ctx.members, self.ctx.config.staying
-        if now() <= max(self.evaluates_until, self.awaits_all_until) < math.inf or members.margin < 0:
+        if now() <= max(self.evaluates_until, self.awaits_all_until) or members.margin < 0:
             return staying
         return staying & members.up - self.progress.failing_disks() or staying & members.up or staying
 
