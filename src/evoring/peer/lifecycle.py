@@ -86,7 +86,7 @@ class Lifecycle:
         node, ctx = self._node, self._ctx
         node.register.exiting = True
         node.evaluates_until = now() + (ends - now()) * EVALUATING_SHARE
-        node.awaits_all_until = ends
+        node.awaits_all_until = ends - max((ends - now()) * GOING_SHARE, LEAST_GOING_S)
         node.wishes.take_notice(ends - now())
         node.breeder.pause()
         began = now()
