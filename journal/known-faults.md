@@ -81,7 +81,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |
 | A submit is acknowledged with the worse of two results | No bug: [P3 and P8 allow it](bugs/submit-during-a-restart-replaces-a-result.md) |
-| Counts lack a state that turns up after 16 restarts | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). Its results are kept |
+| Counts lack a state that turns up after 16 restarts | [Open](bugs/very-late-state-is-not-counted.md) ([test](../tests/known_issues/test_short_counts.py)). Its results are kept |
 | Lost rows are called rotated | [Fixed](bugs/rotated-history-is-blamed-on-a-crash.md) ([test](../tests/host/test_rotation.py)) |
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
@@ -102,7 +102,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A service that starts before its address exists stays down | Already gone, by reading: the unit retries without limit |
 | A peer without a recorded process id cannot be stopped | [Fixed](bugs/an-unrecorded-peer-cannot-be-stopped.md) |
 | No ring is founded if every join address fails its check | No fix possible: the others know no live address |
-| A drain waits while one of three members that stay is down | Open: a deadline would leave two copies. `status` [now says so](bugs/drain-does-not-say-what-it-waits-for.md) |
+| A drain waits while one of three members that stay is down | Open: a deadline would leave two copies ([test](../tests/known_issues/test_absent_heirs.py)). `status` [now says so](bugs/drain-does-not-say-what-it-waits-for.md) |
 | After a crash, a peer needs up to 16 MB before it writes | [Fixed](bugs/log-cannot-be-written-back.md), except on copy-on-write file systems |
 | One absent voter holds up reads after a power cut | No bug: it may have the only copy of the best |
 | One bare majority in 2,000 refuses reads | No bug: the guarantees state it, and [the best would fall](../tests/peer/test_committee.py) if that majority answered. For 306 of 600 peers the odds are 1 in 2,266 |

@@ -317,6 +317,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
 - [A newcomer made the ring forget the counts of a group that was down](newcomer-hides-a-group-that-is-down.md)
+- [A state that turns up after over 16 restarts is not counted](very-late-state-is-not-counted.md) (open)
 - [Retiring part of a group that was down dropped the counts of the rest](retiring-part-of-a-group-drops-its-counts.md)
 - [A leaver was credited from an old row](leaver-is-credited-from-an-old-row.md)
 - [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A founder votes at once only in the process that applied. A later process finds a disk without a config, which looks just like a wiped one.
 
-**Fix.** None was built. A founder could sync its application first, and trust a disk that has only that. But a disk snapshot from before the start looks the same, and would then vote with nothing, which breaks P4. A safe fix needs a second phase of the start, in which a majority syncs the config before anybody works.
+**Tried and failed.** In ac3de6cd, a founder synced its application first, and trusted a disk that had only that. The test passed. But three of five disks that were put back to snapshots from before the start then voted within 3 s, where they now wait for `recover`. The best could fall unnoticed, so that was undone. A safe fix needs a second phase of the start, in which a majority syncs the config before anybody works.
 
 **Test.** `tests/known_issues/test_crashed_founders.py`.
 

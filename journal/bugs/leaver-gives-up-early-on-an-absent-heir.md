@@ -10,6 +10,8 @@
 
 **What is left.** If the member is still away then, every disk that can take a copy has one, and there are fewer than three. The machine goes in any case. The leaver warns that its folder should be kept, and that folder brings the entries back.
 
+**Tried and failed.** In 798d9a9c, such a peer stayed a member. The open test then passes, but only since the third copy is on a machine that has gone. No wave could leave beside a crash any more, so that was undone.
+
 **Test.** `test_a_peer_with_long_notice_waits_for_a_member_that_reboots_and_still_leaves_in_time` in `tests/peer/test_notice_beside_a_crash.py`. What is left is in `tests/known_issues/test_absent_heirs.py`.
 
 **Cost.** Beside a member that stays down or full, a shutdown with 100 s of notice takes about 67 s instead of 33 s.

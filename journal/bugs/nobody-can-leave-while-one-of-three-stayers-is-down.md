@@ -8,6 +8,8 @@
 
 **Fix.** After a third of its notice, a peer that reaches a majority counts only those that stay and are up. If they are too few to deliver its outbox, that goes with its islands. A drain has no deadline, and still waits.
 
+**Tried and failed.** In 4588b2df, a drain too counted only the members that are up. It then ended with two copies, though its machine had no need to go, so that was undone. The wait is in `tests/known_issues/test_absent_heirs.py`.
+
 **Test.** `test_a_wave_leaves_though_fewer_than_three_that_stay_are_up` in `tests/peer/test_notice_beside_a_crash.py`.
 
 **Cost.** Entries have fewer than three copies until the absent member returns or a machine joins. The peers went in any case.
