@@ -239,7 +239,7 @@ The models that made and tested the fixes named these.
 | `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
 | In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | [Fixed](bugs/complete-list-after-a-lost-elite.md). No test covers a finder that leaves, or a read of stopped folders |
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Not reproduced in one run |
-| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md) for `minimize`, which stops evaluating and names `recover`. `run` still goes on under its old rules |
+| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md): it stops evaluating and names `recover`. [So does `run`](bugs/run-overruns-rules-that-the-ring-cannot-take.md) |
 | The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
 | If the problem starts programs, some added files and edited modules reach its scores unnoticed | Open ([test](../tests/known_issues/test_project_folder.py)) |
 | Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: reproduced with a pipe ([test](../tests/known_issues/test_project_folder.py)) |
