@@ -6,6 +6,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
+- [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
 - [A drain took a worse result for a copy of one whose weights were away](drain-takes-a-worse-result-for-a-copy.md)
 - [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md) (partly open)
 - [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)
@@ -569,6 +570,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
+- [After `restore --partial`, a gap in the history made every backup incomplete](gap-in-the-history-spoils-every-backup.md)
 - [`run` went on past new stop rules that the ring could not take](run-overruns-rules-that-the-ring-cannot-take.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)

@@ -151,6 +151,19 @@ class Catalogue(NamedTuple):
             return segments.joined(self._frames(name)[0]) or (None if self.sizes[name] else b"\n")
         return _fetch(name, self.holders[name], _unless_damaged if name.endswith(LINES) else bytes)
 
+    def size_without_gaps(self, name: str) -> int:
+        """A listing counts up to a segment's last row, even if some were lost before it was written, as by a restore.
+
+        That is known only if all copies can be read, and none is damaged.
+        """
+        frames = list[segments.Frame]()
+        for store in self.holders[name] if name.endswith(SEGMENT) else ():
+            content = _fetch(name, [store], bytes)
+            if segments.joined(intact := segments.frames_in(content or b"")) != content and content != b"\n":
+                return self.sizes[name]
+            frames = segments.in_order([*frames, *intact])
+        return segments.count_rows(frames) if frames and frames[-1].end >= self.sizes[name] else self.sizes[name]
+
     def open(self, name: str) -> tuple[Callable[[], Iterable[Evaluation]], str]:
         """Fetches a segment. Gives a function for its rows, which take far more memory, and what is wrong with it."""
         if name.endswith(SEGMENT):

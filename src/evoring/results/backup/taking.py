@@ -114,7 +114,7 @@ def _keeping_up(ring: "_Ring") -> Iterator[None]:
 def _in_rounds(
     ring: "_Ring", merge: Merge, writer: Writer, patience_s: float, report: Callable[[str], None]
 ) -> tuple[Seal, list[str]]:
-    deadline, told = None, list[str]()
+    deadline, told, was_importing = None, list[str](), False
     listed, heard, cut = set[bytes](), set[int](), None
     for turn in itertools.count():
         with ExitStack() as held, ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
@@ -142,6 +142,9 @@ def _in_rounds(
         if is_cutting:
             files += [stores[peer].label for peer in offers if stores[peer].label in found.silent]
             cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())], list(seal.elites()[1]))
+        if was_importing and not seal.is_half_imported:  # the history and some inventories may be from before its end
+            cut = None
+        was_importing = seal.is_half_imported
         if cut:
             unread = set(seal.members).difference(answering).union(seal.unread)
             seal = replace(seal, progress=cut.progress, unread_history=cut.unread_files, finish=finish)

@@ -145,7 +145,8 @@ class Writer:
         with ThreadPoolExecutor(THREADS) as threads:
             list(threads.map(copy, due))
         owed = (name for name in due if not name.endswith(ROTATED))  # a mark holds no row, and is soon replaced
-        return [name for name in owed if found.sizes[name] > self._size_of(name)]
+        short = (name for name in owed if found.sizes[name] > self._size_of(name))
+        return [name for name in short if found.size_without_gaps(name) > self._size_of(name)]
 
     def add_call(self, files: Mapping[str, bytes]) -> None:
         """With none, the backup keeps those of the one before."""

@@ -1,0 +1,78 @@
+"""A whole backup has every row of the history that its ring has, and owes no other."""
+
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from evoring.model import segments
+from evoring.model.errors import Unsure
+from evoring.model.history import Store, catalogue
+from evoring.model.search import Run
+from evoring.peer.inventory import Inventory
+from evoring.peer.quorum.run_state import RunState
+from evoring.peer.storage.leaders import Coverage
+from evoring.results.backup import taking
+from evoring.results.backup.writer import writing
+from evoring.results.seal.merge import Merge
+
+RUN, ROWS = Run(run_id="run", api_token="token", peers=1), "0-1.rows"
+FRAMES = [segments.frame_of(bytes(range(at, 200)), 10 * at, 10, segments.THOROUGH) for at in range(3)]
+WHOLE, WITH_A_GAP = segments.joined(FRAMES), segments.joined(FRAMES[::2])
+DAMAGED = WHOLE.replace(FRAMES[1].whole, bytes(len(FRAMES[1].whole)))
+
+
+def holding(content):
+    def read(name):
+        if content is None:
+            raise Unsure("it does not answer")
+        return content
+
+    return Store("a peer", lambda: {ROWS: 30}, read)
+
+
+@pytest.mark.parametrize(
+    ("copies", "rows", "is_whole"),
+    [
+        ([WITH_A_GAP, WITH_A_GAP], 20, True),
+        ([WITH_A_GAP, WHOLE], 30, True),
+        ([WITH_A_GAP, None], 20, False),
+        ([DAMAGED], 20, False),
+        ([FRAMES[0].whole], 10, False),
+    ],
+    ids=["a gap in all", "a gap in one", "one is silent", "damaged", "cut short"],
+)
+def test_a_backup_does_not_owe_rows_that_the_ring_never_had(tmp_path, copies, rows, is_whole):
+    with writing(tmp_path / "backup", RUN) as writer:
+        for _ in range(2):
+            assert writer.add_history(catalogue(map(holding, copies))) == ([] if is_whole else [ROWS])
+            assert writer.history[ROWS][0] == rows
+
+
+def test_the_history_is_listed_again_if_an_import_has_ended_meanwhile(tmp_path):
+    listings = []
+
+    def sizes():
+        """The import ends just after the first listing."""
+        listings.append({ROWS: 30} if listings else {})
+        return listings[-1]
+
+    class Importing(Merge):
+        def seal(self):
+            return replace(super().seal(), is_half_imported=not listings)
+
+    class Peer:
+        id, gives_all_keys = 0, False
+
+        def history_files(self):
+            return Store("peer 0", sizes, lambda name: WHOLE)
+
+        def _call(self, request):
+            return msgspec.msgpack.encode(Inventory(0, RunState(), None, (Coverage(), []), [], []))
+
+    ring = SimpleNamespace(peers=lambda: [nullcontext(Peer())], look=list, progress=Merge(RUN).seal().progress)
+    with writing(tmp_path / "backup", RUN) as writer:
+        _, lacks = taking._in_rounds(ring, Importing(RUN), writer, 0.0, print)
+        assert not lacks and list(writer.history) == [ROWS]
