@@ -9,7 +9,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Room for large weights was measured on the wrong volume](room-is-measured-on-the-wrong-volume.md)
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
-- [A waiting machine that restarts passes no entries on](restarted-applicant-forgets-the-ring.md) (open)
+- [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
+- [A drain took a worse result for a copy of one whose weights were away](drain-takes-a-worse-result-for-a-copy.md)
+- [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md) (partly open)
+- [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
 - [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md) (partly open)
 - [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)
@@ -318,6 +321,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
 - [A newcomer made the ring forget the counts of a group that was down](newcomer-hides-a-group-that-is-down.md)
+- [A state that turns up after over 16 restarts is not counted](very-late-state-is-not-counted.md) (open)
+- [Retiring part of a group that was down dropped the counts of the rest](retiring-part-of-a-group-drops-its-counts.md)
 - [A leaver was credited from an old row](leaver-is-credited-from-an-old-row.md)
 - [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)
 - [The hash left out modules in packages, and mapped data](machine-with-other-model-package-passes.md)
@@ -568,6 +573,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
+- [After `restore --partial`, a gap in the history made every backup incomplete](gap-in-the-history-spoils-every-backup.md)
+- [`run` went on past new stop rules that the ring could not take](run-overruns-rules-that-the-ring-cannot-take.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)
 - [A problem that builds its program as it loads was refused](program-that-the-load-builds-is-refused.md)
