@@ -51,7 +51,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Ranks are exact without the leaders that a majority's lost disks had | No fix possible: no record of them is left |
 | A noisy run accepts a wrong machine that differs in no file | Open ([test](../tests/known_issues/test_fitness.py)) |
 | A machine that goes wrong counts until its next check | No fix possible: only a second evaluation shows it |
-| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open, with no test |
+| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open ([tests](../tests/known_issues/test_shared_files.py)) |
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
 | An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). An interpolated or smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
@@ -66,7 +66,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
 | An object of the space keeps an evaluation's changes | [Fixed](bugs/space-object-with-hidden-state.md), [also if the function forks](bugs/a-fork-hides-a-written-array.md) |
-| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open, with no test |
+| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A file that keeps changing is watched no longer | [Fixed](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A checkpoint is resumed after its data has grown | [Fixed](bugs/grown-data-passes-for-a-log.md) if it grows over 5 s after the kill. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
 | Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files. It is open for undeclared data, with no test |
@@ -75,7 +75,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Edits of code keep old scores | [Fixed](bugs/name-that-comes-or-goes.md) for code that is reached by name, and [under `defaults`](bugs/defaults-excuse-an-unchecked-edit.md) |
 | Joined machines lack the caller's settings of libraries | [Fixed](bugs/joiners-lack-library-settings.md) where a sample at the end shows it. The rest is open ([test](../tests/known_issues/test_unseen_edits.py)) |
 | A search ends before its noise is found | [Fixed](bugs/search-ends-before-its-check.md), unless evaluations take over 10 minutes |
-| A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check |
+| A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check ([test](../tests/known_issues/test_fitness.py)) |
 | After Ctrl-C, `load` shows an unchecked best, with a warning | Open: hiding it would bring back [a worse bug](bugs/ctrl-c-leaves-out-the-best.md) |
 | A cut-off peer says "finished" after a `continue` | No fix possible: a cut looks like the others' exit |
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |

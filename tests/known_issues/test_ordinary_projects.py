@@ -1,10 +1,14 @@
 """Ordinary problems, and ordinary work in their folder, that the watch misjudges."""
 
+import pytest
+
+from evoring.evaluate.ledger import TURNS
 from tests.host.support import on_uvloop
 from tests.host.test_one_observation import with_a_user
 from tests.host.test_other_data import put
-from tests.host.test_working_folder import a_pool, home, outcome
+from tests.host.test_working_folder import a_pool, home, is_held_for, outcome
 from tests.known_issues.verdict import demand, known
+from tests.optimize.test_unseen_files import shell
 
 __all__ = ["home"]
 
@@ -55,3 +59,29 @@ async def test_a_program_may_write_once_a_missed_file_that_its_command_does_not_
     with a_pool(home) as pool:
         assert await outcome(pool, code.format(False)) == 1
         demand((found := await outcome(pool, code.format(True))) == 1, found)
+
+
+@known("git reads every file whose time has changed, as a program that computes a score might")
+@on_uvloop
+async def test_an_unrelated_file_may_be_edited_while_the_problem_asks_git_for_its_version(home):
+    put(home / "plot.cfg", "red")
+    shell(f"cd {home}; git init -q; git add .; git -c user.name=a -c user.email=a@b commit -qm first")
+    with a_pool(home, outputs=("out/",)) as pool:
+        code = "shell('git describe --always --dirty'), 1"
+        found = await with_a_user(pool, home, code, "test -e ../edited || { touch ../edited; printf tan > plot.cfg; }")
+        assert found == 1 or is_held_for("plot.cfg", found), found
+        demand(found == 1, found)
+
+
+@known("the user's use of a file cannot be told from that of another evaluation's program")
+@pytest.mark.parametrize("command", ["date > notes.csv", "cat calls.log"])
+@on_uvloop
+async def test_evaluations_run_side_by_side_while_the_user_keeps_using_a_file(home, command, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(cache := home.parent / "cache"))
+    code = "print(file=open('calls.log', 'a')), shell('cat a')"
+    with a_pool(home, outputs=("out/",)) as pool:
+        for _ in range(3):
+            assert await with_a_user(pool, home, code, "true") == 1
+        assert not list(cache.rglob(TURNS))
+        assert await with_a_user(pool, home, code, command) == 1
+        demand(not list(cache.rglob(TURNS)), "they take turns")

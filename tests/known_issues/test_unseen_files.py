@@ -1,8 +1,11 @@
 """Files of a function that `minimize` does not watch."""
 
 import os
+import subprocess
 from contextlib import suppress
+from pathlib import Path
 
+from evoring.evaluate import openings
 from evoring.model.errors import InvalidInput
 from tests.known_issues.test_edits_during_a_call import calls
 from tests.known_issues.verdict import demand, known
@@ -52,3 +55,31 @@ def test_an_edit_of_a_file_that_native_code_reads_in_a_child_is_a_change():
         demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
     except InvalidInput as refusal:
         assert "gain is not as it was" in str(refusal)
+
+
+@known("nothing else shows what native code reads")
+def test_an_edit_of_a_native_librarys_data_is_a_change_without_fanotify(monkeypatch):
+    def gain(x):
+        return natively("gain")
+
+    monkeypatch.setattr(openings._libc, "fanotify_init", lambda *_: -1)
+    shell("echo 1 > gain; sleep 0.02")
+    assert gains(gain, 4) == {1}
+    shell("echo 2 > gain")
+    with suppress(InvalidInput):
+        demand(gains(gain, 8) != {1, 2}, "the scores have mixed")
+
+
+@known("it comes while the program runs, as that program's own files do")
+def test_data_that_is_added_beside_the_unnamed_outputs_of_a_program_is_a_change(held):
+    def gain(x):
+        shell("cd data; echo 0 > $(date +%s%N).txt")
+        if int(shell("ls dat? | wc -l")) == 6:
+            shell("touch now; until test -e came; do sleep 0.01; done")
+        return sum(int(path.read_text()) for path in Path("data").glob("*.txt"))
+
+    shell("mkdir data; echo 1 > data/a.txt; sleep 0.02")
+    adding = "until test -e now; do sleep 0.01; done; echo 1 > data/b.txt; touch came"
+    held.callback(held.enter_context(subprocess.Popen(adding, shell=True)).kill)
+    with suppress(InvalidInput):
+        demand(gains(gain, 12) != {1, 2}, "the scores have mixed")
