@@ -69,7 +69,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A file that keeps changing is watched no longer | [Fixed](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A checkpoint is resumed after its data has grown | [Fixed](bugs/grown-data-passes-for-a-log.md) if it grows over 5 s after the kill. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
-| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files. It is open for undeclared data, with no test |
+| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files, and for undeclared data that both evaluators read early. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
 | `rescore` compares only the first objective | [Fixed](bugs/rescore-excuses-other-objectives.md) |
 | A wild later objective counts until the next check | [Fixed](bugs/wild-later-objective-is-kept.md), but not for niches or violations |
 | Edits of code keep old scores | [Fixed](bugs/name-that-comes-or-goes.md) for code that is reached by name, and [under `defaults`](bugs/defaults-excuse-an-unchecked-edit.md) |

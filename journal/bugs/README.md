@@ -562,6 +562,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
 - [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
 - [`minimize` ran every module that was imported lazily](lazy-modules-are-run.md) (partly open)
+- [`minimize` could not run a function that uses a global `filelock.FileLock`](minimize-refuses-a-file-lock.md) (partly open)
+- [`status` did not say that a machine ran one evaluation at a time](status-hides-turns.md)
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)

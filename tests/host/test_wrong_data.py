@@ -189,3 +189,22 @@ async def test_a_file_to_which_a_command_sends_its_output_costs_no_checkpoints(h
     (home / "last.txt").write_text("none")
     await cut_short(home)
     assert await resumed(home) == (3, 1)
+
+
+async def last_with_own_files(home, monkeypatch, problem, *cases):
+    """A new evaluator for each case, which is the data's value, a skill, and a file that only this one reads."""
+    monkeypatch.setattr(test_trial, "PROBLEM", problem.replace("value = ", 'Path(job["own"]).read_text(); value = '))
+    for value, skill, own in cases:
+        (home / own).write_text(own)
+        put(home, value)
+        with test_trial.a_pool(home, prune=True, prune_after=1) as pool:
+            last = await test_trial.outcome(pool, skill=skill, own=own)
+    assert isinstance(last, Evaluated) or "pruned" in last.error, last
+    return last
+
+
+@on_uvloop
+@pytest.mark.parametrize("earlier", [100, 3])
+async def test_a_report_on_wrong_data_is_no_rival_although_the_other_files_differ(home, monkeypatch, earlier):
+    last = await last_with_own_files(home, monkeypatch, REPORTING, (earlier, 3, "one"), (3, 2, "other"))
+    assert isinstance(last, Evaluated) == (earlier != 3)

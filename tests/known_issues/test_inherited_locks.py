@@ -10,7 +10,7 @@ from tests.ring.harness import PATIENCE_S
 SCRIPT = """
 import os, threading, evoring
 
-class Lock:  # like `filelock.FileLock` 4.8, it refuses a fork and cannot be pickled
+class Lock:  # it refuses a fork and cannot be pickled
     def __init__(self):
         self.maker, self.guard = os.getpid(), threading.RLock()
 

@@ -4,7 +4,7 @@ from tests.host.support import on_uvloop
 from tests.host.test_changing_inputs import PROBLEM
 from tests.host.test_other_data import a_machine, a_noisy_run, put
 from tests.host.test_outputs_beside_data import CASES
-from tests.host.test_wrong_data import READS, cut_short, home, resumed  # noqa: F401
+from tests.host.test_wrong_data import READS, REPORTING, cut_short, home, last_with_own_files, resumed  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
 
@@ -49,3 +49,11 @@ async def test_a_second_report_that_the_user_reads_stops_no_noisy_run(tmp_path):
         assert await evaluate() == 1
         put(tmp_path / "cases" / "report_2.txt", (tmp_path / "cases" / "report_1.txt").read_text())
         demand((found := await evaluate()) == 1, found)
+
+
+@known("an evaluator compares a report only by the files that it has read itself")
+@on_uvloop
+async def test_a_report_on_wrong_data_is_no_rival_of_one_that_does_not_read_it(home, monkeypatch):  # noqa: F811
+    problem = REPORTING.replace(READS, f'{READS} if job["own"] == "one" else 3')
+    last = await last_with_own_files(home, monkeypatch, problem, (100, 1, "one"), (3, 2, "other"))
+    demand(hasattr(last, "record"), last)

@@ -194,6 +194,23 @@ def test_run_says_once_that_evaluations_have_begun_to_take_turns(tmp_path):
     assert said.count("run one at a time, since late changed") == 1
 
 
+def test_status_names_a_peer_for_as_long_as_its_evaluations_take_turns(tmp_path, new_ring):
+    def named():
+        return [each.peers for each in ring.clients[0].status().obstacles if "one at a time" in each.message]
+
+    search, mark = write_search(project := tmp_path / "project", "duration_s = 600"), tmp_path / "writes"
+    writes = f"os.path.isdir({str(mark)!r}) and os.system('date > late')"
+    edit(project, "hill.py", (project / "hill.py").read_text() + LEAVES.format(writes))
+    ring = new_ring(search, 1)
+    ring.start()
+    ring.await_evaluations(0, 5)
+    assert not named()
+    mark.mkdir()
+    assert until(named, "the obstacle") == [[0]]
+    mark.rmdir()
+    until(lambda: not named(), "the end of the turns")
+
+
 SETTINGS = """
 import os
 Path("params").write_text(os.environ["PEAK"])

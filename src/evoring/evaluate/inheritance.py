@@ -17,6 +17,8 @@ from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
+from evoring.evaluate.audit import variables_of
+
 _ARCHIVES = (  # module, class, and the attribute that holds the file under it
     ("gzip", "GzipFile", "fileobj"),
     ("bz2", "BZ2File", "_fp"),
@@ -79,6 +81,20 @@ class OpenFiles:
                     os.lseek(own, place, os.SEEK_SET)
                     os.dup2(own, descriptor, os.get_inheritable(descriptor))
                     os.close(own)
+
+
+class FileLocks:
+    """The free locks of the package `filelock`, just before a fork. It resets them there, and then refuses them."""
+
+    def __init__(self) -> None:
+        kinds = [*filter(None, map(variables_of(sys.modules.get("filelock")).get, ("FileLock", "SoftFileLock")))]
+        found = instances(*kinds) if kinds and all(isinstance(each, type) for each in kinds) else []
+        bound = (each for each in found if type(each) in kinds and getattr(each, "_creator_pid", 0) == os.getpid())
+        self._free = [each for each in bound if not each.is_locked]
+
+    def adopt(self) -> None:
+        for lock in self._free:
+            lock._creator_pid = os.getpid()
 
 
 def written_descriptor(file: Any) -> int | None:

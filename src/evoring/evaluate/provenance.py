@@ -18,10 +18,9 @@ import msgspec
 
 from evoring.evaluate.audit import Unwatched
 from evoring.evaluate.checkpoints import Checkpoints
-from evoring.evaluate.contents import digest
+from evoring.evaluate.contents import Digests, digest
 from evoring.evaluate.inputs import Inputs
 from evoring.evaluate.protocol import UNSURE
-from evoring.evaluate.rungs import Stamp
 
 ALIVE_EVERY_S = 0.1
 WATCH_EVERY_S, LAST_MOMENTS_NS = 0.5, 5 * 10**9
@@ -96,10 +95,9 @@ class Provenance:
             inputs.project.on_edit = note_edit
             inputs.project.look()
 
-    def stamp(self) -> Stamp:
+    def digests(self) -> Digests:
         """Of the code, and of the data that this worker has read."""
-        names = sorted(self._inputs.states)
-        return digest(names).hex(), digest([self._as_read(name).digest for name in (_CODE, *names)]).hex()
+        return {name: self._as_read(name).digest for name in (_CODE, *self._inputs.states)}
 
     def _watch(self, checkpoints: Checkpoints, watched: dict[str, object]) -> None:
         told: set[str] = set()

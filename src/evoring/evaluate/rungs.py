@@ -12,11 +12,12 @@ A report says nothing of constraints, and the best scores may all break them. So
 violation, the only rivals are those that have ended without one.
 
 Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
-torn or lost changes at most who is pruned. One that was made with other contents of the same files is passed over.
+torn or lost changes at most who is pruned. One that was made with other contents of a common file is passed over.
 Peers bring each other's lines into their own folders (`peer/search/bulletin.py`).
 """
 
 import bisect
+import itertools
 import math
 import os
 import re
@@ -27,11 +28,13 @@ from statistics import fmean
 
 import msgspec
 
+from evoring.evaluate.contents import Digests, digest
 from evoring.model.candidate import Structure
 
 REDUCTION = 3
 NEARLY_DONE = 2 / 3  # of the steps of a whole evaluation; beyond that, pruning saves less than it throws away
 WINDOW = 256
+FIRST_INPUTS = 16  # that an evaluator has read; a line has a digest of each
 STRUCTURE_BYTES = 2000  # a larger one is left out
 FOLD = "fold-"  # with a number: holds the evaluations that have completed so many folds
 ENDS = "ends"  # holds the last reports of whole evaluations
@@ -50,11 +53,13 @@ class Entry(msgspec.Struct, array_like=True):
     structure: msgspec.Raw
     stamp: Stamp = ("", "")
     folds: Sequence[float] = ()  # the last score of each; `score` is then their mean
+    inputs: Digests = {}  # see `_first_of`
 
 
 class Rungs:
-    def __init__(self, folder: Path, first_step: float, stamp: Callable[[], Stamp] = lambda: ("", "")) -> None:
-        self._folder, self._first_step, self._stamp = folder, first_step, stamp
+    def __init__(self, folder: Path, first_step: float, inputs: Callable[[], Digests] = dict) -> None:
+        """`inputs` gives those of this evaluator. Its code comes first, under an empty name."""
+        self._folder, self._first_step, self._inputs = folder, first_step, inputs
 
     def rung_of(self, step: float) -> int:
         """The highest that this step has reached, or -1."""
@@ -107,11 +112,12 @@ class Rungs:
     def read(self, name: str) -> list[Entry]:
         """The latest entries, one for each structure."""
         entries: dict[str, Entry] = {}
-        names, contents = self._stamp()
+        (names, contents), own = _stamp_of(inputs := self._inputs()), _first_of(inputs)
         for line in _latest(self._folder / name):
             with suppress(msgspec.DecodeError, UnicodeError):
                 entry = _decode(line)
-                if entry.stamp[0] != names or entry.stamp[1] == contents:
+                agrees = all(own.get(key, each) == each for key, each in entry.inputs.items())
+                if agrees and (entry.stamp[0] != names or entry.stamp[1] == contents):
                     entries[entry.id] = entry
         return list(entries.values())
 
@@ -119,7 +125,7 @@ class Rungs:
         self, name: str, id: str, structure: bytes, step: float, score: float, folds: Sequence[float] = ()
     ) -> None:
         shown = msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null")
-        entry = Entry(id, step, score, shown, self._stamp(), folds)
+        entry = Entry(id, step, score, shown, _stamp_of(inputs := self._inputs()), folds, _first_of(inputs))
         _add(self._folder / name, msgspec.json.encode(entry))
 
 
@@ -131,6 +137,16 @@ def merge(folder: Path, lines: Sequence[tuple[str, bytes]]) -> list[tuple[str, b
         if (name, line) not in known and _NAME.fullmatch(name):
             _add(folder / name, line)
     return held
+
+
+def _stamp_of(inputs: Digests) -> Stamp:
+    names = sorted(inputs)
+    return digest(names[1:]).hex(), digest([inputs[name] for name in names]).hex()
+
+
+def _first_of(inputs: Digests) -> Digests:
+    """Short digests of their names and contents, by which evaluators that have read different files compare."""
+    return {digest(name).hex(): digest(inputs[name]).hex() for name in itertools.islice(inputs, FIRST_INPUTS)}
 
 
 def _files(folder: Path) -> list[Path]:

@@ -298,9 +298,9 @@ def _ended_programs() -> resource.struct_rusage:
 def rungs() -> Rungs | None:
     """In a worker of a search that prunes."""
     root = os.environ.get(protocol.TRIALS) if _worker and _worker.settings.prune else None
-    return (
-        Rungs(Path(root, FOLDER), _worker.settings.prune_after, _worker.provenance.stamp) if _worker and root else None
-    )
+    if not (_worker and root):
+        return None
+    return Rungs(Path(root, FOLDER), _worker.settings.prune_after, _worker.provenance.digests)
 
 
 def trial() -> Trial:

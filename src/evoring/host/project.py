@@ -43,7 +43,8 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
         for look in itertools.takewhile(lambda _: not ended.wait(wait_s()), itertools.count(1)):
             is_noted = is_noted or note_the_update()
             with suppress(OSError, RuntimeError):  # the peer is exiting, and its folders or its loop are gone
-                if not has_told and (has_told := bool(files := workspace.taking_turns_for())):
+                in_use.takes_turns = bool(files := workspace.taking_turns_for())
+                if not has_told and (has_told := in_use.takes_turns):
                     tell("taking_turns", files=files)
                 try:
                     if not (update := updates.later(run, in_use.serial)):  # a volume that is away shows none

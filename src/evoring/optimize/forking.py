@@ -23,7 +23,7 @@ from threadpoolctl import ThreadpoolController
 from evoring.evaluate import generators, inheritance
 from evoring.evaluate.checkpoints import remove_tree
 from evoring.evaluate.child import ONE_THREAD
-from evoring.evaluate.inheritance import OpenFiles
+from evoring.evaluate.inheritance import FileLocks, OpenFiles
 from evoring.evaluate.server import Server, fork
 from evoring.evaluate.spawn import FORK_SERVER
 from evoring.evaluate.worker_main import never_returning, serve
@@ -62,7 +62,12 @@ def server(given: Task, threads: int) -> Iterator[CallersServer]:
         with suppress(AttributeError):
             library.dynlib.omp_pause_resource_all(_OMP_PAUSE_HARD)
     has_connections, path = bool(inheritance.connections()), str(given.scratch / "server")
-    files = OpenFiles()
+    files, locks = OpenFiles(), FileLocks()
+
+    def after_fork() -> None:
+        files.reopen()
+        locks.adopt()
+
     ours, theirs = socket.socketpair()
     with ours:
         with theirs, socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as requests:
@@ -72,7 +77,7 @@ def server(given: Task, threads: int) -> Iterator[CallersServer]:
                     ours.close()
                     _part_from_caller(given, files, [requests.fileno(), theirs.fileno()])
                     _limit_threads(libraries, threads)
-                    serve(Server(requests, theirs.detach(), Doubts(given.scratch).hold_crash), files.reopen)
+                    serve(Server(requests, theirs.detach(), Doubts(given.scratch).hold_crash), after_fork)
                     remove_tree(given.scratch)
         try:
             has_threads = len(os.listdir("/proc/self/task")) > 1  # OpenBLAS's have ended at the fork

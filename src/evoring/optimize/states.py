@@ -130,6 +130,8 @@ def _of_a_reporter(value: Any) -> list[object] | None:
     kinds = {f"{each.__module__}.{each.__name__}" for each in type(value).__mro__}
     if "tqdm.std.tqdm" in kinds and hasattr(value, "start_t"):
         return [value.iterable, value.total, value.n, value.desc]
+    if any(each.startswith("filelock.") for each in kinds) and hasattr(value, "_creator_pid"):
+        return []
     if "rich.progress.Task" in kinds:
         return [value.total, value.completed, value.description, value.fields]
     if "rich._log_render.LogRender" in kinds and (parts := reduced(value)):

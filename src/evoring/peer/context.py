@@ -35,7 +35,7 @@ class Context:
         self.http = ports.http
         self.has_read_undeclared, self.files_of_the_call = ports.has_read_undeclared, ports.files_of_the_call
         self.history = ports.history
-        self.in_flight = ports.in_flight
+        self.in_flight, self.takes_turns = ports.in_flight, ports.takes_turns
         self.on_evolving = ports.on_evolving
         self.wall_clock: Callable[[], float] = ports.wall_clock
         self.session = ports.rng.getrandbits(48)  # names this node for good; its incarnation number may be renumbered

@@ -302,6 +302,7 @@ class Ports:
     monotonic: Callable[[], float] = lambda: asyncio.get_running_loop().time()  # a real loop's lags by up to a turn
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
+    takes_turns: Callable[[], bool] = bool  # whether its machine runs one evaluation at a time
     unnamed_seat: str = ""  # the seat that it would have if its machine had not been given a name
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)

@@ -263,7 +263,7 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         )
         yield views.Obstacle("unsaved", message, waiting, "Free space, or mend the disks. They go on by themselves.")
     yield from signs.outliers
-    yield from _large_weights(node)
+    yield from (*_turns(node), *_large_weights(node))
     if forgetting := list(node.progress.flagged(Flag.FORGETS_IDS)):
         message = "Older ids are forgotten or not looked up, so their structures may be evaluated again."
         yield views.Obstacle("forgetting", message, forgetting, "More peers remember more. No result is wrong for it.")
@@ -291,6 +291,13 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
         yield from zone_status.obstacles(node.ctx)
+
+
+def _turns(node: Node) -> Iterator[views.Obstacle]:
+    if peers := list(node.progress.flagged(Flag.TAKES_TURNS) & node.ctx.members.up):
+        message = "Evaluations run one at a time on some machines, since files change in the project while they run."
+        remedy = "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`."
+        yield views.Obstacle("slow", message, peers, f"{remedy} The `taking_turns` event names the first such files.")
 
 
 def _large_weights(node: Node) -> Iterator[views.Obstacle]:

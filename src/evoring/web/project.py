@@ -32,6 +32,7 @@ class InUse(msgspec.Struct):
     snapshot: str = ""
     folders: tuple[str, ...] = ()  # where it looks for updates
     serial: int = 0  # of the last update that it has found
+    takes_turns: bool = False  # its evaluations run one at a time
 
 
 def key_of(run: Run) -> str:

@@ -42,6 +42,7 @@ class Limit(enum.IntEnum):
     NONE = 0
     LINK = 1  # or the holders' disks
     DISK = 2
+    TURNS = 3  # in the project's folder
 
 
 class Weights:

@@ -18,6 +18,7 @@ from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State
+from evoring.peer.search.weights import Limit
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import SAMPLE_EVERY_S, ProgressTable
 from evoring.peer.termination.rows import OUTCOMES, Row
@@ -151,7 +152,7 @@ class ProgressReporter:
             lost_evaluations=self._reporter.lost_evaluations,
             forgotten=state.forgotten,
             pruned=state.pruned,
-            limit=breeder.weights.limit,
+            limit=Limit.TURNS if ctx.takes_turns() and not self._termination.done else breeder.weights.limit,
             given_up=breeder.weights.given_up,
             lacks=self._watchdog.lacks,
             reported=ctx.ring_time(),

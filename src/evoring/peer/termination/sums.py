@@ -63,6 +63,7 @@ class Flag(enum.IntEnum):
     SLOW_LINK = 32
     SLOW_DISK = 33
     LOST_WEIGHTS = 34
+    TAKES_TURNS = 35
 
 
 LACKS = (Flag.NO_ACTIVITY, Flag.NO_WORK, Flag.NO_COPIES, Flag.NO_DELIVERIES)
@@ -162,6 +163,8 @@ def flagged(ctx: Context, rows: Iterable[Row], flag: Flag) -> PeerSet:
             rows = current(ctx, [row for row in rows if row.doubts_its_segment])
         case Flag.SLOW_LINK | Flag.SLOW_DISK:
             rows = [row for row in rows if row.limit == (Limit.LINK if flag == Flag.SLOW_LINK else Limit.DISK)]
+        case Flag.TAKES_TURNS:
+            rows = [row for row in rows if row.limit == Limit.TURNS]
         case Flag.LOST_WEIGHTS:
             rows = [row for row in rows if row.given_up]
         case Flag.FORGETS_IDS:
