@@ -10,4 +10,8 @@
 
 **Test.** `tests/optimize/test_edits_during_a_call.py`.
 
-**Cost.** With such a log, each worker can make one evaluation twice in a call. A function that uses `trial()`, or changes an object of the space, cannot be repeated in place, so its score still counts.
+**Cost.** With such a log, each worker can make one evaluation twice in a call.
+
+**With `trial()`.** A repeat would resume from checkpoints of the old data, so at first the score still counted. The checkpoints are now discarded, and the evaluation begins anew. A native library's cache that another worker writes can so cost each worker one training in a call.
+
+**What is left.** The score of a trial still counts if it has started a process, since a program's log would cost whole trainings (`tests/known_issues/test_edits_during_a_call.py`). It also counts after a resume or notice, or machines with short lives might never end it. A function that changes an object of the space cannot be repeated in place.

@@ -1,4 +1,5 @@
 from tests.optimize.conftest import in_own_folder  # noqa: F401
+from tests.optimize.test_edits_during_a_call import native_data  # noqa: F401
 from tests.optimize.test_whole_answers import caller  # noqa: F401
 from tests.peer.test_evaluator_check import ring  # noqa: F401
 from tests.pitch.conftest import cache  # noqa: F401

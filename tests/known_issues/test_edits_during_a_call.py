@@ -5,12 +5,9 @@ import signal
 import sqlite3
 from contextlib import closing
 
-import pytest
-
 import evoring
 from tests.known_issues.verdict import demand, known
 from tests.optimize.test_edits_during_a_call import EDIT, gains_around
-from tests.optimize.test_native_files import natively
 from tests.optimize.test_unseen_files import pytestmark, shell  # noqa: F401
 
 
@@ -44,22 +41,6 @@ def calls():
         return file.tell()
 
 
-def from_the_database():
-    with closing(sqlite3.connect("data.db")) as database:
-        return database.execute("select gain from settings").fetchone()[0]
-
-
-@pytest.fixture(params=["file", "database"])
-def native_data(request):
-    """Gives a function that reads the gain through native code, and the code that edits it."""
-    with closing(sqlite3.connect("data.db")) as database:
-        database.executescript("create table settings as select 1 as gain")
-    shell("echo 1 > gain; sleep 0.02")
-    if request.param == "file":
-        return lambda: natively("gain"), EDIT
-    return from_the_database, "sqlite3.connect('data.db').executescript('update settings set gain = 2')"
-
-
 @known("the child may have made the change")
 def test_an_edit_of_native_data_during_an_evaluation_with_a_child_is_a_change(native_data):
     def read_gain():
@@ -82,12 +63,11 @@ def test_an_edit_of_native_data_after_an_evaluation_was_killed_is_a_change(nativ
     demand(gains_around(read_gain, edit, 6) != {1, 2}, "the scores have mixed")
 
 
-@known("an evaluation that uses `trial()` cannot be repeated in place")
-def test_an_edit_behind_a_first_reader_that_uses_its_trial_is_a_change(native_data):
+@known("the file may be the program's log, for which no training is repeated")
+def test_an_edit_behind_a_first_program_is_a_change_although_the_function_uses_its_trial():
     def read_gain():
-        if os.getpid() != caller:
-            evoring.trial()
-        return read()
+        evoring.trial()
+        return int(shell("cat gain"))
 
-    (read, edit), caller = native_data, os.getpid()
-    demand(gains_around(read_gain, edit, 1) != {1, 2}, "the scores have mixed")
+    shell("echo 1 > gain; touch -d yesterday gain")
+    demand(gains_around(read_gain, EDIT, 1) != {1, 2}, "the scores have mixed")

@@ -76,3 +76,30 @@ def test_an_edit_of_a_database_is_a_change(in_evaluation, kept, mode):
 def test_an_edit_of_a_native_librarys_data_is_a_change(in_evaluation, kept):
     shell("echo 1 > gain; sleep 0.02")
     assert gains_around(lambda: natively("gain"), EDIT, in_evaluation) == kept
+
+
+def from_the_database():
+    with closing(sqlite3.connect("data.db")) as database:
+        return database.execute("select gain from settings").fetchone()[0]
+
+
+@pytest.fixture(params=["file", "database"])
+def native_data(request):
+    """Gives a function that reads the gain through native code, and the code that edits it."""
+    with closing(sqlite3.connect("data.db")) as database:
+        database.executescript("create table settings as select 1 as gain")
+    shell("echo 1 > gain; sleep 0.02")
+    if request.param == "file":
+        return lambda: natively("gain"), EDIT
+    return from_the_database, "sqlite3.connect('data.db').executescript('update settings set gain = 2')"
+
+
+def test_an_edit_behind_a_first_reader_that_uses_its_trial_is_a_change(native_data):
+    def read_gain():
+        if not (saved := evoring.trial().dir / "gain").exists():
+            saved.write_text(str(read()))
+        evoring.trial().report(1, 0.0)
+        return int(saved.read_text())
+
+    read, edit = native_data
+    assert gains_around(read_gain, edit, 1) == {2}

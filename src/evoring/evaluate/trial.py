@@ -291,6 +291,15 @@ def has_a_trial() -> bool:
     return bool(_worker and _worker.is_in_use)
 
 
+def discard_trial() -> bool:
+    """So that the evaluation can begin anew. Not after a resume or notice, or short lives might never end it."""
+    if not (_worker and _worker.subject) or _worker.has_resumed or _worker.shared.deadline:
+        return False
+    _worker.fail(Pruned(), keep=False)
+    _worker.begin(*_worker.subject)
+    return True
+
+
 def _ended_programs() -> resource.struct_rusage:
     return resource.getrusage(resource.RUSAGE_CHILDREN)
 

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from random import Random
 
 from evoring.evaluate import generators, weights
-from evoring.evaluate.trial import has_a_trial
+from evoring.evaluate.trial import discard_trial, has_a_trial
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
 from evoring.optimize import absences, randomness, shipping, task
@@ -66,11 +66,13 @@ class CallersProblem(FunctionProblem):
 
     def _counts(self, reads: Reads, tries: int) -> bool:
         """Only a repeat shows whether it was the function that read changed data. A trial would resume instead."""
-        can_repeat = not (tries == TRIES or self.is_spent or has_a_trial())
+        can_repeat = not (tries >= TRIES or self.is_spent or has_a_trial())
         if (changed := reads.end()) and not can_repeat:
             reads.refuse(changed)
         if self._additions:
             self._additions.end()
+        if reads.was_overtaken and has_a_trial() and not (reads.had_children or self.is_spent):
+            can_repeat = discard_trial()  # too dear for what may be a child's log
         return not (changed or (reads.was_overtaken and can_repeat))
 
     def _rest(self) -> None:

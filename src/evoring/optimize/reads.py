@@ -56,7 +56,7 @@ class Reads:
         self._written: set[str] = set()  # likewise
         self._opened: set[str] = set()  # all that Python itself has read, which a database is not
         self._natives = Natives(scratch, settings.path_of(".")) if settings.noisy else None
-        self.was_overtaken = self._has_been_overtaken = False
+        self.was_overtaken = self._has_been_overtaken = self.had_children = False
         self._recent = deque[dict[str, State | None]](maxlen=TRIES)  # what programs have read
         self._shared, self._modules = Stamper(scratch), Stamper(scratch, _MODULES)
         self._callers_modules = {audit.variables_of(each).get("__file__") for each in list(sys.modules.values())}
@@ -90,7 +90,8 @@ class Reads:
         self._shared.look()
         if self._has_copied and not audit.has_passed_variables and ENVIRONMENT not in self._shared.stamps:
             self._shared.add({ENVIRONMENT: ""})
-        if self._natives and (self._has_forked or done) and any(map(self._is_held, used.changed)):
+        self.had_children = bool(self._has_forked or done)
+        if self._natives and self.had_children and any(map(self._is_held, used.changed)):
             self._natives.lose_track()  # a child may have written for it
         natively = used.read - self._opened - written
         held = set(filter(self._is_held, natively))
