@@ -314,24 +314,11 @@ def _was_compiled(path: str) -> bool:
     return False
 
 
-class _Name(str):
-    """A key in a copy of the environment. A lookup there compares it with the name that is sought."""
-
-    __slots__ = ()
-    __hash__ = str.__hash__
-
-    def __eq__(self, other: object) -> bool:
-        if (is_equal := str(self) == other) and not is_installed(sys._getframe(1).f_code.co_filename):
-            for listener in _listeners:
-                listener(Use.VARIABLE, str(self))
-        return is_equal
-
-
 class _Environment(type(os.environ)):  # type: ignore[misc]
     """Python has no audit event for a variable. Reads by libraries, and copies of all variables, are not told."""
 
     def __iter__(self) -> Iterator[str]:
-        for name in map(_Name, super().__iter__()):
+        for name in super().__iter__():
             _iterated[name] = name
             yield name
 

@@ -35,8 +35,7 @@ def steady_change(
     """In words, a figure on which the repeats agree with each other and not with `old`."""
     for name, (before, now) in beside_repeats(old, repeats).items():
         is_steady = all(is_close(each, now[0], tolerance) and not is_close(each, before, tolerance) for each in now)
-        is_far = name != VIOLATION and not any(abs(before) / 20 <= abs(each) <= abs(before) * 20 for each in now)
-        if is_far or (is_steady and name not in varying):
+        if is_steady and name not in varying:
             return f"gives {now[0]!r} for {name}, which was {before!r}"
     return None
 

@@ -162,7 +162,8 @@ class Reads:
         """The user reads and edits sources all the time, so it takes the use of bytecode, or a read each time."""
         if not (self._is_noisy and audit.hides_pythons and path.endswith(".py")) or audit.is_installed(path):
             return False
-        return path not in self._opened
+        is_used = path in self._imported or sum(path in each for each in self._recent) == TRIES
+        return is_used and path not in self._opened
 
     def _changed_modules(self) -> list[str]:
         """The peers pass over what the caller has imported, as its forks have that. A child Python imports it anew."""
@@ -177,7 +178,7 @@ class Reads:
         """It is older than the call, or it was so and has come to rest while evaluations keep reading it."""
         state = state_of(path)
         is_at_rest = [each.get(path) for each in self._recent] == [state] * TRIES
-        return is_at_rest or not self._is_new(state)
+        return not self._is_new((is_at_rest and self._programs.found.get(path)) or state)
 
     def _is_new(self, state: State | None) -> bool:
         return bool(state and state[2] >= self._call_ns)
