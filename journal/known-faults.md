@@ -37,7 +37,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Fault | Outcome |
 |---|---|
 | A change to a noisy later objective mixes results | Open ([test](../tests/known_issues/test_later_objectives.py)) |
-| Machines are not compared on such an objective | Open: reproduced on real peers, with no fix tried ([test](../tests/known_issues/test_unseen_differences.py)) |
+| Machines are not compared on such an objective | Open. [A fix failed](bugs/rechecks-compare-only-the-first-objective.md), as it refused a slower machine ([test](../tests/known_issues/test_unseen_differences.py)) |
 | Ranks without weights are called exact | [Fixed](bugs/exact-ranks-without-weights.md) |
 | A program that skips links misses data | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
 | `find` sees the sizes and times of links | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |

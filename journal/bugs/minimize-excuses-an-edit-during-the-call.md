@@ -11,3 +11,6 @@
 **Test.** `tests/optimize/test_files_of_programs.py`.
 
 **Cost.** Reading a file that you have read and edited during the call repeats the running evaluations, or ends the call if they use `trial()`. An old file that a program reads and only sometimes writes belongs in `outputs`.
+
+**What is left.** An edit of a file that the call itself made (`tests/known_issues/test_edits_during_a_call.py`). `f5ef1f08` held such a file once three evaluations had read it unchanged, and passed that test.
+But it ended a search whose program now and then rewrites its own record (`tests/optimize/test_plain_habits.py`), so it was undone. Neither inotify nor unprivileged fanotify tells a child's write from the user's.

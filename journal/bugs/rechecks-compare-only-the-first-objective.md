@@ -12,6 +12,8 @@
 
 - A smaller change to a figure that varies goes unseen (`tests/known_issues/test_later_objectives.py`).
 - Machines are not compared on such a figure. The reference is one draw, and a cold first evaluation would have every machine refused.
+  `f5ef1f08` refused a machine whose repeats were all over 20 times off. That passed `tests/known_issues/test_unseen_differences.py`, but refused a sound machine whose measured time is that much longer (`tests/ring/test_other_traits.py`), with no remedy. It was undone.
+  A wrong unit and a slower processor can give the very same numbers. So no rule on the values can tell them apart, and the user would have to declare which objectives are measured.
 - Results from between a change and the next recheck are kept. Only a wild record of the first objective waits for a check.
 - A time that is rounded so coarsely that it has always repeated can stop a peer whose machine slows down.
 

@@ -38,3 +38,15 @@ def test_machines_and_edits_are_held_to_every_figure_that_repeats(tmp_path, new_
     until(lambda: ring.events(right, "joined"), "the right machine to join")
     edit(project, "shape.py", "WRONG = 'nothing'")
     assert "changes shape.py" in evoring("update", "--same-fitness", *ring.at).stdout
+
+
+def test_a_machine_may_measure_a_time_that_is_a_thousand_times_longer(tmp_path, new_ring):
+    timed = EVALUATE.replace("time.time_ns() % 999_983", "(1e6 + time.time_ns() % 999_983) * (1000 if wrong else 1)")
+    search = search_of(project := tmp_path / "project", PROBLEM + timed)
+    search.write_text(search.read_text().replace("[problem]", f"{AIMS}\ntolerance = 0"))
+    edit(project, "shape.py", "WRONG = ''")
+    ring = new_ring(search, 1)
+    ring.start()
+    ring.boot(*ring.add(1), env=os.environ | {"STALE": "it has no GPU"})
+    until(lambda: ring.events(1, "joined") or ring.events(1, "fitness_differs"), "its check")
+    assert ring.events(1, "joined")
