@@ -486,6 +486,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [An edit from afar of a file that a lasting program had mapped went unseen](mapping-of-a-lasting-program-is-unwatched.md)
 - [`minimize` forgot a file that kept changing, and all but 64 missing files](minimize-forgets-files-that-it-gave-up.md)
 - [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md) (partly open)
+- [`minimize` neither compared nor sent the command line](minimize-misses-the-command-line.md)
+- [A variable that `os.path.expandvars` read was not compared](expanded-variable-is-not-compared.md)
+- [A finished noisy `minimize` gave its old result after a folder of data was added](finished-minimize-misses-a-new-subfolder.md)
+- [A noisy run accepted a machine that lacked one of its data files](noisy-run-accepts-a-machine-without-a-file.md) (partly open)
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)

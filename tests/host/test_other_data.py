@@ -267,3 +267,35 @@ async def test_a_program_that_its_script_builds_and_a_file_that_it_only_speaks_o
         assert await evaluate() == 1
         put(tmp_path / "plot.py", "2")
         assert [await evaluate() for _ in range(2)] == [1, 1]
+
+
+@on_uvloop
+async def test_a_new_machine_that_does_without_a_known_file_is_refused(tmp_path):
+    put(tmp_path / "gain", "1")
+    run = await a_noisy_run(tmp_path, 'os.path.exists("gain") and Path("gain").read_text()')
+    (tmp_path / "gain").unlink()
+    with a_machine(run, tmp_path) as evaluate:
+        assert "it lacks gain" in str(await evaluate())
+    put(tmp_path / "gain", "1")
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 1
+
+
+@on_uvloop
+@pytest.mark.parametrize("instead", ['Path("gain").write_text("1")', 'Path("moved").read_text()'])
+async def test_a_new_machine_may_make_a_known_file_or_have_it_elsewhere(tmp_path, instead):
+    put(tmp_path / "gain", "1")
+    run = await a_noisy_run(tmp_path, f'Path("gain").read_text() if os.path.exists("gain") else {instead}')
+    (tmp_path / "gain").rename(tmp_path / "moved")
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 1
+
+
+@on_uvloop
+async def test_a_new_machine_needs_no_temporary_file_of_an_earlier_load(tmp_path):
+    loading = 'self.own = __import__("tempfile").NamedTemporaryFile(suffix=".npy", dir=".")'
+    run = await a_noisy_run(tmp_path, "Path(self.own.name).read_text() or 1", loading)
+    (name,) = run.reference.files
+    (tmp_path / name).unlink(missing_ok=True)
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate() == 1

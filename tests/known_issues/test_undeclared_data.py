@@ -57,3 +57,14 @@ async def test_a_report_on_wrong_data_is_no_rival_of_one_that_does_not_read_it(h
     problem = REPORTING.replace(READS, f'{READS} if job["own"] == "one" else 3')
     last = await last_with_own_files(home, monkeypatch, problem, (100, 1, "one"), (3, 2, "other"))
     demand(hasattr(last, "record"), last)
+
+
+@known("a file that only peers have noted may be a cache of theirs")
+@on_uvloop
+async def test_a_machine_that_lacks_a_file_which_init_did_not_see_is_refused(tmp_path):
+    put(tmp_path / "gain", "1")
+    run = await a_noisy_run(tmp_path, '"late" in structure and os.path.exists("gain") and Path("gain").read_text()')
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate(late=1) == 1
+        (tmp_path / "gain").unlink()
+        demand(await evaluate(late=2) != 0, "it does without")

@@ -114,8 +114,10 @@ def test_data_in_a_new_subfolder_is_a_change_until_it_has_gone():
     commands = {10: "mkdir data/d; echo 3 > data/d/c.txt; touch -d yesterday data/d/c.txt"}
     with pytest.raises(evoring.EvoringError, match=r"data/\*\(subfolders\) changed during the search"):
         search(commands)
-    with pytest.raises(evoring.EvoringError, match="another function"):
+    with pytest.raises(evoring.EvoringError, match=r"data/d/c\.txt has come among its data") as doubt:
         search(commands)
+    with pytest.raises(evoring.EvoringError, match="another function"):
+        search(commands, version=str(doubt.value).split('"')[1])
     shell("rm -r data/d")
     assert (found := search(commands)).evaluations == 30 and max(found.history()["fitness"]) < 5
 

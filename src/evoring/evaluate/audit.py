@@ -35,7 +35,8 @@ _HIDING = re.compile(rf"PYTHONPATH|\benv +-i|{_DEAF.pattern}")
 _CONNECTIONS = "socket.connect", "socket.bind", "socket.sendto"
 _NATIVE = "ctypes.dlopen", "sqlite3.connect"
 _GLOBS = {"glob.glob": 0, "pathlib.Path.glob": 1, "pathlib.Path.rglob": 1}  # the argument that holds the pattern
-_GO_BETWEENS = "os", "collections.abc", "_collections_abc"  # they read for their caller
+_GO_BETWEENS = "os", "collections.abc", "_collections_abc", "posixpath", "string"  # they read for their caller
+_HOME = os.path.expanduser.__code__  # it mostly leads to caches, which may move
 _DEVICES = re.compile("/proc/|/sys/|/dev/(?!shm/)|/dev/shm/evoring")
 
 
@@ -324,7 +325,7 @@ class _Environment(type(os.environ)):  # type: ignore[misc]
 
     def __getitem__(self, name: str) -> Any:
         frame = sys._getframe(1)
-        while frame.f_back and frame.f_globals.get("__name__") in _GO_BETWEENS:
+        while frame.f_back and frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_code is not _HOME:
             frame = frame.f_back
         if _iterated.get(name) is not name and not (
             is_installed(file := frame.f_code.co_filename) or "<frozen " in file

@@ -30,17 +30,19 @@ from typing import NoReturn, Protocol
 import msgspec
 
 from evoring.evaluate import clashes
-from evoring.evaluate.contents import Digests
+from evoring.evaluate.contents import Digests, some_of
 from evoring.evaluate.drafts import LACKS_WEIGHTS, CheckedBundles
 from evoring.evaluate.figures import VIOLATION, steady_change, unrepeated
 from evoring.evaluate.fingerprints import Fingerprints, changed, is_torn, last_states
 from evoring.evaluate.hashing import (
     BROKEN_ADVICE,
+    LACKING_ADVICE,
     advice_for,
     announce,
     comparable,
     hash_for,
     known_files,
+    lacking_files,
     of_another_peer,
     which_files,
     with_news,
@@ -58,6 +60,7 @@ from evoring.peer.orders import COMPLAINT, Evaluate, Evaluated, Failed, Held
 from evoring.peer.ports import DiskError, EventLog, Network, PeerStopped
 
 TRIES = 3
+TRIES_FOR_A_FILE = 8  # evaluations, in which a machine may make or fetch one that it lacks
 FINGERPRINTS = 64 + LATE_FILES
 HASHES = 16
 LONGEST_PAUSE_S = 30.0
@@ -108,6 +111,8 @@ class Subject(Protocol):
     async def hash(self, request: Hash) -> Hashed: ...
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed: ...
+
+    async def new_one_works(self, check: "Check") -> bool: ...
 
 
 async def other_traits(
@@ -366,6 +371,9 @@ class Check:
         if self._notes_files and not (passes.hashes and found.hash in passes.hashes):
             await self._fetch_samples(found.hash, self._problem.noisy or self._is_known(found.hash))
             found = await self._hash(worker)
+        if self._problem.noisy and self._run.files and not (passes.hashes or found.differing):
+            await self._require_the_files(worker)
+            found = await self._hash(worker)
         # The hash cannot cover every file that is first opened during an evaluation.
         uncovered = tuple(each for each in inputs[1:] if not each.startswith(found.compared))
         has_new_data = changed(uncovered, passes.fingerprints) and inputs[0] in passes.fingerprints
@@ -392,6 +400,16 @@ class Check:
         self._accept(inputs)
         self._log("fitness_verified", id=next((each[0].id.hex() for each in self._typical()), ""), hash=hash)
         return inputs
+
+    async def _require_the_files(self, worker: Subject) -> None:
+        """Refuses a new machine that gives scores without them. Those of a slow run were read as it loaded."""
+        lacking, does_without = await lacking_files(self._whole_run, self._passes.files, worker.hash), self._is_slow
+        for _ in range(0 if self._is_slow else TRIES_FOR_A_FILE):
+            if lacking:
+                does_without |= await worker.new_one_works(self)
+                lacking &= await lacking_files(self._whole_run, self._passes.files, worker.hash)
+        if lacking and does_without:
+            await self._refuse(f"it lacks {some_of(sorted(lacking))}, which the problem reads", LACKING_ADVICE)
 
     async def _test(self, worker: Subject, hash: str, is_same: bool) -> Fingerprints:
         """Gives the inputs with which it passed, if there was anything to reproduce."""

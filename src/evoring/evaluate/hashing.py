@@ -16,6 +16,7 @@ from evoring.model.search import Run
 
 Ask = Callable[[Hash], Awaitable[Hashed]]
 BROKEN_ADVICE = "Restore them, or `evoring fork` the run. If the problem writes them, list them in `problem.outputs`"
+LACKING_ADVICE = "Copy such a file here. If no score depends on it, add its name to `outputs` under [problem]"
 
 
 def lacks_hashes(run: Run) -> bool:
@@ -59,6 +60,16 @@ async def hash_for(run: Run, noted: Digests, ask: Ask) -> Hashed:
     hash = digest([found.hash, differing], 8).hex() if found.hash and differing else found.hash
     broken = tuple(name for name in differing if _as_shipped(run, name)) or found.broken
     return replace(found, hash=hash, broken=broken, differing=(*(found.broken or ()), *edited, *differing))
+
+
+async def lacking_files(run: Run, noted: Digests, ask: Ask) -> set[str]:
+    """Those that `init` saw read, and that are not here. One may go by another name, if others of its kind are read."""
+    names = {name for name in comparable(known_files(run, noted)) if name in run.reference.files and "*" not in name}
+    if names := names and names - (await hash_for(run, noted, ask)).files.keys():
+        others = comparable((await ask(Hash())).files).keys() - run.reference.files.keys()
+        kinds = {os.path.splitext(name)[1] for name in others if "*" not in name}
+        names = {name for name in names if os.path.splitext(name)[1] not in kinds}
+    return names
 
 
 def _is_a_host(run: Run) -> bool:

@@ -180,7 +180,7 @@ def _optimize(
             workers=options.get("workers") or _default_workers(search),
             reevaluations=options.get("reevaluations", None if search.problem.noisy else 0),
             listening=listening,
-            shipment=shipping.shipment(task, variables) if listening.is_open else Shipment(),
+            shipment=shipping.shipment(task, variables, bar.note) if listening.is_open else Shipment(),
             **starts,
         )
         environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs

@@ -33,6 +33,7 @@ CACHED = type(functools.cache(len))
 _FIELDS, _LEVELS = 100, 3  # of a value that holds something live, whose other fields get hashes of their own
 _OUTWARDS, _PATHS = re.compile(r"(\.\.|~)?/[ -\ud7ff]{1,1000}"), 64
 _IMPORTS_BY_NAME = {"import_module", "__import__", "locate", "resolve_name"}
+_COMMAND_LINE = {"argv", "parse_args", "parse_known_args", "parse_intermixed_args", "parse_known_intermixed_args"}
 # A value has a mark if any of its parts has. A live one, such as a lock or a generator, may differ at each start.
 _LIVE, _UNREAD, _NAMES_A_NEW_PARAMETER = 1, 2, 4
 
@@ -83,6 +84,10 @@ class Fingerprint(Digester):
         self._follow(self.prints.loaded, self._records, self._caches)
         self._note_modules()
         self._note_variables()
+        is_read = self.names & _COMMAND_LINE and not "".join(sys.argv[:1]).endswith("ipykernel_launcher.py")
+        self.arguments = list(map(str, sys.argv[1:])) if is_read else []  # of the program, if the code may read them
+        if self.arguments:
+            self.prints.doubtful["the command line"] = variable_digest("argv", ascii(self.arguments))
         self.seen.clear()
 
     def _follow(self, hashes: Hashes, *further: deque[tuple[str, object]]) -> None:

@@ -5,7 +5,9 @@ has no digest. Nor has a file that Python only names, such as a database, since 
 A file that the function has failed to find is noted too, since a default then stood in for it.
 """
 
+import itertools
 import os
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -64,6 +66,20 @@ def changed(known: Digests, home: str) -> list[str]:
         if contents.variable_digest(name, os.environ.get(name)) != known[f"${name}"]:
             found.append(f"the variable {name}")
     return found
+
+
+def in_new_subfolders(known: Digests, outputs: Iterable[str]) -> Iterator[str]:
+    """From each that has come to a listed folder, a file with the extension of one that was read below that folder."""
+    declared, read = tuple(os.path.abspath(each) + "/" for each in outputs), comparable(known)
+    for name in (each for each in read if each.endswith(SUBFOLDERS)):
+        if _holds(listing := _path(name), read[name].rstrip(MAY_GO)):
+            continue
+        files = [each for each in read if each.startswith(os.path.dirname(name) + "/") and "*" not in each]
+        names, kinds = contents.names_in(listing), {Path(each).suffix for each in files}
+        for new in sorted({*names}.difference(contents.used_names(name, names, files))):
+            found = (each for each in Path(listing).with_name(new).rglob("*") if os.path.isfile(each))
+            data = (each for each in found if each.suffix in kinds and not f"{each}/".startswith(declared))
+            yield from map(contents.storable, map(os.path.relpath, itertools.islice(data, 1)))
 
 
 def is_any_unsure_touched(known: Digests, since_ns: int) -> bool:

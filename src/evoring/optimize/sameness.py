@@ -157,10 +157,9 @@ def compare(folder: RingFolder, request: Request, excused: Container[str] = ()) 
         ]
         doubts += [] if known.outline else ["the folder has no record of the function"]
     listings = additions.after_a_kill(known.scratch, known.listings)
-    doubts += [
-        f"{path} has come among its data"
-        for path in additions.since(listings, known.patterns, request.search.problem.outputs)
-    ]
+    added = additions.since(listings, known.patterns, request.search.problem.outputs)
+    added += inputs.in_new_subfolders(known.read, request.search.problem.outputs) if run.problem.noisy else ()
+    doubts += [f"{path} has come among its data" for path in added]
     left = outcome.last_stamps(folder, known)
     stamps = {name: left[name] for name in sorted(left.keys() - comparable(known.read))}
     doubts += reads.doubts_about(stamps, known.home, request.search.problem.outputs)

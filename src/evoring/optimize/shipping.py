@@ -56,6 +56,7 @@ class _Header(msgspec.Struct):
     path: list[str]
     cells: dict[str, list[str]]  # source that is in no file, for tracebacks
     afresh: dict[str, str] = {}  # the caller's hashes of what is not sent, as a module makes it anew
+    arguments: list[bytes] = []  # of the calling program
     python: str = PYTHON
 
 
@@ -94,24 +95,28 @@ def _cached(function: Callable[..., Any], parameters: dict[str, Any]) -> object:
 def pack(task: Task, file: BinaryIO) -> None:
     cells = {name: entry[2] for name, entry in list(linecache.cache.items()) if len(entry) == 4 and entry[1] is None}
     settings, afresh = _divided(task, fingerprint_of(task))
-    _pack(_Header(list(map(os.path.abspath, sys.path)), cells, afresh), task, settings, file)
+    arguments = [os.fsencode(str(each)) for each in sys.argv[1:]]
+    _pack(_Header(list(map(os.path.abspath, sys.path)), cells, afresh, arguments), task, settings, file)
 
 
-def shipment(task: Task, declared: Iterable[str]) -> Shipment:
+def shipment(task: Task, declared: Iterable[str], note: Callable[[str], None] = lambda text: None) -> Shipment:
     """Packs the function for other machines.
 
     A notebook's cells stay here, as any of them may hold a password.
     """
     inside = (os.path.relpath(each or ".") for each in sys.path if _is_in_the_project(each))
     settings, afresh = _divided(task, fingerprint := fingerprint_of(task))
+    header = _Header([*inside, MODULES], {}, afresh, list(map(os.fsencode, fingerprint.arguments)))
     try:
         with (task.scratch / FUNCTION).open("wb") as file:
-            _pack(_Header([*inside, MODULES], {}, afresh), replace(task, has_joined=True), settings, file)
+            _pack(header, replace(task, has_joined=True), settings, file)
     except Exception as error:  # any object may refuse, with any error
         raise InvalidInput(f"{CANNOT_SHIP}: {error}. Make that object inside the function, or in a module") from None
     at_start = Path("/proc/self/environ").read_bytes().split(b"\0")
     assigned = {name for name, each in os.environ.items() if os.fsencode(f"{name}={each}") not in at_start} - VOLATILE
     _refuse_variables(file.name, {*declared, *fingerprint.strings, *fingerprint.names}, at_start)
+    if header.arguments:
+        note("the function may read your command line, so machines that join are sent that too")
     files = {FUNCTION: file.name, **dict(_modules_elsewhere())}
     packages = {each.partition(".")[0] for each in fingerprint.imports} - sys.stdlib_module_names - {"evoring"}
     pinned = {*declared, *(assigned & fingerprint.strings)}
@@ -216,6 +221,7 @@ def unpack() -> Task:
             raise InvalidInput(f"the function needs Python {header.python}, not {PYTHON}; install evoring in that one")
         places = (os.path.join(store, each) if each == MODULES else each for each in header.path)
         sys.path[:] = [*map(os.path.abspath, places), *(sys.path if is_in_a_snapshot else ())]
+        sys.argv[1:] = map(os.fsdecode, header.arguments)
         linecache.cache.update({name: (0, None, lines, name) for name, lines in header.cells.items()})
         loaded: tuple[Task, Settings] = _Unpickler(file).load()
     task, settings = loaded

@@ -352,6 +352,9 @@ class _Worker:
     async def hash(self, request: Hash) -> Hashed:
         return Hashed(self._pool.installation.hash)
 
+    async def new_one_works(self, check: Check) -> bool:
+        raise AssertionError("a simulated machine lacks no file")
+
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
         answer: asyncio.Future[Repeat | Failed] = self._loop.create_future()
         self._repeats.append((sample, scale, answer))
