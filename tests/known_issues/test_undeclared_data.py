@@ -4,7 +4,7 @@ from tests.host.support import on_uvloop
 from tests.host.test_changing_inputs import PROBLEM
 from tests.host.test_other_data import a_machine, a_noisy_run, put
 from tests.host.test_outputs_beside_data import CASES
-from tests.host.test_wrong_data import READS, cut_short, home, resumed  # noqa: F401
+from tests.host.test_wrong_data import READS, REPORTING, cut_short, home, last_with_own_files, resumed  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
 
@@ -49,3 +49,22 @@ async def test_a_second_report_that_the_user_reads_stops_no_noisy_run(tmp_path):
         assert await evaluate() == 1
         put(tmp_path / "cases" / "report_2.txt", (tmp_path / "cases" / "report_1.txt").read_text())
         demand((found := await evaluate()) == 1, found)
+
+
+@known("an evaluator compares a report only by the files that it has read itself")
+@on_uvloop
+async def test_a_report_on_wrong_data_is_no_rival_of_one_that_does_not_read_it(home, monkeypatch):  # noqa: F811
+    problem = REPORTING.replace(READS, f'{READS} if job["own"] == "one" else 3')
+    last = await last_with_own_files(home, monkeypatch, problem, (100, 1, "one"), (3, 2, "other"))
+    demand(hasattr(last, "record"), last)
+
+
+@known("a file that only peers have noted may be a cache of theirs")
+@on_uvloop
+async def test_a_machine_that_lacks_a_file_which_init_did_not_see_is_refused(tmp_path):
+    put(tmp_path / "gain", "1")
+    run = await a_noisy_run(tmp_path, '"late" in structure and os.path.exists("gain") and Path("gain").read_text()')
+    with a_machine(run, tmp_path) as evaluate:
+        assert await evaluate(late=1) == 1
+        (tmp_path / "gain").unlink()
+        demand(await evaluate(late=2) != 0, "it does without")

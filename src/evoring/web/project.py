@@ -33,6 +33,7 @@ class InUse(msgspec.Struct):
     folders: tuple[str, ...] = ()  # where it looks for updates
     serial: int = 0  # of the last update that it has found
     ignored: tuple[str, ...] = ()  # files that it sends to nobody, though a snapshot holds them
+    takes_turns: bool = False  # its evaluations run one at a time
 
 
 def key_of(run: Run) -> str:
