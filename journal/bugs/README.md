@@ -13,6 +13,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
 - [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
 - [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
+- [Torn weights passed for whole if their volume was mounted late](torn-draft-on-a-late-volume.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
 - [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md) (partly open)
@@ -123,6 +124,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
 - [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
 - [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md) (partly open)
+- [A better result of an archived structure was called archived from its first copy on](better-result-passes-for-archived.md)
 - [Submitting a known result replaced it with a worse one](submit-replaces-a-result-with-a-worse-one.md)
 - [Clients sent the API token to whatever had a dead peer's port](token-sent-to-dead-peers-port.md)
 - [A training script's own log wiped its checkpoints at every restart](training-scripts-log-wipes-its-checkpoints.md)

@@ -7,7 +7,7 @@
 **Cause.** The best of a lineage that is no leader is only on its maker's islands. The [first fix](submit-replaces-a-result-with-a-worse-one.md) counted on the archive to keep the better after the heal, but nothing sent it there.
 
 **Fix.** A peer tells the owners of its lineages' bests their scores: within 5 s of a restart or of being believed down, and then at intervals that double up to 2 minutes. An owner that holds a worse result fetches the better, and writes it to all holders at once if the entry is archived (`peer/search/better.py`).
-At first repair spread it. A model that tested the core found that `get` then called it archived for 7 s while it had one copy. A write alone still left it with two copies on the smaller side of a cut, so the owner first asks all the holders. A third tester showed that a full disk then either said yes, which needs no write, or blocked the better result for good. So disks that fail are passed over. It can now be short of copies only while the write is under way, or if a holder fails just then. Saying `archived: false` meanwhile was rejected, since an entry never stops being archived.
+At first repair spread it. A model that tested the core found that `get` then called it archived for 7 s while it had one copy. A write alone still left it with two copies on the smaller side of a cut, so the owner first asks all the holders. A third tester showed that a full disk then either said yes, which needs no write, or blocked the better result for good. So disks that fail are passed over. It can now be short of copies only while the write is under way, or if a holder fails just then. Saying `archived: false` meanwhile was rejected at first, and [done later](better-result-passes-for-archived.md).
 For 4 minutes after its return it also tells of former bests that are still on its islands. Without that, a lineage that moved on within those 5 s left the worse result for good.
 
 **Test.** `tests/peer/test_submits_under_strain.py`, `test_a_result_whose_maker_was_silent_during_a_submit_replaces_the_worse_one`, and `tests/peer/test_submits_and_children.py`.

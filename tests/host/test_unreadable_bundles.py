@@ -9,10 +9,10 @@ import pytest
 from evoring.host.bundles import port as ports
 from evoring.host.bundles import shelf
 from evoring.peer.ports import DiskError
-from evoring.system.bundles.format import path_of
+from evoring.system.bundles.format import DRAFT, path_of
 from evoring.system.bundles.packing import pack_weights
 from tests.host.support import on_uvloop, until
-from tests.host.test_bundles import kept, store
+from tests.host.test_bundles import WEIGHTS, flip, kept, store
 
 
 def failing(number):
@@ -78,3 +78,19 @@ async def test_a_file_is_given_up_only_while_the_disk_works_for_others(tmp_path,
             port._unsure[bundle.name] -= ports.UNSURE_S
             await port.names()
             assert port.is_unsure(bundle.name) == is_unsure
+
+
+@pytest.mark.parametrize("was_used", [False, True])
+@on_uvloop
+async def test_a_torn_draft_is_refused_though_its_volume_is_mounted_late(tmp_path, was_used):
+    (volume := tmp_path / "volume").mkdir()
+    (folder := tmp_path / "bundles").symlink_to(volume)
+    async with store(tmp_path) as port:
+        if was_used:
+            await kept(port)
+        sound, torn = pack_weights(folder, WEIGHTS), pack_weights(folder, WEIGHTS)
+    flip(path_of(folder, torn.name, DRAFT))
+    volume.rename(tmp_path / "away")
+    async with store(tmp_path) as port:
+        (tmp_path / "away").rename(volume)
+        assert [await port.adopt(each) for each in (sound, torn)] == [True, False]

@@ -4,14 +4,9 @@ import asyncio
 
 from msgspec.structs import replace
 
-from evoring.model.candidate import Result
-from evoring.model.record import seal
 from evoring.peer.archive.room import Room, Verdict
-from evoring.peer.archive.writes import Writer
-from evoring.peer.search.better import BetterResults
 from evoring.proving.faults import Join, Leave
 from tests.known_issues.verdict import demand, known
-from tests.peer import test_census
 from tests.peer.test_configure import follow
 from tests.peer.test_founding import play
 from tests.peer.test_reunion import ring
@@ -71,31 +66,3 @@ def test_a_waiting_machine_that_knows_only_lost_ones_finds_the_one_that_recovere
     faults = Leave(at_s=20, victims=(1, 2)), Leave(at_s=32, victims=(0,))
     members = play(replace(ring(3, *faults, spare=2), duration_s=90), script, must_pass=False)[1]
     demand(len(members) == 2, members)
-
-
-@known("a better result takes over the archived row at its first copy")
-def test_a_better_result_that_was_called_archived_outlives_its_first_holder(monkeypatch):
-    async def keep(writer, request, sender, plain=Writer._keep):
-        is_lost = request.record.fitness == better and writer._ctx.me != 0
-        return None if is_lost else await plain(writer, request, sender)
-
-    async def script(stage, machines):
-        async def offer(api):
-            node = api.node
-            results = BetterResults(node.ctx, node.state.islands, node.archive, node.writer, node.index)
-            node.ctx.spawn(results._keep(record, node.archive.label(record.id), 0))
-            while node.archive.score(record.id) != better:
-                await asyncio.sleep(0.01)
-
-        id = (await machines[0].request("submit", {"f": worse})).id
-        record = seal(bytes.fromhex(id), b'{"f":%d}' % worse, (), Result(better))
-        await test_census.ask(stage, machines[0], offer)
-        before = await machines[0].request("get", id)
-        machines[0].take_down("kill")
-        await asyncio.sleep(10)
-        return before, await machines[1].request("get", id)
-
-    worse, better = -2, -1
-    monkeypatch.setattr(Writer, "_keep", keep)
-    before, after = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=30), script, Inheriting())[1]
-    demand(not before.archived or after.fitness >= before.fitness, (before, after))

@@ -58,7 +58,8 @@ def test_the_index_is_the_same_in_any_order(found, rng):
     one, other = index_of(found), index_of(rng.sample(found * 2, 2 * len(found)))
     assert (one.ranking, one.digest) == (other.ranking, other.digest)
     assert {each.id: each.score for each in one.ranking} == {each.id: each.score for each in sorted(found)}
-    assert {each.id for each in one.ranking if each.is_archived} == {each.id for each in found if each.is_archived}
+    archived = {each[:2] for each in found if each.is_archived}
+    assert all(each.is_archived == (each[:2] in archived) for each in one.ranking)
 
 
 @settings(deadline=None)

@@ -286,9 +286,10 @@ class PeerApi:
         for id in (entry.id for entry, summary in read if entry.archived and not summary):  # these are never displaced
             raise Unsure(f"the peers that hold {id.hex()} stopped answering")
         listed = [
-            views.Described(*_fields(entry.id, entry.archived, summary), **_traits(summary))
+            views.Described(*_fields(entry.id, entry.archived and is_the_same, summary), **_traits(summary))
             for entry, summary in read
             if summary
+            for is_the_same in [entry.precedence == summary.precedence(self.node.ctx.sign)]
         ]
         return views.FullPage(
             listed, unreachable, read[-1][0].id.hex() if has_more or len(read) < len(entries) else None

@@ -124,15 +124,17 @@ class FinishedRing:
 
         key = parse_id(id)
         held: dict[int, Record] = {}
-        archived, errors = False, list[Unsure]()
+        archived, errors, sign = list[Record](), list[Unsure](), self._run.problem.sign
         for peer, data in self._folders.items():
             with noting_errors(data / DATABASE, errors), untouched(data / DATABASE) as connection:
                 if records := archive.results_of(connection, key):
                     held[peer] = max(records, key=standing)
-                    archived |= archive.retention_of(connection, key) == Retention.ARCHIVED
+                    if archive.retention_of(connection, key, held[peer].checksum) == Retention.ARCHIVED:
+                        archived.append(held[peer])
         for peer, data in () if held else self._folders.items():
             held.update((peer, each) for each in saved_records(data / DATABASE, "lineage_bests") if each.id == key)
         if not held:
             raise errors[0] if errors else NotFound(f"no peer's disk holds {key.hex()}")
         best = max(held.values(), key=standing)
-        return candidate_in(best, list(self._folders.values())), archived, list(held)
+        is_archived = any(order_of(each, sign)[0] == order_of(best, sign)[0] for each in archived)
+        return candidate_in(best, list(self._folders.values())), is_archived, list(held)

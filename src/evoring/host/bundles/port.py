@@ -49,6 +49,7 @@ class FileBundles(CheckedBundles):
         self._unsure: dict[bytes, float] = {}  # since when
         self._bare_since: float | None = None  # as `_unsure`, for all files of a folder that may be away
         self._left: set[bytes] | None = None  # the drafts of earlier processes, once the folder has been read
+        self._was_away = False  # at the start, so it may yet bring other drafts of theirs
         self._offered: set[bytes] = set()  # to `adopt`, which has not succeeded
         self._pinned: set[bytes] = set()
         self._doubted: set[bytes] = set()
@@ -60,9 +61,10 @@ class FileBundles(CheckedBundles):
     async def open(self) -> None:
         """If the disk fails now, `names` tries again."""
         with contextlib.suppress(DiskError):
+            self._was_away |= not await self._on_thread(self._shelf.is_in_place)
             found = await self._on_thread(self._shelf.recover)
             if all(suffix for _, suffix, _ in found) and await self._on_thread(self._shelf.was_used):
-                self._bare_since = time.monotonic()
+                self._bare_since, self._was_away = time.monotonic(), True
             self._left = {name for name, suffix, _ in found if suffix == DRAFT}
             self._whole |= {name for name, suffix, _ in found if not suffix and name not in self._turns}
 
@@ -92,7 +94,7 @@ class FileBundles(CheckedBundles):
         if self.has(bundle.name):
             return True
         self._offered.add(bundle.name)
-        may_be_torn = self._left is None or bundle.name in self._left
+        may_be_torn = self._was_away or self._left is None or bundle.name in self._left
         if await self._outcome(bundle, partial(self._shelf.adopt, bundle, may_be_torn)):
             self._offered.discard(bundle.name)
         return self.has(bundle.name)

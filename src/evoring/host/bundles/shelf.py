@@ -207,7 +207,7 @@ class Shelf:
                 self._is_marked = True
 
     def _require_in_place(self) -> None:
-        if self._is_in_place():
+        if self.is_in_place():
             return
         if self.lacks_its_volume():
             raise OSError(f"{self.folder} lacks its volume; mount it, or delete {self._volume_mark} and restart")
@@ -225,7 +225,7 @@ class Shelf:
                 self._handle = handle = os.open(self.folder, os.O_RDONLY)
                 weakref.finalize(self, os.close, handle)
 
-    def _is_in_place(self) -> bool:
+    def is_in_place(self) -> bool:
         """False while the path does not lead to the folder that it led to at first, unless that was deleted."""
         first = None if self._handle is None else os.fstat(self._handle)
         if first and first.st_nlink:

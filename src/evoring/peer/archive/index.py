@@ -114,7 +114,7 @@ class Index:
             return known is None
         if label.is_a_repeat_beside(known):
             return self.is_news(repeat := label.as_repeat()) and self.would_keep(repeat)
-        return label.outdoes(known) or label.is_archived > known.is_archived
+        return (label.precedence, label.is_archived) > (known.precedence, known.is_archived)
 
     def would_keep(self, label: Label) -> bool:
         return label.leads(self._register.run_state.floor.rank, self._ctx.elites)
@@ -166,7 +166,7 @@ class Index:
 
     def _enter(self, label: Label, added: dict[bytes, Label]) -> None:
         elites, known = self._ctx.elites, self.get(label.id)
-        retention = Retention.ARCHIVED if label.is_archived or (known and known.is_archived) else Retention.LEADER
+        retention = Retention.ARCHIVED if label.is_archived else Retention.LEADER
         is_new = known is None or label.outdoes(known)
         score, id, size_bytes, _, traits = known if known and not is_new else label
         added[id] = Label(score, id, size_bytes, retention, traits)

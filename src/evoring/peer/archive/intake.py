@@ -251,7 +251,7 @@ class Intake:
             return False
         intact = intact_records(blobs)
         if records := [each for each in intact if not walk.wanted[each.id].outdoes(label_of(each, ctx.sign))]:
-            retentions = {record.id: walk.wanted.pop(record.id).retention for record in records}
+            retentions = {each.id: walk.wanted.pop(each.id).retention_for(label_of(each, ctx.sign)) for each in records}
             small = [record for record in records if not record.bundle]
             if batched := [each for each in records if each.bundle and each.bundle.size <= SMALL_BYTES]:
                 walk.writes.append(ctx.spawn(self._put_together(walk, batched, retentions, sender)))

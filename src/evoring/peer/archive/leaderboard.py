@@ -99,7 +99,8 @@ class Leaderboard:
         unreachable = max(silent, len(ctx.config.everyone - ctx.members.up))
         if best is None:
             return Top([], unreachable, budget_of(ctx).leaders if unsure == LOWEST and not ranking else 0)
-        head = Label(best.score, best.id, 0, (self._index.get(best.id) or _UNKNOWN).retention)
+        known = self._index.get(best.id) or _UNKNOWN
+        head = Label(best.score, best.id, 0, known.retention.passed_on(known.score == best.score))
         below: dict[bytes, Label] = {head.id: head}
         for label in sorted(labels, reverse=True):
             if label < head:

@@ -50,9 +50,10 @@ def merged(entries: Iterable[Entry]) -> dict[bytes, Entry]:
     for entry in entries:
         if (other := by_id.get(entry.id)) is not None:
             best = entry if entry.precedence > other.precedence else other
-            is_same = entry.precedence == other.precedence
-            holders = tuple({*entry.holders, *other.holders}) if is_same else best.holders
-            entry = Entry(best.score, best.id, best.size_bytes, entry.archived or other.archived, holders, best.traits)
+            if entry.precedence == other.precedence:
+                holders = tuple({*entry.holders, *other.holders})
+                best = best._replace(archived=entry.archived or other.archived, holders=holders)
+            entry = best
         by_id[entry.id] = entry
     return by_id
 

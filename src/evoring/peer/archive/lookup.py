@@ -27,7 +27,6 @@ from evoring.peer.quorum.register import BRING_BACK, Register
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Query
 from evoring.peer.rpc.shared_polls import SharedPolls
-from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, first_successes, now
 
 T = TypeVar("T")
@@ -189,7 +188,7 @@ class Lookup:
 
     async def find_here(self, id: bytes) -> Found:
         for record in await self._archive.get([id]):
-            return Found(_summary(record), self._is_archived(id), [self._ctx.me])
+            return Found(summary := _summary(record), self._is_archived(id, summary), [self._ctx.me])
         raise NotFound(f"peer {self._ctx.me} does not hold {id.hex()}")
 
     async def summaries(self, labels: list[Label]) -> list[Summary | None]:
@@ -269,11 +268,11 @@ class Lookup:
             call.add_done_callback(lambda _: replied.set())
         ends = began + (ASK_S + health.slack_for(*peers)) * tries
         found: dict[int, Summary] = {}
-        archived = False
+        archived: list[Summary] = []
         while calls and await replied.wait(ends - now()):
             replies = {peer: reply for peer, call in calls.items() if call.done() and (reply := call.result())}
             found = {peer: reply.summary for peer, reply in replies.items() if reply.summary}
-            archived = any(reply.archived for reply in replies.values())
+            archived = [summary for peer, summary in found.items() if replies[peer].archived]
             if all(call.done() for call in calls.values()):
                 break
             if found:
@@ -282,8 +281,11 @@ class Lookup:
                 if not awaited:
                     break
                 ends = began + ASK_S * HOLDER_TRIES + health.readers_slack_for(*awaited)
+        if not found:
+            return None
         holders = sorted(found, key=lambda peer: found[peer].order(self._ctx.sign), reverse=True)
-        return Found(found[holders[0]], archived, holders) if holders else None
+        best, sign = found[holders[0]], self._ctx.sign
+        return Found(best, any(each.precedence(sign) == best.precedence(sign) for each in archived), holders)
 
     async def _here(self, id: bytes) -> list[Record]:
         best = self.best_record
@@ -297,9 +299,9 @@ class Lookup:
     async def _fetchable(self, id: bytes) -> list[Record]:
         return await self._here(id) or self._lineage_best(id)[:1]
 
-    def _is_archived(self, id: bytes) -> bool:
+    def _is_archived(self, id: bytes, summary: Summary) -> bool:
         label = self._archive.label(id)
-        return label is not None and label.retention == Retention.ARCHIVED
+        return label is not None and label.is_archived and label.precedence == summary.precedence(self._ctx.sign)
 
     def _on_describe(self, request: Describe, sender: int) -> Described | Awaitable[Described]:
         summary, label = self._summaries.pop(request.id, None), self._archive.label(request.id)
@@ -307,12 +309,12 @@ class Lookup:
         if summary is None or summary.order(self._ctx.sign) != held:
             return self._describe_from_disk(request.id)
         self._summaries[request.id] = summary
-        return Described(summary, self._is_archived(request.id))
+        return Described(summary, self._is_archived(request.id, summary))
 
     async def _describe_from_disk(self, id: bytes) -> Described:
         for record in await self._here(id):
             _cache(self._summaries, id, summary := _summary(record), summary)
-            return Described(summary, self._is_archived(id))
+            return Described(summary, self._is_archived(id, summary))
         return Described(None, False)
 
     async def _on_describe_batch(self, request: DescribeBatch, sender: int) -> list[Summary]:
@@ -339,7 +341,8 @@ class Lookup:
                     with contextlib.suppress(NotFound, Unsure):
                         found = await self.find(id)
                 record = await self.fetch(id, found.holders) if found else None
-                if record and await self._archive.put([record], {id: label.retention}):
+                retentions = {id: label.retention_for(label_of(record, self._ctx.sign))} if record else {}
+                if record and await self._archive.put([record], retentions):
                     return
             misses += found is None
             await asyncio.sleep(pause_s)

@@ -128,7 +128,7 @@ class LossCounter:
 
     def may_have_a_last_copy(self) -> bool:
         """For a leaver, of an acknowledged entry whose weights count as lost here. They may only be away."""
-        ids = self._archive.archived_without_weights() - self._held_by_others
+        ids = self._archive.pinned_without_weights() - self._held_by_others
         if ids and now() - self._asked_at > CHECK_EVERY_S:
             self._asked_at = now()
             self._ctx.spawn(self._ask_for_others(ids, self._ctx.config))

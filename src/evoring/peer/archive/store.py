@@ -168,8 +168,8 @@ class ArchiveStore:
         """The rows that no segment lists for lack of their bundles, and that a drain therefore passes over."""
         return len(self._lost) + len(self.aside)
 
-    def archived_without_weights(self) -> set[bytes]:
-        return {id for id, label in self._lost.items() if label.is_archived}
+    def pinned_without_weights(self) -> set[bytes]:
+        return {id for id, label in self._lost.items() if label.retention > Retention.LEADER}
 
     def score(self, id: bytes) -> float | None:
         label = self._labels.get(id)
@@ -360,20 +360,27 @@ class ArchiveStore:
     async def promote(self, ids: Sequence[bytes], retention: Retention, commit_delay_s: float = 0.0) -> list[bytes]:
         """Those that are now synced here with at least this retention."""
         if lower := [id for id in ids if id in self._labels and self._labels[id].retention < retention]:
-            with self.expecting(lower):
-                promoted = await self._ctx.store.write(lambda c: archive.promote(c, lower, retention), commit_delay_s)
+            meant = {id: self.checksums[id] for id in lower if retention == Retention.ARCHIVED}
+            work = functools.partial(archive.promote, ids=lower, retention=retention, checksums=meant)
+            with self.expecting(lower):  # a better result may take the row meanwhile
+                promoted = await self._ctx.store.write(work, commit_delay_s)
                 for label in filter(None, map(self._labels.get, promoted or ())):
-                    if label.retention < retention:
+                    if label.retention < retention and meant.get(label.id) in (None, self.checksums[label.id]):
                         self._raise(label, label._replace(retention=retention))
         return [id for id in ids if id in self._labels and self._labels[id].retention >= retention]
 
+    async def promote_like(self, labels: Sequence[Label]) -> list[bytes]:
+        """Promotes entries as far as these labels vouch for. Gives those that are pinned, and now synced so."""
+        due = [(each.id, each.retention_for(held)) for each in labels if (held := self._labels.get(each.id))]
+        promoted = []
+        for retention in (Retention.ARCHIVED, Retention.PINNED):
+            promoted += await self.promote([id for id, each in due if each == retention], retention)
+        return promoted
+
     async def follow_retentions(self, labels: Sequence[Label]) -> bool:
         """Promotes entries as far as another holder has. False if any is not here, or could not be."""
-        lower = 0
-        for retention in (Retention.ARCHIVED, Retention.PINNED):
-            ids = [label.id for label in labels if label.retention == retention]
-            lower += len(ids) - len(await self.promote(ids, retention))
-        return not lower
+        pinned = [label for label in labels if label.retention > Retention.LEADER]
+        return len(await self.promote_like(pinned)) == len(pinned)
 
     async def get(self, ids: Sequence[bytes], room_bytes: float = math.inf) -> list[Record]:
         """Those that are here and intact, until they fill the room. A damaged one is forgotten, and fetched again."""

@@ -196,13 +196,14 @@ class Writer:
 
     async def _on_promote(self, request: Promote, sender: int) -> list[bytes]:
         archive = self._archive
-        held = [each for label in request.labels if not archive.lacks(label) and (each := archive.label(label.id))]
+        asked = [label._replace(retention=request.retention) for label in request.labels if not archive.lacks(label)]
+        held = [each for label in asked if (each := archive.label(label.id))]
         new_bytes = sum(each.size_bytes for each in held if each.retention == Retention.LEADER)
         if held and request.retention == Retention.PINNED and self._register.awaited:
             size_bytes = archive.pinned_bytes_with(held[0].id) + new_bytes
             if not await self.link.admits_leaders(size_bytes):
                 return []
-        promoted = await archive.promote([each.id for each in held], request.retention)
+        promoted = await archive.promote_like(asked)
         if self._ctx.members.stays(self._ctx.me):
             return promoted
         self.kept_too_late.update((id, archive.checksums.get(id, 0)) for id in promoted)  # a pin undoes a displacement

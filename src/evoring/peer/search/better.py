@@ -88,7 +88,7 @@ class BetterResults:
                 await self._keep(records[0], held, maker)
 
     async def _keep(self, record: Record, held: Label, maker: int) -> None:
-        """It is shown as archived as soon as it takes an archived row, so its other copies do not wait for repair."""
+        """An archived id is not shown as such while the better result lacks copies, so those do not wait for repair."""
         with self._ctx.bundles.holding([record.bundle]):
             if not held.is_archived:
                 await self._archive.put([record], {record.id: held.retention}, sender=maker)

@@ -14,11 +14,15 @@ from evoring.peer.storage.rows import intact_record
 
 
 class Retention(enum.IntEnum):
-    """How long an entry stays. It only rises. The values are such that no flipped bit turns one into another."""
+    """How long an entry stays. The values are such that no flipped bit turns one into another."""
 
     LEADER = 0x11  # until it is displaced and its room is needed
     PINNED = 0x22  # for ever, on this disk
     ARCHIVED = 0x44  # known to be pinned on enough disks (P1)
+
+    def passed_on(self, to_an_equal: bool) -> "Retention":
+        """To another result of the structure. A pin holds for all of them, but each has copies of its own."""
+        return self if to_an_equal else min(self, Retention.PINNED)
 
 
 LabelRow = tuple[bytes, float, int, Retention, bytes, int]  # id, fitness, size in bytes, packed traits, checksum
@@ -36,12 +40,14 @@ def put(connection: sqlite3.Connection, record: Record, sign: float, retention: 
     Gives the labels of what is now stored.
     """
     kept = get(connection, record.id)
-    retention = max(retention, retention_of(connection, record.id) or retention)
+    before, order = retention_of(connection, record.id) or Retention.LEADER, elites.order_of(record, sign)
+    are_equal = kept is not None and order[0] == elites.order_of(kept, sign)[0]
     other: Record | None = record
-    if kept is None or elites.order_of(record, sign) > elites.order_of(kept, sign):
-        kept, other = record, kept
+    if kept is None or order > elites.order_of(kept, sign):
+        kept, other, retention = record, kept, max(retention, before.passed_on(are_equal))
         _replace(connection, [record], {record.id: retention})
     else:
+        retention = max(before, retention.passed_on(are_equal))
         promote(connection, [record.id], retention)
     stored = [_label(kept, retention)]
     if other and _traits(other) not in (b"", _traits(kept)):
@@ -76,9 +82,11 @@ def _replace(connection: sqlite3.Connection, records: Sequence[Record], retentio
     )
 
 
-def promote(connection: sqlite3.Connection, ids: Iterable[bytes], retention: Retention) -> list[bytes]:
-    """Gives the ids that are here, each now with at least this retention."""
-    held = {id: before for id in ids if (before := retention_of(connection, id))}
+def promote(
+    connection: sqlite3.Connection, ids: Iterable[bytes], retention: Retention, checksums: Mapping[bytes, int] = {}
+) -> list[bytes]:
+    """Gives the ids that are here, each now with at least this retention. A checksum names the result that is meant."""
+    held = {id: before for id in ids if (before := retention_of(connection, id, checksums.get(id)))}
     raised = [(retention, id) for id, before in held.items() if before < retention]
     connection.executemany("UPDATE archive SET retention = ? WHERE id = ?", raised)
     return list(held)
@@ -100,8 +108,9 @@ def get_all(connection: sqlite3.Connection, ids: Sequence[bytes], room_bytes: fl
     return records
 
 
-def retention_of(connection: sqlite3.Connection, id: bytes) -> Retention | None:
-    row = connection.execute("SELECT retention FROM archive WHERE id = ?", (id,)).fetchone()
+def retention_of(connection: sqlite3.Connection, id: bytes, checksum: int | None = None) -> Retention | None:
+    query = "SELECT retention FROM archive WHERE id = ? AND checksum IS ifnull(?, checksum)"
+    row = connection.execute(query, (id, checksum)).fetchone()
     return decode_retention(row[0]) if row else None
 
 

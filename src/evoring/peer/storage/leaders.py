@@ -42,6 +42,9 @@ class Label(NamedTuple):
         """Whether this is the one of two results of a structure that its id names."""
         return self.precedence > other.precedence
 
+    def retention_for(self, other: "Label") -> Retention:
+        return self.retention.passed_on(self.precedence == other.precedence)
+
     def as_repeat(self) -> "Label":
         id, traits = elites.as_repeat(self.score, self.id, self.traits)
         return Label(self.score, id, self.size_bytes, Retention.LEADER, traits)

@@ -139,8 +139,9 @@ class Seal(msgspec.Struct, frozen=True):
         retentions: dict[bytes, Retention] = {}
         held = (each.label(ref, self.sign) for ref, each in self.results.items() if each.retention)
         for score, id, _, retention, _ in (each for each in (*held, *self.board.leaders) if not each.is_repeat):
-            scores[id] = max(score, scores.get(id, score))
-            retentions[id] = max(retention, retentions.get(id, retention))
+            before, kept = scores.get(id, score), retentions.get(id, retention)
+            scores[id] = max(score, before)
+            retentions[id] = max(retention.passed_on(score == scores[id]), kept.passed_on(before == scores[id]))
         return sorted(Label(score, id, 0, retentions[id]) for id, score in scores.items())
 
     def scores(self, refs: Iterable[bytes]) -> dict[bytes, float]:
