@@ -346,3 +346,7 @@ The check of P8 no longer asks a running fork for exact ranks until its old fold
 The second reader found that as strict. But in either form it now passes without the rule that it is named for, by which holders keep an old copy. A direct test of that rule stands beside it, and fails without it.
 
 Two expected failures arrived together with their fixes. That of a package beside its namesake is a case of `test_fork_after_pip.py`, and `optimize/test_lazy_modules.py` covers that of a lazy module.
+
+The check of P7 now counts the structures that a fork has scored again when it asks whether the space has run out, as the check of exhaustion already did. Seed 854000283 showed that. A case in `test_reviewed_excuses.py` shows that neither a client's submit nor an unscored old result counts.
+
+`test_index.py` and `test_leaderboard.py` demanded that a better result inherits the mark `archived`, which was [a bug](bugs/better-result-passes-for-archived.md). They now demand that exactly the archived results have it.

@@ -5,7 +5,7 @@ on its commit: `evoring simulate --random 1 --seed SEED --timeline`, with `--ela
 
 ## The latest campaigns
 
-Of 5,586 fresh seeds, 34 failed. One of them lost an acknowledged entry, and that bug is fixed. Twelve are open, one of them untraced. The checker finds no lost result in those.
+Of 5,586 fresh seeds, 34 failed. One of them lost an acknowledged entry, and that bug is fixed. Nine are open. The checker finds no lost result in those.
 Runs that were cut off when a campaign ended are not counted, so the slowest scenarios are a little under-represented.
 The kinds took turns. A seed's remainder after division by 4 gives its options: none, `--elastic`, `--zones`, or both.
 
@@ -25,19 +25,19 @@ The kinds took turns. A seed's remainder after division by 4 gives its options: 
 | 853000294 | **An acknowledged entry was lost (P1):** [the last heir trusted a damaged file that it had not read](bugs/heir-trusts-an-old-file.md) |
 | 851001765 | [One machine counted as two holders](bugs/former-member-counts-as-a-holder.md), under its old id and its new one (P1). The checker was right. Nothing was lost |
 | 850000066, 850000154, 850000498, 850001267, 850001419 | [Migrants that were dropped had displaced a peer's own results](bugs/shed-migrants-take-results-with-them.md) (P2). The last two were traced on their commit, and not replayed with the fix |
+| 853001312 | [A large loss was counted a few segments at a time](bugs/large-loss-is-counted-in-steps.md) |
+| 853000158 | [The first elites of a run waited for a floor](bugs/first-elites-wait-for-a-floor.md) |
+| 854000283 | A false alarm of P7. Before the cut, the ring had bred 99 of the space's 138 structures, and scored the other 39 again for its fork. The checker counted only the bred ones, and was [changed](changed-tests.md) |
 | 850001245 | [A stand-in was also let in as a newcomer](bugs/stand-in-is-also-let-in.md) |
 | 852000087, 852000119, 853000003, 853000049, 853000135, 853000447, 853000757, 853000859, 853000861, 853000911, 853000999, 853001087, 853001159, 853001339 | The checker demanded exact ranks of a fork that was still importing, which [rightly calls none exact](bugs/importing-fork-calls-ranks-exact.md). It was [changed](changed-tests.md). The last twelve were replayed, and pass with the same histories |
 
 ### Open
 
-None has a test of its own. Every link carries 100 MB/s.
+The first has [a test](../tests/known_issues/test_open_seeds.py). Every link carries 100 MB/s.
 
 | Seed | What |
 |---|---|
 | 853000666 | **Three peers' islands are in one zone only for 55 to 60 s after the faults (P9).** The weights are 20 MB. One of three zones is lost, and the other two are cut apart for nearly a minute. All three peers then have the same holder in the smaller zone, whose link stays 94% to 100% full. Most other links there are idle for the last 25 s, but nobody stands in for a holder that makes progress |
-| 853001312 | **`lost_entries` is 30 where 26 are lost.** 28 of 31 disks were wiped. Four entries had been archived again from islands 1.2 s before the read, and the ring counts at most every 4 s. Its next count is 26. Why it was still finding and rescuing lost entries 19 s after `recover` is not traced. It fails on `85469ebc` too |
-| 854000283 | **Untraced. Three peers on a smaller side finish no evaluation in a cut of 31 s (P7).** The search space has only 138 structures, and twelve peers had searched it for 18 s before the cut, at 0.3 s each. So there was probably little or nothing left to breed, but that was not checked |
-| 853000158 | **`front` calls itself incomplete in a calm ring.** The run's first results, of 12.6 s each, come all at once. Until there is a floor, a peer sends only three at a time, and more when a poll has indexed those. So some elites wait 2 s for their copies, and are overdue after 1.5 s. The answer is true. The seed passes without that limit, which keeps a large ring's start from swamping it |
 | 851001546 | **`front` is still incomplete 16 s after a cut has healed,** where the checker allows 10 s. The weights are 1.2 MB. One peer has 39 elites without copies at the heal, and goes on finding more. They rise to 58 before they fall, and the polls find none lacking after 17 s. Its link is 41% full, and why it sends no faster is not traced. The answer is true. The seed passes on `4d895977`, where the timing may merely have shifted |
 
 In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md) has more on this kind.

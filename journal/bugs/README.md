@@ -564,7 +564,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
 - [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
 - [`minimize` ran every module that was imported lazily](lazy-modules-are-run.md) (partly open)
-- [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
+- [Too few ranks stayed exact after weights that counted as lost were back](returned-weights-leave-fewer-exact-ranks.md)
+- [A large loss was counted a few segments at a time](large-loss-is-counted-in-steps.md)
+- [The first elites of a run waited for a floor](first-elites-wait-for-a-floor.md)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)

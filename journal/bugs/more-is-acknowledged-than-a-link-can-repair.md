@@ -18,11 +18,16 @@ On a slow disk, a promotion waits up to half a second for a probe. Refusing it m
 A further tester had 611 acknowledged, since a neighbour behind the same uplink answered the probes. They now go to the peers that share least with the sender, and one receiver of three cannot pass a probe alone.
 The next tester had 258 acknowledged and lost 157, since quick loans to a neighbour stood in for a probe. That shortcut is removed.
 
+Concurrent submits of 2 MB got past a slow link with a deep queue. The holder refused them, but its answers came late and were passed over. Waiting 3 s for them failed, in d97d4570: two real runs acknowledged 24 and 52 s of the link.
+Now a result of over 256 KB needs an answer from every holder that is believed up. Five real runs of three peers, with one link of 4 or 8 Mbit/s, acknowledged 20 to 24 s of it, against 8, 22, 40, 44 and 68 s before. Without the limit, both versions acknowledged 99 submits.
+
+A holder's first 3 MB were not measured at first. Measuring from 1 MB on, with a second's worth, made three peers on links of 1 Mbit/s send 2.9 MB of padding in a minute, against their test's limit of 1.1 MB.
+Now a probe has at least 120 KB, and as much more time as that takes. So one probe of a sound link lasts up to 6 MB.
+
 **Test.** `tests/peer/test_repairable_acknowledgements.py`.
 
-**Cost.** A full archive needs three times the speed that one segment would. Once a holder has over 3 MB, it sends a 25th of that every five minutes, whenever that has doubled, and every few seconds while its link is too slow. Submits are then refused with 503.
+**Cost.** A full archive needs three times the speed that one segment would. Once a holder has over 1 MB, it sends a 25th of that, and at least 120 KB, every five minutes, whenever that has doubled, and every few seconds while its link is too slow. Submits are then refused with 503.
+A large submit waits until a dead holder is found out, and is refused after 15 s at a peer that cannot reach a live one.
 
-**What is left.** The first 3 MB of a holder are not measured, which is too much for a link below 0.8 Mbit/s. Measuring from 1 MB on made three peers on links of 1 Mbit/s send 2.9 MB of padding in a minute, and 2.3 MB with longer pauses, against their test's limit of 1.1 MB.
-Peers that share an uplink each count on all of it, and two near peers can still pass a probe if no zone names their site. A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.
-
-Concurrent submits of 2 MB still get past a slow link with a deep queue (`tests/known_issues/test_last_copies.py`). A trace showed that the holder refused them, but that its answers came late and were passed over. Waiting 3 s for them was tried in d97d4570. Two real runs then acknowledged 24 and 52 s of the link, against 44 to 68 s before, so it was undone.
+**What is left.** The first megabyte of a holder is not measured, which is too much for a link below 0.27 Mbit/s (`tests/known_issues/test_unmeasured_links.py`). A small submit still passes over a silent holder, so that a crash does not delay it.
+Peers that share an uplink each count on all of it, and two near peers can still pass a probe if no zone names their site. Dividing the speed among the peers of a machine or zone was rejected by reading: nothing says which of them share a link, so sound rings would refuse submits. A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.

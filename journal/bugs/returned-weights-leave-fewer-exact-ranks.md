@@ -1,13 +1,14 @@
-# Too few ranks stay exact after weights that counted as lost are back
+# Too few ranks stayed exact after weights that counted as lost were back
 
-**Found by** a model that wrote a test of a drain, in simulation. It is open.
+**Found by** a model that wrote a test of a drain, in simulation.
 
 **How it showed.** The weights of all three peers of a finished ring were away until they counted as lost. Every entry came back with them, but `top` called only two of three ranks exact.
 
-**Cause.** By reading, `Outbox.give_up` leaves a mark, since the lost result may have displaced others. Only better results clear it.
+**Cause.** `Outbox.give_up` left a mark, since the lost result may have displaced others. Only better results cleared it.
 
-**Fix.** None was tried. The mark could go if it said whether anything was displaced, which changes the saved state.
+**Fix.** Whatever is displaced leaves a mark of its own. So the rank of a result that was given up is kept apart from those, and counts only while the index lacks it.
+A mark that was saved before the index had the result still outlasts a restart, which errs on the safe side.
 
-**Test.** `tests/known_issues/test_returned_weights.py`.
+**Test.** `tests/peer/test_returned_weights.py`.
 
 **Cost.** None.

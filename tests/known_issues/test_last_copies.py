@@ -1,35 +1,14 @@
-"""Entries that are called archived with too few copies, or whose last copies are on machines that wait to join."""
+"""Entries whose last copies are on machines that wait to join."""
 
 import asyncio
 
 from msgspec.structs import replace
 
-from evoring.peer.archive.room import Room, Verdict
 from evoring.proving.faults import Join, Leave
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_configure import follow
 from tests.peer.test_founding import play
 from tests.peer.test_reunion import ring
 from tests.peer.test_shelter import STRUCTURES
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
-from tests.peer.watched import calm
-
-
-@known("a holder that is silent for a third of a second is passed over")
-def test_a_large_result_waits_for_a_refusal_that_is_stuck_behind_other_weights(monkeypatch):
-    async def late(verdict):
-        return await asyncio.sleep(2, verdict)
-
-    def on_reserve(room, request, sender, plain=Room._on_reserve):
-        is_stuck = room._ctx.me == 2 and request.size_bytes
-        return late(Verdict.LINK_IS_TOO_SLOW) if is_stuck else plain(room, request, sender)
-
-    async def script(stage, machines):
-        return await submit_all(machines, poor(1, size=400_000))
-
-    monkeypatch.setattr(Room, "_on_reserve", on_reserve)
-    scenario = calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=25)
-    demand((answers := follow(scenario, script, Inheriting())[1]) == {"Unsure": 1}, answers)
 
 
 @known("after its restart it does not offer its entries")

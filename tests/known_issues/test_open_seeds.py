@@ -9,10 +9,7 @@ from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand_no_breach, known
 
 BREACHES = {
-    "idle-smaller-side": {"P7": "finished no evaluation on the smaller side"},
-    "late-recount": {"P1": r"30 .*lost|lost.* 30"},
     "islands-in-one-zone": {"P9": "is in zone2 only"},
-    "incomplete-front": {"elites": "with an incomplete list"},
 }
 
 

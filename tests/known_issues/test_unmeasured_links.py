@@ -2,27 +2,36 @@
 
 import asyncio
 
-from evoring.model.candidate import structure_id
-from evoring.model.search import ArchiveSettings
+from evoring.proving.sim.network import Socket
 from tests.known_issues.verdict import demand, known
+from tests.peer.test_census import ask
 from tests.peer.test_configure import follow
 from tests.peer.test_narrow_uplinks import narrow
-from tests.peer.test_poor_links import acknowledged
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
-from tests.peer.watched import calm, evolving
+from tests.peer.test_repairable_acknowledgements import seconds_acknowledged_on_a_narrow_link
+from tests.peer.test_submits import ISLANDS, QUICK, Inheriting
+from tests.peer.watched import calm
 
 
-@known("a holder's first 3 MB are not measured")
-def test_no_more_is_acknowledged_than_a_very_narrow_link_sends_in_30_s():
-    mb_s, size_bytes = 0.05, 20_000
+@known("a holder's first megabyte is not measured")
+def test_no_more_is_acknowledged_than_the_narrowest_link_sends_in_30_s():
+    demand((seconds := seconds_acknowledged_on_a_narrow_link(0.025, 45)) <= 30, seconds)
+
+
+@known("each peer measures by itself")
+def test_three_peers_do_not_each_count_on_all_of_the_uplink_that_they_share(monkeypatch):
+    async def is_admitted(api):
+        await asyncio.sleep(2)
+        while (answer := api.node.writer.link.sends_in_time(12_000_000)) is None:
+            await asyncio.sleep(0.1)
+        return answer
 
     async def script(stage, machines):
         await asyncio.sleep(2)
-        narrow(machines, mb_s)
-        for structure in (structures := poor(110, size=size_bytes)):
-            await submit_all(machines, [structure])
-        return len(acknowledged(evolving(machines)[0]) & set(map(structure_id, structures)))
+        narrow(machines, 1)
+        return [await ask(stage, machine, is_admitted) for machine in machines]
 
-    scenario = calm(3, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=300)
-    count = follow(scenario, script, Inheriting())[1]
-    demand(count * size_bytes <= 30 * mb_s * 1e6, count)
+    link = {}
+    shared = property(lambda _: link["free_at"], lambda _, time: link.update(free_at=time))
+    monkeypatch.setattr(Socket, "_link_free_at", shared, raising=False)
+    answers = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=20), script, Inheriting())[1]
+    demand(not all(answers), answers)

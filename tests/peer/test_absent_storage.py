@@ -230,7 +230,7 @@ def test_a_drained_peer_stays_while_the_last_copy_of_an_entry_may_be_on_its_volu
     run = simulate(heavy(3, duration_s=120, spare=3, faults=faults))
     assert len(left := events(run, "left")) == 3 and left[0].time > 80
     breaches = [each.message for verdict in run.report.verdicts for each in verdict.breaches]
-    assert not run.errors and all("called only" in each for each in breaches)  # known_issues/test_returned_weights.py
+    assert not run.errors and not breaches
 
 
 def test_entries_that_are_back_are_not_counted_as_lost_while_their_owners_disks_fail(monkeypatch):

@@ -1,13 +1,11 @@
 """It is a result that is archived, and not every result of its structure (P1)."""
 
 import asyncio
-import itertools
 
 import pytest
 
 from evoring.model.candidate import Result
 from evoring.model.record import seal
-from evoring.peer.archive.listing import Entry, merged
 from evoring.peer.archive.store import label_of
 from evoring.peer.archive.writes import Writer
 from evoring.peer.search.better import BetterResults
@@ -93,8 +91,3 @@ def test_news_that_a_worse_result_is_archived_only_pins_the_better(news):
 
     found = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=5), script, Inheriting())[1]
     assert found == (-1, Retention.PINNED, Retention.PINNED)
-
-
-def test_a_listing_does_not_call_a_result_archived_since_a_worse_one_is():
-    entries = Entry(1.0, b"a", 1, True, (0,)), Entry(1.0, b"a", 1, False, (1,)), Entry(2.0, b"a", 1, False, (2,))
-    assert {merged(order)[b"a"] for order in itertools.permutations(entries)} == {entries[2]}

@@ -77,4 +77,5 @@ def test_the_advised_budget_holds_all_leaders(peers, entry_bytes):
 def test_only_holders_of_the_better_evaluation_count_as_its_copies():
     entries = [Entry(1.0, b"a", 1, True, (0,)), Entry(2.0, b"a", 1, False, (1,)), Entry(2.0, b"a", 1, False, (1, 2))]
     for order in (entries, entries[::-1], entries[1:] + entries[:1]):
-        assert merged(order) == {b"a": Entry(2.0, b"a", 1, True, (1, 2))}
+        assert merged(order) == {b"a": Entry(2.0, b"a", 1, False, (1, 2))}
+        assert merged([entries[1]._replace(archived=True), *order]) == {b"a": Entry(2.0, b"a", 1, True, (1, 2))}

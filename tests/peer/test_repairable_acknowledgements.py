@@ -9,6 +9,7 @@ from evoring.model.candidate import structure_id
 from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.link import Link, Padding
 from evoring.peer.archive.repair import Repair
+from evoring.peer.archive.room import Room, Verdict
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import Preempt
 from tests.peer.test_configure import follow
@@ -150,3 +151,48 @@ def test_quick_loans_to_a_neighbour_do_not_vouch_for_the_link(monkeypatch):
         return answers
 
     assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=15), script)[1] == {None, False}
+
+
+@pytest.mark.parametrize("late_s", [2, 20])
+def test_a_large_result_waits_for_a_refusal_that_is_stuck_behind_other_weights(monkeypatch, late_s):
+    async def late(verdict):
+        return await asyncio.sleep(late_s, verdict)
+
+    def on_reserve(room, request, sender, plain=Room._on_reserve):
+        is_stuck = room._ctx.me == 2 and request.size_bytes
+        return late(Verdict.LINK_IS_TOO_SLOW) if is_stuck else plain(room, request, sender)
+
+    async def script(stage, machines):
+        return await submit_all(machines, poor(1, size=400_000))
+
+    monkeypatch.setattr(Room, "_on_reserve", on_reserve)
+    scenario = calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=25)
+    assert follow(scenario, script, Inheriting())[1] == {"Unsure": 1}
+
+
+@pytest.mark.parametrize("victim", [1, 2, 3])
+def test_a_large_result_waits_for_a_dead_holder_only_until_that_is_found_out(victim):
+    async def script(stage, machines):
+        await asyncio.sleep(5)
+        machines[victim].take_down("power_loss")
+        began = stage.now()
+        return await submit_all(machines[:1], poor(6, size=400_000)), stage.now() - began
+
+    answers, took_s = follow(calm(5, ISLANDS, workload=QUICK, warm_up=0, duration_s=30), script, Inheriting())[1]
+    assert answers == {"Acknowledged": 6} and took_s < 8
+
+
+def seconds_acknowledged_on_a_narrow_link(mb_s, submits):
+    async def script(stage, machines):
+        await asyncio.sleep(2)
+        narrow(machines, mb_s)
+        for structure in (structures := poor(submits, size=20_000)):
+            await submit_all(machines, [structure])
+        return len(acknowledged(evolving(machines)[0]) & set(map(structure_id, structures)))
+
+    scenario = calm(3, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=300)
+    return follow(scenario, script, Inheriting())[1] * 20_000 / (mb_s * 1e6)
+
+
+def test_no_more_is_acknowledged_than_a_very_narrow_link_sends_in_30_s():
+    assert 10 <= seconds_acknowledged_on_a_narrow_link(0.05, 110) <= 30

@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Iterator
 from dataclasses import dataclass, field
 
 from evoring.model.record import Record
-from evoring.peer.archive.link import SEND_S, UNMEASURED_BYTES
+from evoring.peer.archive.link import SEND_S
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
 from evoring.peer.copies.bundles import FETCHES, SMALL_BYTES
@@ -36,6 +36,7 @@ LOOK_AGAIN_S = 0.1
 OVERHEAD_BYTES = 500  # of an entry in memory
 READ_BACK_HOLDS_S = 30.0
 SHELTER_EVERY_S = 10.0
+SHELTERED_AT_ONCE_BYTES = 3_000_000  # applicants take turns for more
 
 
 class Offer(Request[Answer], frozen=True):
@@ -133,7 +134,7 @@ class Intake:
         address = sender.address if isinstance(sender, Stranger) else ""
         self._sheltering = {each: time for each, time in self._sheltering.items() if now() - time < SEND_S}
         self._sheltering.setdefault(address, now())
-        is_much = sum(each.pinned_bytes for each in self._archive.segments.values()) > UNMEASURED_BYTES
+        is_much = sum(each.pinned_bytes for each in self._archive.segments.values()) > SHELTERED_AT_ONCE_BYTES
         return list(self._sheltering).index(address) * is_much
 
     def _on_offer(self, offer: Offer, sender: int) -> Answer | Awaitable[Answer]:

@@ -15,7 +15,8 @@ from evoring.peer.rpc.calls import Request
 from evoring.peer.waiting import now
 
 SEND_S = 25.0  # of P1's 30 s. The rest is for noticing a failure, and for the syncs
-UNMEASURED_BYTES = 3_000_000  # 0.8 Mbit/s sends this much in 30 s, and probes would crowd a narrower link
+UNMEASURED_BYTES = 1_000_000  # 0.27 Mbit/s sends this much in 30 s, and probes would crowd a narrower link
+LEAST_PROBE_BYTES = 120_000  # or it would measure round trips. If that is over a second's worth, it may take longer
 PROBE_S = 1.0
 PADDING_BYTES = 500_000  # in one message
 RECEIVERS = 3
@@ -51,7 +52,7 @@ class Link:
             return True
         if not was_quick and age_s < max(self._rest_s, AGAIN_S[0], rest_s * (self._rest_s > 0)):
             return False
-        self._measuring = self._measuring or self._ctx.spawn(self._measure(math.ceil(needed * PROBE_S)))
+        self._measuring = self._measuring or self._ctx.spawn(self._measure(needed))
         return None
 
     async def admits_leaders(self, size_bytes: int) -> bool:
@@ -60,17 +61,18 @@ class Link:
             await asyncio.wait([self._measuring], timeout=PROBE_S / 2)
         return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
 
-    async def _measure(self, size_bytes: int) -> None:
+    async def _measure(self, needed: float) -> None:
+        size_bytes = max(math.ceil(needed * PROBE_S), LEAST_PROBE_BYTES)
         step_bytes, round_trips_s = FIRST_STEP_BYTES, min(max(self._ctx.health.prompt_s, ROUND_TRIP_S), PROBE_S)
         while step_bytes < size_bytes / 2:
-            in_time_s = PROBE_S * step_bytes / size_bytes + round_trips_s
+            in_time_s = step_bytes / needed + round_trips_s
             if await self._speed_of(step_bytes, in_time_s) * in_time_s < step_bytes:
                 self._bytes_per_s = 0.0
                 break
             step_bytes *= 2
         else:
-            self._bytes_per_s = await self._speed_of(size_bytes, PROBE_S + round_trips_s)
-        is_enough = self._bytes_per_s * PROBE_S >= size_bytes
+            self._bytes_per_s = await self._speed_of(size_bytes, size_bytes / needed + round_trips_s)
+        is_enough = self._bytes_per_s >= needed
         self._rest_s = 0.0 if is_enough else min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
         self._probe_bytes, self._measured_at, self._measuring = size_bytes, now(), None
 
@@ -103,7 +105,7 @@ class Link:
             nonlocal arrived_bytes, bytes_per_s
             while arrived_bytes < size_bytes and now() - began < in_time_s and has_more_for(peer):
                 sent[peer] += 1
-                if not await ctx.rpc.call(peer, padding, 2 * PROBE_S):
+                if not await ctx.rpc.call(peer, padding, max(2 * PROBE_S, in_time_s)):
                     return
                 answers[peer] += 1
                 arrived_bytes += len(padding.content)

@@ -145,12 +145,14 @@ class LossCounter:
         ctx, catalogue, config = self._ctx, self._catalogue, self._ctx.config
         if not (doubting or catalogue.lost) or now() - self._checked_at < CHECK_EVERY_S or ctx.health.is_overloaded:
             return
-        owners = ((span, config.members[at].id) for span, at in config.spans.items())
+        owners = [(span, config.members[at].id) for span, at in config.spans.items()]
         if not (spans := [span for span, owner in owners if self._is_in_doubt(span, owner, doubting)]):
             return
         self._checked_at, before = now(), catalogue.lost
         ctx.rng.shuffle(spans)
-        asked = self._acknowledged_in(spans, KEYS_CHECKED_AT_ONCE)
+        if doubting and before:  # more may be lost where the owner's catalogue or its row is behind
+            spans += [span for span, owner in owners if ctx.members.is_alive(owner)]
+        asked = self._acknowledged_in(dict.fromkeys(spans), KEYS_CHECKED_AT_ONCE)
         unheld, silent = await self._unheld(asked, config)
         new = {key for key in unheld if key not in before}
         new = await self._beyond_the_reach_of(silent, new) if new and silent else new

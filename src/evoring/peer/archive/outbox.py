@@ -48,6 +48,7 @@ class Outbox:
         self._index = index
         self._posted_at: dict[bytes, float] = {}
         self._dropped: list[tuple[Rank, float]] = []  # with when each was posted
+        self._given_up: set[Rank] = set()
         self._own: list[Rank] = []  # a heap of the best that this process has made and posted
         self._own_ids: set[bytes] = set()
         self._own_floor, self._own_room = -math.inf, 0  # as they were when that was last used
@@ -69,7 +70,8 @@ class Outbox:
     @property
     def cut(self) -> Floor:
         """No result above it was dropped. It is saved with the state, which may outlast the register's floor."""
-        return Floor(*max([self._register.run_state.floor.rank, *(rank for rank, _ in self._dropped)]))
+        lost = (rank for rank in self._given_up if not self._index.has(rank))
+        return Floor(*max([self._register.run_state.floor.rank, *lost, *(rank for rank, _ in self._dropped)]))
 
     @property
     def floor_score(self) -> float:
@@ -118,6 +120,7 @@ class Outbox:
         """Until there is a floor every result is a leader, and sending all would swamp a large ring at its start.
 
         So a peer sends only twice its share of the leaders, best first, and more as the index takes those in.
+        Submits and elites do not wait, since no floor would spare their copies.
         """
         share = 2 + 2 * budget_of(self._ctx).leaders // self._ctx.members.size
         if self._floor > -math.inf:
@@ -125,7 +128,8 @@ class Outbox:
         unindexed = (rank for rank in self._ranks(self.saved()) if not self._index.has(rank))
         best = heapq.nlargest(share, unindexed)
         least = best[-1] if len(best) == share else LOWEST
-        return [each for id, each in self.records.items() if id in self.submitted or self.rank(each) >= least]
+        due = self.submitted | (self._wanted.keys() - self._beaten)
+        return [each for id, each in self.records.items() if id in due or self.rank(each) >= least]
 
     def rank(self, record: Record) -> Rank:
         return record.fitness * self._ctx.sign + 0.0, record.id
@@ -240,12 +244,15 @@ class Outbox:
         self.unacknowledged.discard(id)
 
     def give_up(self, record: Record) -> None:
-        """Its weights are lost. It may have displaced others, so no list is sure until a better result has come."""
+        """Its weights are lost. No list is sure from its rank down, unless the index has it.
+
+        What it has displaced here is noted as dropped.
+        """
         if wanted := self._wanted.get(record.id):
             self._lost_elites.append(wanted[0])
         self._unwant(record.id)
         self.remove(record.id)
-        self.note_dropped(self.rank(record), waited_s=math.inf)
+        self._given_up = {rank for rank in (*self._given_up, self.rank(record)) if rank[0] > self._floor}
 
     def note_cut(self, cut: Floor | None) -> None:
         self._dropped += [(cut.rank, -math.inf)] if cut else []
@@ -299,6 +306,7 @@ class Outbox:
         # A dropped result stands for all below it, even if it has reached the index itself.
         waiting += [(_just_below(rank) if self._index.has(rank) else rank, since) for rank, since in self._dropped]
         floor = self._register.run_state.floor.rank
+        waiting += [(rank, -math.inf) for rank in self._given_up if rank >= floor]
         absent = (rank for rank in self.to_import() if rank > floor and not self._index.get(rank[1]))
         waiting += [(_just_below(rank), -math.inf) for rank in absent]  # so it shows whether that one is on its way
         due = now() - OVERDUE_S

@@ -14,6 +14,7 @@ import enum
 import math
 from collections.abc import Awaitable
 
+from evoring.model import limits
 from evoring.model.errors import NoRoom, Unsure
 from evoring.peer.archive.budget import budget_of, charge
 from evoring.peer.archive.index import Index
@@ -26,6 +27,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now
 
 ASK_S = 0.12
+TRIES, PATIENT_TRIES = 3, 16
 PATIENCE_S = 5.0
 RESERVED_S = 60.0
 WAIT_S = 0.5
@@ -129,17 +131,21 @@ class Room:
             )
 
     async def _ask_holders(self, request: Reserve) -> Verdict:
-        """The owner goes first, or each holder might give its last room to another submit."""
+        """The owner goes first, or each holder might give its last room to another submit.
+
+        A large result passes over no holder that is up, whose refusal may be waiting behind weights on its slow link.
+        """
         holders = list(self._writer.nearest(request.id))
-        verdict = Verdict.SILENT
+        verdict, is_large = Verdict.SILENT, (request.size_bytes or 0) > limits.INLINE_BYTES
+        tries, unheard = (PATIENT_TRIES, Verdict.MEASURING) if is_large else (TRIES, Verdict.SILENT)
         for peers in (holders[:1], holders[1:]):
-            answers = await asyncio.gather(*(self._ask(peer, request) for peer in peers))
-            if (verdict := max([verdict, *filter(None, answers)])) > Verdict.GRANTED:
+            answers = await asyncio.gather(*(self._ask(peer, request, tries) for peer in peers))
+            if (verdict := max([verdict, *(each or unheard for each in answers)])) > Verdict.GRANTED:
                 break
         return verdict
 
-    def _ask(self, peer: int, request: Reserve) -> asyncio.Future[Verdict | None]:
-        return self._ctx.rpc.call(peer, request, ASK_S, tries=3)
+    def _ask(self, peer: int, request: Reserve, tries: int = TRIES) -> asyncio.Future[Verdict | None]:
+        return self._ctx.rpc.call(peer, request, ASK_S, tries)
 
     def _on_reserve(self, request: Reserve, sender: int) -> Verdict:
         id, archive, span_of = request.id, self._archive, self._ctx.config.span_of
