@@ -35,7 +35,7 @@ None has a test of its own. Every link carries 100 MB/s.
 | Seed | What |
 |---|---|
 | 853000666 | **Three peers' islands are in one zone only for 55 to 60 s after the faults (P9).** The weights are 20 MB. One of three zones is lost, and the other two are cut apart for nearly a minute. All three peers then have the same holder in the smaller zone, whose link stays 94% to 100% full. Most other links there are idle for the last 25 s, but nobody stands in for a holder that makes progress |
-| 853001312 | **`lost_entries` is 30 where 26 are lost.** 28 of 31 disks were wiped. Four entries had been archived again from islands 1.2 s before the read, and the ring counts at most every 4 s. Its next count is 26. Why it was still finding and rescuing lost entries 19 s after `recover` is not traced. It fails on `85469ebc` too |
+| 853001312 | **`lost_entries` is 30 where 26 are lost.** 28 of 31 disks were wiped. Four entries had been archived again from islands 1.2 s before the read, and the ring counts at most every 4 s. Its next count is 26. Why it was still finding and rescuing lost entries 19 s after `recover` is not traced. Since applicants [learn of each other](bugs/restarted-applicant-forgets-the-ring.md), the same read gives 29 for 27. It fails on `85469ebc` too |
 | 854000283 | **Untraced. Three peers on a smaller side finish no evaluation in a cut of 31 s (P7).** The search space has only 138 structures, and twelve peers had searched it for 18 s before the cut, at 0.3 s each. So there was probably little or nothing left to breed, but that was not checked |
 | 853000158 | **`front` calls itself incomplete in a calm ring.** The run's first results, of 12.6 s each, come all at once. Until there is a floor, a peer sends only three at a time, and more when a poll has indexed those. So some elites wait 2 s for their copies, and are overdue after 1.5 s. The answer is true. The seed passes without that limit, which keeps a large ring's start from swamping it |
 | 851001546 | **`front` is still incomplete 16 s after a cut has healed,** where the checker allows 10 s. The weights are 1.2 MB. One peer has 39 elites without copies at the heal, and goes on finding more. They rise to 58 before they fall, and the polls find none lacking after 17 s. Its link is 41% full, and why it sends no faster is not traced. The answer is true. The seed passes on `4d895977`, where the timing may merely have shifted |

@@ -10,7 +10,7 @@ from tests.known_issues.verdict import demand_no_breach, known
 
 BREACHES = {
     "idle-smaller-side": {"P7": "finished no evaluation on the smaller side"},
-    "late-recount": {"P1": r"30 .*lost|lost.* 30"},
+    "late-recount": {"P1": "counts 29 lost entries; 27 are lost"},
     "islands-in-one-zone": {"P9": "is in zone2 only"},
     "incomplete-front": {"elites": "with an incomplete list"},
 }
