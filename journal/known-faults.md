@@ -37,7 +37,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Fault | Outcome |
 |---|---|
 | A change to a noisy later objective mixes results | Open ([test](../tests/known_issues/test_later_objectives.py)) |
-| Machines are not compared on such an objective | Open: reproduced on real peers, with no fix tried ([test](../tests/known_issues/test_unseen_differences.py)) |
+| Machines are not compared on such an objective | Open. [A fix failed](bugs/rechecks-compare-only-the-first-objective.md), as it refused a slower machine ([test](../tests/known_issues/test_unseen_differences.py)) |
 | Ranks without weights are called exact | [Fixed](bugs/exact-ranks-without-weights.md) |
 | A program that skips links misses data | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
 | `find` sees the sizes and times of links | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
@@ -51,7 +51,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Ranks are exact without the leaders that a majority's lost disks had | No fix possible: no record of them is left |
 | A noisy run accepts a wrong machine that differs in no file | Open ([test](../tests/known_issues/test_fitness.py)) |
 | A machine that goes wrong counts until its next check | No fix possible: only a second evaluation shows it |
-| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open, with no test |
+| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open ([tests](../tests/known_issues/test_shared_files.py)) |
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
 | An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). An interpolated or smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
@@ -66,16 +66,16 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
 | An object of the space keeps an evaluation's changes | [Fixed](bugs/space-object-with-hidden-state.md), [also if the function forks](bugs/a-fork-hides-a-written-array.md) |
-| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open, with no test |
+| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A file that keeps changing is watched no longer | [Fixed](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A checkpoint is resumed after its data has grown | [Fixed](bugs/grown-data-passes-for-a-log.md) if it grows over 5 s after the kill. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
-| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files. It is open for undeclared data, with no test |
+| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files, and for undeclared data that both evaluators read early. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
 | `rescore` compares only the first objective | [Fixed](bugs/rescore-excuses-other-objectives.md) |
 | A wild later objective counts until the next check | [Fixed](bugs/wild-later-objective-is-kept.md), but not for niches or violations |
 | Edits of code keep old scores | [Fixed](bugs/name-that-comes-or-goes.md) for code that is reached by name, and [under `defaults`](bugs/defaults-excuse-an-unchecked-edit.md) |
 | Joined machines lack the caller's settings of libraries | [Fixed](bugs/joiners-lack-library-settings.md) where a sample at the end shows it. The rest is open ([test](../tests/known_issues/test_unseen_edits.py)) |
 | A search ends before its noise is found | [Fixed](bugs/search-ends-before-its-check.md), unless evaluations take over 10 minutes |
-| A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check |
+| A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check ([test](../tests/known_issues/test_fitness.py)) |
 | After Ctrl-C, `load` shows an unchecked best, with a warning | Open: hiding it would bring back [a worse bug](bugs/ctrl-c-leaves-out-the-best.md) |
 | A cut-off peer says "finished" after a `continue` | No fix possible: a cut looks like the others' exit |
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |
@@ -252,7 +252,7 @@ The models that made and tested the fixes named these.
 | The only joiner of a ring of two seemed to exit about 60 s after the finish | No bug, though it does: the first machine stops its peers about 1 s after the finish. A joiner cannot tell that from their crash, and waits 60 s to tell them of the finish |
 | `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | No bug: the test was wrong, since evaluations could last until its limit. It is [replaced](changed-tests.md#a-reading-of-the-changes-since-07b10964) |
 | In larger or zoned rings, a peer can be the last holder of several segments, and a neighbour on its machine may answer the probe of its link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md) |
-| Latency may make a sound link pass for too slow, so that submits are refused | Open, not tried: the tester could add no delay to a real link |
+| Latency may make a sound link pass for too slow, so that submits are refused | Not reproduced in simulation, with round trips of 0.2 s ([test](../tests/peer/test_repairable_acknowledgements.py)). The tester could add no delay to a real link |
 | Results that are set aside while their weights are away are in no hand-over | A leaver [waits for the archived ones](bugs/drain-takes-a-worse-result-for-a-copy.md). It [names the rest](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
 | `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
 | After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |

@@ -4,6 +4,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A file that was ignored later still went to joiners and forks](file-ignored-later-is-sent.md)
+- [`minimize` sent what the user had removed before any machine joined](removed-file-is-still-shipped.md)
+- [Room for large weights was measured on the wrong volume](room-is-measured-on-the-wrong-volume.md)
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
 - [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
@@ -16,6 +19,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
 - [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
 - [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
+- [Torn weights passed for whole if their volume was mounted late](torn-draft-on-a-late-volume.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
 - [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md) (partly open)
@@ -126,6 +130,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
 - [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
 - [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md) (partly open)
+- [A better result of an archived structure was called archived from its first copy on](better-result-passes-for-archived.md)
 - [Submitting a known result replaced it with a worse one](submit-replaces-a-result-with-a-worse-one.md)
 - [Clients sent the API token to whatever had a dead peer's port](token-sent-to-dead-peers-port.md)
 - [A training script's own log wiped its checkpoints at every restart](training-scripts-log-wipes-its-checkpoints.md)
@@ -491,6 +496,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [An edit from afar of a file that a lasting program had mapped went unseen](mapping-of-a-lasting-program-is-unwatched.md)
 - [`minimize` forgot a file that kept changing, and all but 64 missing files](minimize-forgets-files-that-it-gave-up.md)
 - [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md) (partly open)
+- [`minimize` neither compared nor sent the command line](minimize-misses-the-command-line.md)
+- [A variable that `os.path.expandvars` read was not compared](expanded-variable-is-not-compared.md)
+- [A finished noisy `minimize` gave its old result after a folder of data was added](finished-minimize-misses-a-new-subfolder.md)
+- [A noisy run accepted a machine that lacked one of its data files](noisy-run-accepts-a-machine-without-a-file.md) (partly open)
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)
@@ -567,7 +576,12 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
 - [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
 - [`minimize` ran every module that was imported lazily](lazy-modules-are-run.md) (partly open)
+- [`minimize` could not run a function that uses a global `filelock.FileLock`](minimize-refuses-a-file-lock.md) (partly open)
+- [`status` did not say that a machine ran one evaluation at a time](status-hides-turns.md)
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
+- [Too few ranks stayed exact after weights that counted as lost were back](returned-weights-leave-fewer-exact-ranks.md)
+- [A large loss was counted a few segments at a time](large-loss-is-counted-in-steps.md)
+- [The first elites of a run waited for a floor](first-elites-wait-for-a-floor.md)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
 - [After `restore --partial`, a gap in the history made every backup incomplete](gap-in-the-history-spoils-every-backup.md)
@@ -754,7 +768,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
-- [A peer with 192 quick evaluators does a fraction of its work](wide-peer-is-slow.md) (open)
+- [A peer with 192 quick evaluators did a fraction of its work](wide-peer-is-slow.md)
 - [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md) (partly open)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)
