@@ -4,15 +4,22 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A file that was ignored later still went to joiners and forks](file-ignored-later-is-sent.md)
+- [`minimize` sent what the user had removed before any machine joined](removed-file-is-still-shipped.md)
+- [Room for large weights was measured on the wrong volume](room-is-measured-on-the-wrong-volume.md)
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
-- [A waiting machine that restarts passes no entries on](restarted-applicant-forgets-the-ring.md) (open)
+- [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
+- [A drain took a worse result for a copy of one whose weights were away](drain-takes-a-worse-result-for-a-copy.md)
+- [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md) (partly open)
+- [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
 - [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md)
 - [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)
 - [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
 - [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
 - [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
+- [Torn weights passed for whole if their volume was mounted late](torn-draft-on-a-late-volume.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
 - [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md) (partly open)
@@ -123,6 +130,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A ring that had just grown denied an entry, or acknowledged one with two copies](small-ring-denies-or-undercopies-an-entry.md)
 - [Copying the same data again wiped the checkpoints](staging-the-same-data-wipes-checkpoints.md)
 - [A submit replaced a better result for good while its maker was down](submit-during-a-restart-replaces-a-result.md) (partly open)
+- [A better result of an archived structure was called archived from its first copy on](better-result-passes-for-archived.md)
 - [Submitting a known result replaced it with a worse one](submit-replaces-a-result-with-a-worse-one.md)
 - [Clients sent the API token to whatever had a dead peer's port](token-sent-to-dead-peers-port.md)
 - [A training script's own log wiped its checkpoints at every restart](training-scripts-log-wipes-its-checkpoints.md)
@@ -319,6 +327,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
 - [A newcomer made the ring forget the counts of a group that was down](newcomer-hides-a-group-that-is-down.md)
+- [A state that turns up after over 16 restarts is not counted](very-late-state-is-not-counted.md) (open)
+- [Retiring part of a group that was down dropped the counts of the rest](retiring-part-of-a-group-drops-its-counts.md)
 - [A leaver was credited from an old row](leaver-is-credited-from-an-old-row.md)
 - [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)
 - [The hash left out modules in packages, and mapped data](machine-with-other-model-package-passes.md)
@@ -490,6 +500,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [An edit from afar of a file that a lasting program had mapped went unseen](mapping-of-a-lasting-program-is-unwatched.md)
 - [`minimize` forgot a file that kept changing, and all but 64 missing files](minimize-forgets-files-that-it-gave-up.md)
 - [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md) (partly open)
+- [`minimize` neither compared nor sent the command line](minimize-misses-the-command-line.md)
+- [A variable that `os.path.expandvars` read was not compared](expanded-variable-is-not-compared.md)
+- [A finished noisy `minimize` gave its old result after a folder of data was added](finished-minimize-misses-a-new-subfolder.md)
+- [A noisy run accepted a machine that lacked one of its data files](noisy-run-accepts-a-machine-without-a-file.md) (partly open)
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)
@@ -566,9 +580,16 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
 - [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
 - [`minimize` ran every module that was imported lazily](lazy-modules-are-run.md) (partly open)
+- [`minimize` could not run a function that uses a global `filelock.FileLock`](minimize-refuses-a-file-lock.md) (partly open)
+- [`status` did not say that a machine ran one evaluation at a time](status-hides-turns.md)
 - [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
+- [Too few ranks stayed exact after weights that counted as lost were back](returned-weights-leave-fewer-exact-ranks.md)
+- [A large loss was counted a few segments at a time](large-loss-is-counted-in-steps.md)
+- [The first elites of a run waited for a floor](first-elites-wait-for-a-floor.md)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
+- [After `restore --partial`, a gap in the history made every backup incomplete](gap-in-the-history-spoils-every-backup.md)
+- [`run` went on past new stop rules that the ring could not take](run-overruns-rules-that-the-ring-cannot-take.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)
 - [A problem that builds its program as it loads was refused](program-that-the-load-builds-is-refused.md)
@@ -752,7 +773,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
-- [A peer with 192 quick evaluators does a fraction of its work](wide-peer-is-slow.md) (open)
+- [A peer with 192 quick evaluators did a fraction of its work](wide-peer-is-slow.md)
 - [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md) (partly open)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)

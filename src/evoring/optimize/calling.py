@@ -1,18 +1,16 @@
 """The problem of the runs that `minimize` and `maximize` make: it calls the caller's function, in an evaluator."""
 
 import math
-import os
-import time
 from collections.abc import Sequence
 from random import Random
 
 from evoring.evaluate import generators, weights
-from evoring.evaluate.trial import has_a_trial
+from evoring.evaluate.trial import discard_trial, has_a_trial
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
 from evoring.optimize import absences, randomness, shipping, task
 from evoring.optimize.additions import Additions
-from evoring.optimize.doubts import LOOK_S, Doubts
+from evoring.optimize.doubts import Doubts
 from evoring.optimize.problem import FunctionProblem
 from evoring.optimize.reads import TRIES, Reads
 
@@ -66,24 +64,16 @@ class CallersProblem(FunctionProblem):
 
     def _counts(self, reads: Reads, tries: int) -> bool:
         """Only a repeat shows whether it was the function that read changed data. A trial would resume instead."""
-        can_repeat = not (tries == TRIES or self.is_spent or has_a_trial())
+        can_repeat = not (tries >= TRIES or self.is_spent or has_a_trial())
         if (changed := reads.end()) and not can_repeat:
             reads.refuse(changed)
         if self._additions:
             self._additions.end()
+        if reads.was_overtaken and has_a_trial() and not (reads.had_children or self.is_spent):
+            can_repeat = discard_trial()  # too dear for what may be a child's log
         return not (changed or (reads.was_overtaken and can_repeat))
 
-    def _rest(self) -> None:
-        while not self._task.has_joined and os.access(f"{self._task.scratch}/{task.RESTING}", os.F_OK):
-            weights.job.show_life()
-            time.sleep(LOOK_S / 5)
-
-    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
-        self._rest()
-        return super().breed(parents, rng)
-
     def random(self, rng: Random) -> Structure:
-        self._rest()
         seed = None if self._task.has_joined else self.identity.get("seed")
         return super().random(rng if seed is None else randomness.next_draw(self._task.scratch, int(seed)) or rng)
 
