@@ -139,9 +139,13 @@ class Part:
             if shelf.lacks_its_volume():
                 mark = shelf.folder.with_suffix(VOLUME)
                 raise Unsure(f"the volume of {shelf.folder} is not mounted; if it is gone for good, delete {mark}")
-        has_held = any(each.ref in self._held and self._held[each.ref].retention for each in missed)
-        if has_held and not any(shelf.holds_any() for shelf in shelves):
+        if not any(shelf.holds_any() for shelf in shelves) and any(map(self._is_held_as_an_entry, missed)):
             raise Unsure(f"{shelves[0].folder} holds none of its peer's weights")
+
+    def _is_held_as_an_entry(self, record: Record) -> bool:
+        """Not if a worse result has taken its place, since its own peer had already missed its weights."""
+        held = {ref: each.fitness for ref, each in self._held.items() if each.retention and ref.startswith(record.id)}
+        return record.ref in held and all((each - record.fitness) * self.seal.sign >= 0 for each in held.values())
 
     def is_doubted(self, record: Record) -> bool:
         return record.ref in self.seal.results and self.seal.results[record.ref].is_doubted
