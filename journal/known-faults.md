@@ -54,7 +54,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open ([tests](../tests/known_issues/test_shared_files.py)) |
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
-| An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). An interpolated or smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
+| An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). A smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
 | `1.200` among decimal commas is read as thousands | [Fixed](bugs/ambiguous-cells-are-guessed.md): a new search refuses such a channel unless some log settles it |
 | A restored `minimize` has no record of its function | [Fixed](bugs/restored-minimize-lacks-its-files.md), and a missing record is now a doubt |
 | A noisy winner may have few feasible repeats | [Fixed](bugs/noisy-winner-is-seldom-feasible.md) |

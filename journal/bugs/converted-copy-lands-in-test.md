@@ -6,7 +6,7 @@
 
 **Cause.** Flights that shared a landmark were compared in their own units, and resampling moves every landmark.
 
-**Fix.** `pitch/logs/conversions.py` compares such flights after scaling each column. Where a clock is lacking, it also looks for the landmarks of every 2nd to 10th row and of the means of as many, and lays flights with like outlines over each other, where they must bend alike from row to row. Each flight is also rounded as the four coarsest are. That is only a suspicion, so both are used and named. A new run's record puts them in one split, if enough flights are left. A run without a record keeps the split that it has, and says if they are apart.
+**Fix.** `pitch/logs/conversions.py` compares such flights after scaling each column. Where a clock is lacking, it also looks for the landmarks of every 2nd to 10th row and of the means of as many, and lays flights, or parts of at least a tenth of them, with like outlines over each other, where they must bend alike from row to row. Each flight is also rounded as the four coarsest are. That is only a suspicion, so both are used and named. A new run's record puts them in one split, if enough flights are left. A run without a record keeps the split that it has, and says if they are apart.
 
 Each of 12 real PA-28 flights was copied in these ways. None of the 17 real logs was taken for a copy.
 
@@ -19,15 +19,16 @@ Each of 12 real PA-28 flights was copied in these ways. None of the 17 real logs
 | Interpolated at 0.7 and at 2.5 times the rate | 12, 12 | 10, 12 |
 | Means of 4, 6, 8 or 10 rows of a part | 12 each | |
 | A part, rounded to 0.25, 0.5, 2 or 5 | 12 each | |
-| A part that is interpolated, smoothed, or cut off at the decimal point | 0 | |
+| A part, interpolated at 0.7 and at 2.5 times the rate | 11, 10 | |
+| A part that is smoothed over 5 rows; one that is cut off at the decimal point | 0, 3 | |
 
 A flight of its own in unstated units is named if its target changes 15 times more or less than most logs'. `predict` does the same against the training flights, and names the units that a log states and a network does not know, as no network of a released version does.
 
-**Test.** `tests/pitch/test_unstated.py`.
+**Test.** `tests/pitch/test_unstated.py` and `tests/pitch/test_interpolated_parts.py`.
 
-**Cost.** Logs without a clock have their landmarks computed 108 more times, on fewer rows.
+**Cost.** Logs without a clock have their landmarks computed 108 more times, on fewer rows. The search for parts took about 0.3 s for each real flight.
 
-**Not found.** An interpolated or smoothed part has neither the landmarks nor the outline of its flight (`tests/known_issues/test_flights.py`).
+**Not found.** The last two rows were measured on the search for parts alone, with pitch and roll. A smoothed or truncated part does not bend from row to row as its flight does (`tests/known_issues/test_flights.py`).
 
 A suspected pair is named but stays apart if the options name both or an earlier run fixes their splits, if too few other flights are left, or in the first run of a subclass.
 

@@ -1,16 +1,19 @@
 """Copies of a flight that pass for new flights."""
 
+import numpy as np
+
 from tests.known_issues.verdict import demand, known
 from tests.pitch.test_misreadings import cut, flight
 from tests.pitch.test_splits import LENGTHS, begin, interpolated, split, write
 from tests.pitch.test_unstated import doubted, without_a_clock
 
 
-@known("interpolated rows share no landmark with their flight, and a part of it has another outline")
-def test_an_interpolated_part_of_a_flight_is_found(save):
+@known("a smoothed part has neither the landmarks nor the bends of its flight")
+def test_a_smoothed_part_of_a_flight_is_found(save):
     for seed in range(5):
         save(without_a_clock(flight(seed, 800)), f"{seed}.csv")
-    path = save(without_a_clock(interpolated(cut(flight(2, 800), slice(400)), 280)), "again.csv")
+    part = {name: np.convolve(each[:400], np.ones(5) / 5, "valid") for name, each in flight(2, 800).items()}
+    path = save(without_a_clock(part), "again.csv")
     demand(doubted(path.parent), "none is named")
 
 

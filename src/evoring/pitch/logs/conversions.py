@@ -2,7 +2,7 @@
 
 Landmarks (`overlaps.py`) do not depend on the unit, and the finer flight has those of the coarser once it is thinned,
 averaged or rounded alike. Interpolation leaves no landmark. So the *outlines* of the flights' longest stretches are
-compared too, and two that look alike are laid over each other row by row.
+compared too, also with parts of each other, and two that look alike are laid over each other row by row.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -14,7 +14,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from evoring.pitch.arrays import Floats
 from evoring.pitch.logs.flight import Flight
-from evoring.pitch.logs.outlines import ALIKE, standard
+from evoring.pitch.logs.outlines import ALIKE, spans_like, standard
 from evoring.pitch.logs.overlaps import Columns, Index, are_same, grain_of, landmarks
 
 _EVERY = range(2, 11)  # rows
@@ -99,6 +99,11 @@ def _by_outlines(flights: Sequence[Flight], rows: Rows, target: str) -> Iterator
         likeness = outlines @ outline * (lengths > _OTHER_RATE * lengths[place]) * ~(is_timed & is_timed[place])
         for other in np.argsort(-likeness, kind="stable")[:_SUSPECTS].tolist():
             if likeness[other] > ALIKE and _is_resampled(longest(place), longest(other), target):
+                yield place, other
+        may_be_a_part = (np.arange(len(flights)) != place) & (lengths >= _LEAST_ROWS) & ~(is_timed & is_timed[place])
+        whole = longest(place)
+        for other, span in spans_like(outlines * may_be_a_part[:, None], whole[target], _SUSPECTS):
+            if _is_resampled(longest(other), {name: each[span] for name, each in whole.items()}, target):
                 yield place, other
 
 
