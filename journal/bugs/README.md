@@ -10,6 +10,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
 - [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
+- [A backup passed for whole without a history, if the ring fell silent meanwhile](backup-of-a-ring-that-falls-silent-lacks-history.md)
 - [A drain took a worse result for a copy of one whose weights were away](drain-takes-a-worse-result-for-a-copy.md)
 - [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md) (partly open)
 - [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)

@@ -51,6 +51,24 @@ def test_a_backup_does_not_owe_rows_that_the_ring_never_had(tmp_path, copies, ro
             assert writer.history[ROWS][0] == rows
 
 
+class Peer:
+    id, gives_all_keys = 0, False
+
+    def __init__(self, sizes):
+        self.history_files = lambda: Store("peer 0", sizes, lambda name: WHOLE)
+
+    def _call(self, request):
+        return msgspec.msgpack.encode(Inventory(0, RunState(), None, (Coverage(), []), [], []))
+
+
+def back_up(tmp_path, merge, peer):
+    ring = SimpleNamespace(
+        peers=lambda: [nullcontext(peer())], look=list, copies=3, progress=Merge(RUN).seal().progress
+    )
+    with writing(tmp_path / "backup", RUN) as writer:
+        return taking._in_rounds(ring, merge, writer, 0.0, print)[1], list(writer.history)
+
+
 def test_the_history_is_listed_again_if_an_import_has_ended_meanwhile(tmp_path):
     listings = []
 
@@ -63,16 +81,14 @@ def test_the_history_is_listed_again_if_an_import_has_ended_meanwhile(tmp_path):
         def seal(self):
             return replace(super().seal(), is_half_imported=not listings)
 
-    class Peer:
-        id, gives_all_keys = 0, False
+    assert back_up(tmp_path, Importing(RUN), lambda: Peer(sizes)) == ([], [ROWS])
 
-        def history_files(self):
-            return Store("peer 0", sizes, lambda name: WHOLE)
 
-        def _call(self, request):
-            return msgspec.msgpack.encode(Inventory(0, RunState(), None, (Coverage(), []), [], []))
+def test_a_ring_that_falls_silent_before_its_history_is_listed_gives_no_whole_backup(tmp_path):
+    def silence(*_):
+        raise Unsure("it does not answer")
 
-    ring = SimpleNamespace(peers=lambda: [nullcontext(Peer())], look=list, progress=Merge(RUN).seal().progress)
-    with writing(tmp_path / "backup", RUN) as writer:
-        _, lacks = taking._in_rounds(ring, Importing(RUN), writer, 0.0, print)
-        assert not lacks and list(writer.history) == [ROWS]
+    answering, silent = iter([Peer(dict)]), Peer(silence)
+    silent._call = silence
+    lacks, files = back_up(tmp_path, Merge(RUN), lambda: next(answering, silent))
+    assert not files and lacks == ["some of the history could not be read: peer 0"]

@@ -141,6 +141,11 @@ def _in_rounds(
             ring.look(offers)
         if is_cutting:
             files += [stores[peer].label for peer in offers if stores[peer].label in found.silent]
+            gone = heard.intersection(seal.members) - {
+                peer.id for peer in peers if stores[peer].label not in found.silent
+            }
+            if len(gone) >= ring.copies or 2 * len(gone) > len(seal.members):  # as if they had been down from the start
+                files += [f"peer {id}" for id in sorted(gone - answering)]
             cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())], list(seal.elites()[1]))
         if was_importing and not seal.is_half_imported:  # the history and some inventories may be from before its end
             cut = None
@@ -229,7 +234,7 @@ class _Ring:
     """The members and their counts. It outlasts the peers that the command was pointed at."""
 
     def __init__(self, client: Client) -> None:
-        self._run = client.run
+        self._run, self.copies = client.run, client.run.archive.copies
         self._ask(client)
 
     def look(self, first: Iterable[_Peer]) -> None:
