@@ -377,7 +377,7 @@ class Worker:
         doubted = protocol.Doubted(result, result.inputs, shared)
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             self._spool.append(protocol.encode(result))
-        else:
+        elif not shared:
             self._spool.append(protocol.encode(doubted))
         self._channel.tell(doubted)
         if record := self._answer_until(protocol.Resume).record:
