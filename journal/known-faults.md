@@ -22,7 +22,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A lost entry may return as the worse of two results | Open. [A fix failed](bugs/lost-entry-is-still-on-an-island.md), as it left intact entries unsaved ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
 | 14 s of notice are too few to hand over a full history | Not reproduced. Three of six real peers with 150 to 194 MB of history left together in 7.9 s over loopback, and all 66,000 rows remained |
-| A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That has no test |
+| A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That is open ([test](../tests/known_issues/test_unrepeated_results.py)) |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
 | Leavers leave fewer copies if a member that stays is down or full | [Open](bugs/leaver-gives-up-early-on-an-absent-heir.md), unless it is back in time ([test](../tests/known_issues/test_absent_heirs.py)) |
