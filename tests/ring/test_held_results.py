@@ -7,6 +7,7 @@ from contextlib import suppress
 import pytest
 
 from evoring.evaluate import scratch
+from evoring.model.candidate import structure_id
 from evoring.model.errors import Unsure
 from tests.ring.harness import until, write_search
 
@@ -94,7 +95,7 @@ def errors_after_a_kill(tmp_path, new_ring, held, error):
     ring.boot(0)
     ring.await_finish(0)
     x = float(note.readlink().name)
-    return [each.fitness - x for each in ring.clients[0].top(30).candidates if each.structure == x]
+    return [each.fitness - x for each in ring.clients[0].top(30).candidates if each.id == structure_id(x).hex()]
 
 
 def test_a_score_that_a_shared_file_has_spoilt_does_not_outlive_a_kill(tmp_path, new_ring, held):
