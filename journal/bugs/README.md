@@ -171,6 +171,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Outputs ruined what was at their path](outputs-are-written-in-place.md)
 - [evoring's own cache entered a snapshot](own-cache-enters-a-snapshot.md)
 - [Peers deleted intact weights after their volume had been away](passing-read-errors-delete-weights.md)
+- [Peers deleted their islands' weights once a volume was back after over two minutes](long-absence-deletes-the-islands.md)
+- [`lineages` was short, and called itself whole, while weights were away](lineages-are-short-while-weights-are-away.md)
 - [A peer ran another user's `numpy.py`](pitch-imports-a-strangers-file.md)
 - [A power cut emptied the snapshot](power-cut-empties-the-snapshot.md)
 - [A power cut took the whole history of a single machine](power-cut-takes-the-history.md)

@@ -10,4 +10,4 @@
 
 **Test.** `tests/peer/test_absent_storage.py`.
 
-**Cost.** One more field at the end of the stored head. A backup still leaves them out.
+**Cost.** One more field at the end of the stored head. Backups left them out until [a later fix](long-absence-deletes-the-islands.md).

@@ -246,3 +246,12 @@ def test_entries_that_are_back_are_not_counted_as_lost_while_their_owners_disks_
     faults = Stop(at_s=10), *away, full
     watch(heavy(3, duration_s=130, faults=faults), look, must_pass=False)
     assert counts[55] > 0 == counts[100]
+
+
+@on_uvloop
+async def test_a_file_is_gone_only_if_its_volume_is_there(tmp_path, volume):
+    async with store(tmp_path) as port:
+        assert not await port.is_gone(bytes(32))
+        port.folder.rmdir()
+        volume.rename(port.folder)
+        assert await port.is_gone(bytes(32)) and not await port.is_gone(*await port.names())

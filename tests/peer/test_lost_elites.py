@@ -14,6 +14,7 @@ def test_a_list_that_lacks_a_lost_elite_stays_incomplete_after_its_finder_restar
     async def script(stage, machines):
         nodes, seen = await rest(machines, 3), []
         nodes[0].outbox.post(lost := await made(machines[0], 50.0, 999))
+        nodes[0].ctx.bundles.port.discard([lost.bundle.name])
         nodes[0].state.give_up(lost, for_good=True)
         for wait_s in 5, 20:
             await asyncio.sleep(wait_s)

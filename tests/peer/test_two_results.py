@@ -127,6 +127,7 @@ def test_a_list_is_incomplete_from_the_loss_of_an_uncopied_elite_until_a_better_
     async def script(stage, machines):
         nodes, seen = await rest(machines, 3), []
         nodes[0].outbox.post(lost := await made(machines[0], 50.0, 999))
+        nodes[0].ctx.bundles.port.discard([lost.bundle.name])
         nodes[0].state.give_up(lost, for_good=True)
         for score in 40.0, 60.0:
             nodes[0].outbox.post(await made(machines[0], score, 999, structure_id({"n": score})))

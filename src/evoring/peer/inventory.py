@@ -65,7 +65,7 @@ def take(connection: sqlite3.Connection, peer: int | None) -> Inventory:
     """Raises sqlite3.DatabaseError if it meets damage."""
     entry_refs = archive.refs(connection)
     states = [(owner, each) for owner, versions in read_everything(connection)[0].items() for each in versions.values()]
-    unsent = (blobs.get(connection, owner, ref) for owner, each in states for ref in each.head.outbox)
+    unsent = (blobs.get(connection, owner, ref) for owner, each in states for ref in each.unsent())
     traits = {record.ref: elites.pack(record.traits) for record in unsent if record}
     saved = connection.execute("SELECT ref, fitness, length(body) FROM blobs")
     rows: list[object] = [(*row, None, traits.get(row[0], b"")) for row in saved]

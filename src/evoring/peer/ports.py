@@ -211,6 +211,10 @@ class Bundles:
         """Whether it is not had only because of an error that may pass. `verify` then finds out."""
         return False
 
+    async def is_gone(self, name: bytes) -> bool:
+        """Whether its whole file is absent although the folder is in place. An error shows no absence."""
+        return True
+
     async def names(self) -> dict[bytes, int]:
         """The bytes that each takes here. It lists partial ones too, and what earlier processes' workers left.
 

@@ -77,6 +77,11 @@ class FileBundles(CheckedBundles):
     def is_unsure(self, name: bytes) -> bool:
         return not self.has(name) and (self._left is None or self._bare_since is not None or name in self._unsure)
 
+    async def is_gone(self, name: bytes) -> bool:
+        with contextlib.suppress(DiskError):
+            return not await self._on_thread(partial(self._shelf.holds, name))
+        return False
+
     async def names(self) -> dict[bytes, int]:
         if self._left is None:
             await self.open()

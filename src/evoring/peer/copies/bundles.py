@@ -154,6 +154,12 @@ class Fetcher:
             return await self.deadlines.wait(("verify", bundle), lambda: self.port.verify(bundle), bundle.size)
         return False
 
+    async def is_gone(self, bundle: Bundle) -> bool:
+        """As the port's, and False if the disk hangs."""
+        with contextlib.suppress(DiskHangs):
+            return await self.deadlines.wait(("gone", bundle), lambda: self.port.is_gone(bundle.name))
+        return False
+
     async def read(self, bundle: Bundle, offset: int, size: int) -> bytes:
         """As the port's, and empty if the disk hangs."""
         with contextlib.suppress(DiskHangs):

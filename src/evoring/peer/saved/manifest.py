@@ -12,6 +12,7 @@ up, but its work is not counted again. A session that starts alone from an old d
 it is recent. So a session is beyond the watermark only if both its incarnation number and its time say so.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -25,6 +26,7 @@ SESSIONS_KEPT = 16
 EMPTY_SLOT = bytes(REF_BYTES)
 _STRIDE_BYTES = 32 * REF_BYTES
 _LOST_ELITE = -1  # in place of an island, where an encoded label then stands for the ref
+_MARKS = _LOST_ELITE, -2, -3, -4  # likewise, for the lists of `SetAside` after the first
 
 
 class Session(Message, frozen=True):
@@ -200,14 +202,22 @@ class SetAside(NamedTuple):
 
     waiting: list[tuple[int, bytes]]  # islands and refs of the candidates that wait for theirs
     lost_elites: list[Label]  # of the outbox, which lost theirs before they had a copy
+    unsent: Sequence[bytes] = ()  # refs of those that have left the outbox
+    bests: Sequence[bytes] = ()  # of those that led a lineage
+    gone: Sequence[bytes] = ()  # of those whose bundles are not just away, as far as anybody can tell
 
     def pack(self) -> tuple[tuple[int, bytes], ...]:
-        return *self.waiting, *((_LOST_ELITE, msgspec.msgpack.encode(label)) for label in self.lost_elites)
+        lists = map(msgspec.msgpack.encode, self.lost_elites), self.unsent, self.bests, self.gone
+        return *self.waiting, *((mark, each) for mark, some in zip(_MARKS, lists, strict=True) for each in some)
 
     @staticmethod
     def unpack(head: Head) -> "SetAside":
-        lost = [msgspec.msgpack.decode(each, type=Label) for island, each in head.set_aside if island == _LOST_ELITE]
-        return SetAside([each for each in head.set_aside if each[0] != _LOST_ELITE], lost)
+        lost, *refs = ([each for island, each in head.set_aside if island == mark] for mark in _MARKS)
+        labels = [msgspec.msgpack.decode(each, type=Label) for each in lost]
+        return SetAside([each for each in head.set_aside if each[0] >= 0], labels, *refs)
+
+    def away(self, refs: Sequence[bytes]) -> list[bytes]:
+        return sorted(set(refs).difference(self.gone))
 
 
 class Manifest(Message, frozen=True):
@@ -226,6 +236,11 @@ class Manifest(Message, frozen=True):
 
     def members(self) -> list[bytes]:
         return [self.slots[start : start + REF_BYTES] for start in range(0, len(self.slots), REF_BYTES)]
+
+    def unsent(self) -> list[bytes]:
+        """The refs of the outbox, and of those that have left it for weights that may only be away."""
+        aside = SetAside.unpack(self.head)
+        return [*self.head.outbox, *aside.away(aside.unsent)]
 
     def refs(self) -> set[bytes]:
         return {*self.members(), *self.head.other_refs} - {EMPTY_SLOT}

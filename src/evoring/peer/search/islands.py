@@ -280,8 +280,12 @@ class Islands:
         return True
 
     def inherit(self, island: int | None, record: Record) -> None:
-        """From an old run. Its island grows to hold it."""
+        """From an old run."""
         self.note_best(record)
+        self.put_back(island, record)
+
+    def put_back(self, island: int | None, record: Record) -> None:
+        """Its island grows to hold it."""
         if island and island < self.count and self.size(island) >= (stats := self._islands[island].stats).size:
             stats.size = min(stats.size + 1, self.population)
         self.add(island if island and island < self.count else OPEN, record)

@@ -72,10 +72,15 @@ class Lineages:
         return await self._scatter.search(AskLineages(count), lambda _: False)
 
     def kept(self, id: bytes) -> list[Record]:
-        return [record for record in self._islands.bests.values() if record.id == id]
+        return [record for record in self._bests() if record.id == id]
+
+    def _bests(self) -> list[Record]:
+        """With those whose weights are only away."""
+        away = (each.record for each in self._state.set_aside if each.is_best and not each.is_gone)
+        return [*self._islands.bests.values(), *away]
 
     def _on_ask(self, query: AskLineages, sender: int) -> Bests | None:
         if not self._state.is_restored or self._has_orphans():  # it then counts as unreachable
             return None
-        bests = [LineageBest.of(record, self._ctx.sign) for record in self._islands.bests.values()]
+        bests = [LineageBest.of(record, self._ctx.sign) for record in self._bests()]
         return query.combine([Bests(bests, {record.lineage for record in self._islands.heads()})])

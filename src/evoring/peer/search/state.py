@@ -11,6 +11,7 @@ import msgspec
 
 from evoring.model.gaps import Count, Descent
 from evoring.model.record import Bundle, Record
+from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
 from evoring.peer.orders import Failed, Parents, Spooled
@@ -27,6 +28,7 @@ from evoring.peer.saved.manifest import (
     Waiting,
     Watermark,
 )
+from evoring.peer.search.aside import Aside
 from evoring.peer.search.child import Child
 from evoring.peer.search.idset import IdSet
 from evoring.peer.search.islands import OPEN
@@ -37,6 +39,7 @@ from evoring.peer.search.unsaved import count_of, counting, made_since
 from evoring.peer.storage.leaders import Rank
 
 JOB_BITS = 28  # for the numbers that a session uses between two commits
+SPARE_ASIDE = 1000  # results that may be set aside, beyond twice the islands and the leaders
 MOST_FINISHED = 50_000  # while the disk takes no commit
 
 
@@ -66,7 +69,7 @@ class State:
         self.reported = Watermark()
         self.folder = ctx.session  # names the folder that it runs in, unless that already has a name
         self.borrowed: set[bytes] = set()  # the bundles of migrants, which other peers answer for
-        self.set_aside: dict[bytes, tuple[int, Record]] = {}  # by ref, with their islands: until their weights are here
+        self.set_aside = Aside()
         self.unsynced: dict[int, float] = {}  # by job: since when its result has waited for its bundle's sync
         self._spooled: deque[tuple[int, Bundle]] = deque()  # of results, each with the last step that lacks it
         self._ctx = ctx
@@ -143,14 +146,20 @@ class State:
         self.borrowed &= {bundle.name for bundle in members}
         return {each: members[each] for each in members if each.name not in self.borrowed} | _by_bundle(self._own())
 
+    def in_use(self) -> list[Record]:
+        """All that it names, but for those that are only set aside."""
+        return [*self._members(), *self.outbox.saved(), *self.islands.bests.values()]
+
     def give_up(self, record: Record, for_good: bool) -> None:
-        """Its bundle cannot be had."""
+        """Its bundle cannot be had. If that is `for_good`, it leaves the outbox too, so that the run can finish."""
         islands = self.islands
-        if for_good:
-            self.set_aside.pop(record.ref, None)
-        elif record.ref in islands.records or record in islands.bests.values():
+        if record.ref in islands.records or record in islands.bests.values():
             island = next((each for each in range(islands.count) if record in islands.members(each)), OPEN)
-            self.set_aside[record.ref] = island, record
+            absentee = self.set_aside.add(record)
+            absentee.island = absentee.island or island
+            absentee.is_best |= record in islands.bests.values()
+        if for_good and record in self.outbox.saved():
+            self.set_aside.add(record).is_unsent = True
         islands.drop(record)
         for child in self.children.values():
             child.parents = () if record in child.parents else child.parents
@@ -164,17 +173,26 @@ class State:
         """This peer's part of the ring's count."""
         return self.evaluations + self.forgotten
 
-    def take_back(self) -> None:
-        """The candidates that were set aside, and whose bundles are now here."""
-        for ref, (_, record) in list(self.set_aside.items()):
-            if record.bundle and self._ctx.bundles.has(record.bundle.name):
-                self.islands.inherit(*self.set_aside.pop(ref))
+    def take_back(self) -> bool:
+        """The results that were set aside, and whose bundles are now here. False if there are none."""
+        ctx = self._ctx
+        back = [each for each in self.set_aside if (bundle := each.record.bundle) and ctx.bundles.has(bundle.name)]
+        for each in back:
+            self.set_aside.remove(each.record)
+            if each.island is not None:
+                self.islands.put_back(each.island, each.record)
+            if each.is_best:
+                self.islands.note_best(each.record)
+            if each.is_unsent:
+                self.outbox.post(each.record, late=True)
+        self.set_aside.trim(2 * (len(self.islands.slots) + budget_of(ctx).leaders) + SPARE_ASIDE, ctx.sign)
+        return bool(back)
 
     def _members(self) -> list[Record]:
         return [*self.islands.records.values(), *(each for child in self.children.values() for each in child.parents)]
 
     def _own(self) -> list[Record]:
-        return [*self.outbox.saved(), *self.islands.bests.values(), *(each for _, each in self.set_aside.values())]
+        return [*self.outbox.saved(), *self.islands.bests.values(), *(each.record for each in self.set_aside)]
 
     def snapshot(self, holders: tuple[int, ...]) -> SavedState:
         self._step += 1
@@ -183,7 +201,7 @@ class State:
         outbox = {record.ref: record for record in self.outbox.saved()}
         bests = {record.ref: record for record in self.islands.bests.values()}
         to_retry = self.to_retry.records()
-        aside = {ref: record for ref, (_, record) in self.set_aside.items()}
+        aside = {each.record.ref: each.record for each in self.set_aside}
         other_refs = {ref: record for ref, record in (outbox | bests | to_retry | aside).items() if ref not in members}
         children = sorted(self.children.values(), key=lambda child: child.job or math.inf)
         waiting = tuple([child.waiting for child in children])
@@ -197,7 +215,6 @@ class State:
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
         bundled = _by_bundle(members.values()) if self.borrowed else {}
-        homes = [(island, ref) for ref, (island, _) in self.set_aside.items()]
         head = Head(
             stamp,
             self.failures,
@@ -223,7 +240,7 @@ class State:
             lacking=tuple([each for each in owed if not has(each.name)]),
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
-            set_aside=SetAside(homes, self.outbox.lost_elites()).pack(),
+            set_aside=self.set_aside.saved(self.outbox.lost_elites()).pack(),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -266,7 +283,7 @@ class State:
         for ref in filter(records.__contains__, head.lineage_bests):
             self.islands.note_best(records[ref])
         aside = SetAside.unpack(head)
-        self.set_aside |= {ref: (island, records[ref]) for island, ref in aside.waiting if ref in records}
+        self.set_aside.merge(aside, records)
         self.to_retry.merge(records[ref] for ref in head.to_retry if ref in records)
         self.outbox.note_cut(head.cut)
         for label in aside.lost_elites:

@@ -4,7 +4,7 @@ A result is passed on only once its bundle is synced, so no commit names bytes t
 is passed on only once its parents' bundles are here, so a migrant costs nothing until it is chosen.
 
 A member whose bytes no peer in reach has leaves its island, and a child that waits for it is evaluated without parents.
-It returns with its bytes. It is given up, and a result leaves the outbox, only when every member lacks them (P8).
+A result leaves the outbox only when every member lacks them (P8). Both return with their bytes, however late.
 """
 
 import asyncio
@@ -71,7 +71,9 @@ class Weights:
         self._held_back_share = held_back_share
         self._syncing: dict[int, float] = {}  # by job: when that sync is overdue
         self._idle_shares = dict.fromkeys((Limit.LINK, Limit.DISK), 0.0)  # lately
-        self._mending: set[bytes] = set()
+        self._mending: set[Bundle] = set()
+        self._reported: set[Bundle] = set()
+        self._lost: dict[Bundle, float] = {}  # those that every member has lacked: when each was last sought
 
     @property
     def limit(self) -> Limit:
@@ -118,11 +120,7 @@ class Weights:
         """Gets back the bytes of this peer's own work, after a restore from a copy or after damage."""
         await self._bundles.in_use.wait()
         while True:
-            self._state.take_back()
-            for bundle, record in self._state.owed().items():
-                if not self._bundles.has(bundle.name) and bundle.name not in self._mending:
-                    self._mending.add(bundle.name)
-                    self._ctx.spawn(self._mend(record, bundle))
+            self._look_for_the_lacking()
             syncing_share = min(max(len(self._syncing) - AHEAD_JOBS, 0) / max(self._evaluator.slots, 1), 1.0)
             for limit, share in ((Limit.LINK, self._held_back_share()), (Limit.DISK, syncing_share)):
                 self._idle_shares[limit] += (share - self._idle_shares[limit]) / LOOKS_AVERAGED
@@ -195,24 +193,56 @@ class Weights:
     async def _give_back(self, order: Job) -> None:
         self._on_outputs([Failed(job, WITHDRAWN, "", 0.0) for job in order.jobs])
 
+    def _look_for_the_lacking(self) -> None:
+        """Each search asks the whole ring. So those that count as lost take turns, until any bundle is back."""
+        state, has = self._state, self._bundles.has
+        if state.take_back():
+            self._lost.clear()
+        lacking = {bundle: record for bundle, record in state.owed().items() if not has(bundle.name)}
+        self.given_up -= sum(has(bundle.name) for bundle in self._reported)
+        self._reported.intersection_update(lacking)
+        if self._lost:
+            idle = lacking.keys() - {record.bundle for record in state.in_use()}
+            self._lost = {bundle: at for bundle, at in self._lost.items() if bundle in idle}
+        due = [bundle for bundle in lacking if bundle not in self._lost]
+        if self._lost and now() - max(self._lost.values()) >= SET_ASIDE_LOOK_S:
+            due.append(oldest := min(self._lost, key=self._lost.__getitem__))
+            self._lost[oldest] = now()
+        for bundle in due:
+            if bundle not in self._mending:
+                self._mending.add(bundle)
+                self._ctx.spawn(self._mend(lacking[bundle], bundle))
+
     async def _mend(self, record: Record, bundle: Bundle) -> None:
-        state, failing_since, is_reported = self._state, math.inf, False
+        state, failing_since = self._state, math.inf
         while bundle in state.owed():
             sources = self._sources(record, bundle)
             got = await self._bundles.obtain(bundle, sources, Priority.FURTHER_COPIES, lambda: bundle in state.owed())
-            if got == Got.HERE:
-                self.given_up -= is_reported
+            is_gone = got == Got.LOST and await self._bundles.is_gone(bundle)
+            if got == Got.HERE or self._bundles.has(bundle.name):
                 break
             failing_since = min(failing_since, now()) if got < Got.UNWANTED else math.inf
             if got == Got.LOST or now() - failing_since > PATIENCE_S:
-                state.give_up(record, for_good=got == Got.LOST)
-                if not is_reported:
-                    self.given_up += 1
-                    self._ctx.log("weights_lost", id=record.id.hex(), bundle=bundle.name.hex())
-                is_reported = True
-                self._on_outputs([])
+                self._give_up(record, bundle, got == Got.LOST, is_gone)
+            if bundle in self._lost:
+                break
             await asyncio.sleep(SET_ASIDE_LOOK_S if record.ref in state.set_aside else LOOK_EVERY_S)
-        self._mending.remove(bundle.name)
+        self._mending.remove(bundle)
+
+    def _give_up(self, record: Record, bundle: Bundle, for_good: bool, is_gone: bool) -> None:
+        """Several results may have the same weights."""
+        for each in self._state.in_use():
+            if each.bundle == bundle:
+                self._state.give_up(each, for_good)
+        for absentee in self._state.set_aside:
+            absentee.is_gone |= is_gone and absentee.record.bundle == bundle
+        if for_good:
+            self._lost[bundle] = now()
+        if bundle not in self._reported:
+            self._reported.add(bundle)
+            self.given_up += 1
+            self._ctx.log("weights_lost", id=record.id.hex(), bundle=bundle.name.hex())
+        self._on_outputs([])
 
     def _sources(self, record: Record, bundle: Bundle) -> list[int]:
         if bundle.name in self._state.borrowed:

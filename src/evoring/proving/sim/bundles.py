@@ -58,6 +58,9 @@ class Bundles(ports.Bundles):
     def is_unsure(self, name: bytes) -> bool:
         return name in self._unsure and name not in self._had
 
+    async def is_gone(self, name: bytes) -> bool:
+        return not (self._are("absent") or self._files.is_whole(name))
+
     async def names(self) -> dict[bytes, int]:
         if self._are("unreadable"):
             raise DiskError("Input/output error")

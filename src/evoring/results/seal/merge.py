@@ -87,7 +87,8 @@ class Merge:
 
         def is_needed(owner: int, manifest: Manifest) -> bool:
             has_a_copy = any((owner, peer) in kept for peer in (owner, *manifest.head.stamp.holders))
-            return not has_a_copy or all(ref in fetched for ref in manifest.members() if ref != EMPTY_SLOT)
+            refs = *manifest.members(), *manifest.head.lineage_bests
+            return not has_a_copy or all(ref in fetched for ref in refs if ref != EMPTY_SLOT)
 
         states = ((name, *state) for name, d in self._disks.items() if d.peer in silent for state in d.states)
         self._passed_over = {(name, owner, each.version) for name, owner, each in states if not is_needed(owner, each)}
@@ -136,7 +137,7 @@ class Merge:
         islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
         read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
         missing = len(unread) - sum(disk.peer is None and disk.is_sound for disk in self._disks.values())
-        unsent = self._spooled.union(*(each.head.outbox for _, each in versions))
+        unsent = self._spooled.union(*(each.unsent() for _, each in versions))
         held = ((ref, each) for ref, each in self.held.items() if each.traits and (each.retention or ref in unsent))
         labels = [*self._leaders, *(each.label(ref, run.problem.sign) for ref, each in held)]
         kept, _ = elites_among(labels, run.problem.signs, run.problem.step_sizes)
@@ -257,4 +258,9 @@ def _islands(owner: int, manifest: Manifest, usual_population: int) -> Islands:
         [ref for ref in refs[start : start + population] if ref != EMPTY_SLOT]
         for start in range(0, len(refs), population)
     ]
-    return Islands(owner, members, list(manifest.head.lineage_bests), list(manifest.head.borrowed))
+    aside, present = SetAside.unpack(manifest.head), set(refs)
+    for island, ref in aside.waiting:
+        members += [[] for _ in range(len(members), island + 1)]
+        members[island] += [ref] * (ref not in present)
+    bests = [*manifest.head.lineage_bests, *aside.away(aside.bests)]
+    return Islands(owner, members, bests, [*manifest.head.borrowed, *aside.gone])

@@ -49,7 +49,7 @@ class Islands(msgspec.Struct, frozen=True):
     owner: int
     members: list[list[bytes]]  # refs, by island
     lineage_bests: list[bytes]
-    borrowed: list[bytes] = []  # migrants whose large weights are not copied with these islands
+    borrowed: list[bytes] = []  # whose large weights are not copied with these islands: migrants, or they are gone
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -110,7 +110,8 @@ class Seal(msgspec.Struct, frozen=True):
         )
 
     def members_of_islands(self) -> set[bytes]:
-        return {ref for each in self.islands for island in each.members for ref in island}
+        """With the bests of their lineages."""
+        return {ref for each in self.islands for refs in (*each.members, each.lineage_bests) for ref in refs}
 
     def only_borrowed(self) -> set[bytes]:
         """The refs of migrants that the archive and their makers have let go, so that nobody keeps their weights."""
