@@ -14,4 +14,4 @@ A seal lists them, so a backup keeps those that it has, and is incomplete withou
 
 **Test.** `tests/peer/test_long_absence.py`.
 
-**Cost.** Results whose weights are really gone stay in the state, up to 1,000 more than twice the islands and the leaders, and `status` shows `lost_weights` after a restart too. If only another peer's copies come back, the first may be found only in its turn. Backups are incomplete while a member that may have such weights is down.
+**Cost.** Results whose weights are really gone stay in the state, up to 1,000 more than twice the islands and the leaders, and `status` shows `lost_weights` after a restart too. If only another peer's copies come back, the first may be found only in its turn. Backups are incomplete while a member that may have such weights is down. Weights pass for gone, though they still return, if the maker has restarted without its files and no mark says that a volume is missing.

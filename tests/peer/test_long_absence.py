@@ -93,6 +93,7 @@ def test_a_leader_that_had_no_copy_yet_is_back_with_its_file():
         bundle = (await made(machines[0], 0.0, 0)).bundle
         leader = seal(structure_id(1), b"1", (), Result(1e6), bundle=bundle)
         taken = take_all_files(stage, machines)
+        await asyncio.sleep(2)
         nodes[0].outbox.post(leader)
         await until(stage, 60)
         assert not evolving(machines)[0].outbox
