@@ -29,3 +29,4 @@ That is still just over 30 s. The simulator counts one sync for a bundle where a
 **Test.** `tests/peer/test_many_slow_syncs.py`, and `test_a_limit_on_threads_fails_no_more_than_one_call` in `tests/host/test_bundles.py`.
 
 **Cost.** On such a disk a peer has up to 1,024 more threads, and took 240 MB more memory. A thread that cannot be started now counts as an error of the disk. Each further 1,024 bundles still take a round.
+With 4,096 at once, 4,000 bundles are repaired in time in simulation. That was not kept, since it only moves the limit, and would take about a gigabyte.

@@ -1,13 +1,17 @@
 """Copies are on two machines, also when the usual holder on the second has a full disk."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
-from evoring.proving.faults import FullDisk
+from evoring.proving.faults import FullDisk, Partition, SlowDisk
 from evoring.proving.generate import generate
 from evoring.proving.history import Call
+from tests.peer.test_configure import follow
 from tests.peer.test_poor_links import SMALL, acknowledged, with_submits
-from tests.peer.watched import calm, evolving, watch
+from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.watched import calm, events, evolving, watch
 
 BIG = set(range(9))
 
@@ -33,3 +37,23 @@ def test_another_machine_stands_in(full):
 
 def test_a_peer_beside_a_machine_with_31_of_35_holds_under_three_shares_of_the_keys():
     watch(generate(130001357))
+
+
+@pytest.mark.parametrize(
+    ("fault", "answer"),
+    [
+        (Partition(at_s=5, for_s=30, victims=(0, 1, 2)), "Unsure"),
+        (SlowDisk(at_s=5, for_s=30, sync_s=3, victims=tuple(range(3, 9))), "Acknowledged"),
+    ],
+)
+def test_nothing_is_archived_on_one_machine_of_three(fault, answer):
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        during = await submit_all(machines[:3], poor(6))
+        await asyncio.sleep(45 - stage.now())
+        return during, await submit_all(machines[:3], poor(6))
+
+    scenario = calm(9, ISLANDS, workload=QUICK, warm_up=0, duration_s=55, faults=(fault,))
+    run, answers = follow(replace(scenario, ring=replace(scenario.ring, hosts=(3, 3, 3))), script, Inheriting())
+    assert not [each for each in events(run, "archived") if max(each.fields["holders"]) < 3]
+    assert answers == ({answer: 6}, {"Acknowledged": 6})

@@ -60,7 +60,9 @@ class Submit:
         patience_s = ACKNOWLEDGE_S + (record.size - len(record.body)) / BUNDLE_BYTES_PER_S
         holders = await within(patience_s, asyncio.shield(node.migration.send_with_receipt(record)))
         if holders is None:
-            raise Unsure(f"{id.hex()} is evaluated, but does not have {node.register.copies} copies yet; try again")
+            is_alone = node.ctx.members.placement.lack_a_machine(list(node.writer.nearest(id)))
+            lack = "a copy on a second machine" if is_alone else f"{node.register.copies} copies"
+            raise Unsure(f"{id.hex()} is evaluated, but does not have {lack} yet; try again")
         node.state.note_finished([id])
         for peer in replicas(node.ctx, node.ctx.members.position_of(id)):
             node.ctx.rpc.call(peer, Known(id), TELL_S, node.ctx.health.tries(4))

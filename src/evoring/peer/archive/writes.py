@@ -4,6 +4,7 @@ An entry has its copies once the first of its segment's holders that answer have
 a dead or slow peer is a full replica. The owner normally coordinates, but any peer may, so one bad link blocks nothing.
 If that leaves all copies in one zone, rack or machine, a peer outside is asked too. Another zone is waited for until a
 peer there has synced the entry, or all who were asked have refused it or are down (P9).
+A submit waits likewise for another machine, and is not archived without one.
 
 Archiving takes two rounds: enough holders pin the entry, and then they are told so. One holder's word that an entry is
 archived can therefore be passed on to a client while the others are away.
@@ -73,7 +74,7 @@ class Keep(Request[KeepReply], frozen=True):
 
 class Kept(Message, frozen=True):
     holders: list[int]
-    is_short: bool = False  # of copies, since every other member has refused it
+    is_short: bool = False  # of copies, since every other member has refused it, or of a second machine
     disk_s: float = 0.0  # the longest of the holders'
     refusing: Sequence[int] = ()  # peers whose disks have no room for it
 
@@ -153,7 +154,7 @@ class Writer:
             self._note_disks(kept.disk_s)
             if self._suffices(record, kept):  # the ring may have grown since that answer
                 self.offer(record)
-                return kept
+                return replace(kept, is_short=True) if self._lacks_a_machine(request, kept.holders) else kept
         return None
 
     def _suffices(self, record: Record, kept: Kept) -> bool:
@@ -168,6 +169,9 @@ class Writer:
             return False
         willing = (peer for peer in members.holders_by(self._rule(record), unable) if peer not in unable)
         return not members.span_two_zones(holders, [*holders, *willing])
+
+    def _lacks_a_machine(self, request: Coordinate, holders: list[int]) -> bool:
+        return request.submitted and self._ctx.members.placement.lack_a_machine(holders)
 
     def _rule(self, record: Record) -> Rule:
         return Rule(self._ctx.members.position_of(record.id), self._register.copies)
@@ -285,7 +289,7 @@ class Writer:
         if self._lacks_a_zone(record, holders, refusing):
             return Kept([])
         self.offer(record)
-        if request.submitted:
+        if request.submitted and not self._lacks_a_machine(request, holders):
             await self.raise_retention([label_of(record, self._ctx.sign)], holders, Retention.ARCHIVED, HEDGE_S)
         return Kept(sorted(holders), disk_s=disk_s, refusing=refusing)
 
@@ -307,7 +311,9 @@ class Writer:
             elsewhere = self._ctx.spawn(first_successes(attempts, 1, hedge_s := _hedge_s(request, request.record.size)))
             ends = now() + 2 * hedge_s + self._slack_s(request)
             while not elsewhere.done() and (
-                now() < ends or self._lacks_a_zone(request.record, those(True), those(False))
+                now() < ends
+                or self._lacks_a_zone(request.record, those(True), those(False))
+                or self._lacks_a_machine(request, those(True))
             ):
                 await asyncio.wait([elsewhere], timeout=HEDGE_S / 2)
             elsewhere.cancel()

@@ -1,0 +1,15 @@
+# Entries were acknowledged with all their copies on one machine
+
+**Found by** a model that tested the core.
+
+**How it showed.** Three machines ran three peers each. One lost its network, went on acknowledging submits, and then lost its disk. 66 of 80 acknowledged entries were gone. Slow disks on the other two also gave answers that named only one machine.
+
+**Cause.** Stand-ins on the same machine completed the count. A write waited about a second for another machine, and a promotion did not ask for one.
+
+**Fix.** Neither a submit nor a promotion archives an entry whose holders share a machine, unless that runs over five sixths of the members. A submit waits for the other machines' answers, and stays in the outbox without them.
+
+**Test.** `test_nothing_is_archived_on_one_machine_of_three` in `tests/peer/test_two_machines.py`.
+
+**Cost.** While all other machines are down, cut off or full, submits get 503, leaders are not archived, and a fork's import of archived results waits.
+
+**What is left.** The finish still archives its leaders on one machine if no other has room, since the run could not end otherwise.
