@@ -10,6 +10,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
 - [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
+- [A backup passed for whole without a history, if the ring fell silent meanwhile](backup-of-a-ring-that-falls-silent-lacks-history.md)
 - [A drain took a worse result for a copy of one whose weights were away](drain-takes-a-worse-result-for-a-copy.md)
 - [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md) (partly open)
 - [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)
@@ -26,6 +27,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md) (partly open)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [Machines that waited to join took no large weights, and passed nothing on](waiting-machines-keep-too-little.md) (partly open)
+- [Entries were acknowledged with all their copies on one machine](acknowledged-on-one-machine.md) (partly open)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
@@ -171,6 +173,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Outputs ruined what was at their path](outputs-are-written-in-place.md)
 - [evoring's own cache entered a snapshot](own-cache-enters-a-snapshot.md)
 - [Peers deleted intact weights after their volume had been away](passing-read-errors-delete-weights.md)
+- [Peers deleted their islands' weights once a volume was back after over two minutes](long-absence-deletes-the-islands.md)
+- [`lineages` was short, and called itself whole, while weights were away](lineages-are-short-while-weights-are-away.md)
 - [A peer ran another user's `numpy.py`](pitch-imports-a-strangers-file.md)
 - [A power cut emptied the snapshot](power-cut-empties-the-snapshot.md)
 - [A power cut took the whole history of a single machine](power-cut-takes-the-history.md)
