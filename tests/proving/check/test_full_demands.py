@@ -1,6 +1,7 @@
 """Breaches that the checker once excused, each beside the nearest case that the guarantees allow."""
 
 import asyncio
+import itertools
 
 import pytest
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from evoring.model.record import Traits
 from evoring.model.search import StopRules
 from evoring.peer.archive.losses import LossCounter
-from evoring.peer.membership.config import Leaving
+from evoring.peer.membership.config import Leaving, Newcomer
 from evoring.proving import history as h
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.quorum import awaits_an_operator, may_have_lost_all_copies
@@ -191,6 +192,41 @@ def test_the_standing_order_may_retire_most_of_the_last_zone_only_if_they_had_re
     story.kill(31, 2, 3, 4)
     story.event(50, 0, "retired", peer=2, by="standing order")
     assert ("had already given up" in story.evidence("P9")) != have_resigned
+
+
+def zones_lost_in_turn(*steps):
+    """Each zone of two is killed at its first mention, and retired at its second. A number joins so many elsewhere."""
+    story, dead = Story(12, spare=4, zones=tuple("aabbcc" + "d" * 10)), set()
+    config = story.config
+    for time, step in zip(itertools.count(10, 10), steps):
+        if isinstance(step, int):
+            following = config.joined(Newcomer(None, time + each, time + each) for each in range(step))
+        elif (ids := frozenset({2 * "abc".index(step), 2 * "abc".index(step) + 1})) in dead:
+            for peer in ids:
+                story.event(time - 1, 6, "retired", peer=peer, by="standing order")
+            following = config.without(ids)
+        else:
+            story.kill(time, *ids)
+            dead.add(ids)
+            continue
+        config = decide(story, time, following.succeeding(config), *range(6, 12))
+    return story
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_replaced"),
+    [
+        (("a", "a", 2, "b", "b"), True),
+        (("a", 2, "a", "b", "b"), True),
+        (("a", 1, "a", 1, "b", "b"), True),
+        (("a", 1, "a", "b", "b"), False),
+        ((2, "a", "a", "b", "b"), False),
+        (("a", "a", "b", 2, "b", "c", "c"), False),
+        (("a", "b", 2, "a", "b", "c", "c"), False),
+    ],
+)
+def test_newcomers_replace_one_zone_from_when_it_is_out_of_reach(steps, is_replaced):
+    assert ("had already given up" in zones_lost_in_turn(*steps).evidence("P9")) != is_replaced
 
 
 @pytest.mark.parametrize(("decided_at", "is_kept"), [(51, True), (60, False)])

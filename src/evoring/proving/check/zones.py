@@ -5,7 +5,7 @@ that copies span zones before any is lost, and that cutting zones off can neithe
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import cache, partial
 from math import inf
 from operator import attrgetter
@@ -186,7 +186,9 @@ def _second_zones(facts: Facts) -> Iterator[Breach]:
             if not asked and time < broken_from(facts):  # its orders may be older than the first zone's loss
                 for first in (name for name, until in given_up.items() if name != zone and time < until):
                     yield facts.breach(time, decider, f"removed {zone} by the standing order, as well as {first}")
-            given_up[zone] = until = _replaced_at(facts, zone, before, time)
+            went = _last_in_reach(facts, decider, facts.places(set(ids) - config.by_id.keys(), time, before), time)
+            size = _former_size(facts, before, max([went, *given_up.values()]), time)  # nobody replaces two zones
+            given_up[zone] = until = _replaced_at(facts, zone, before, size, time)
             for event in (event for event in orders if time <= event.time < until):
                 is_unaware = facts.known_at(event.peer, event.time).epoch < config.epoch
                 voters = facts.places(config.voters, time)
@@ -215,12 +217,26 @@ def _zones(facts: Facts, config: Config, time: float) -> dict[str, list[int]]:
     return zones
 
 
-def _replaced_at(facts: Facts, zone: str, before: Config, since: float) -> float:
+def _last_in_reach(facts: Facts, peer: int, places: Collection[int], time: float) -> float:
+    def is_in_reach(at: float) -> bool:
+        near = (other for side in facts.conditions.sides(at) if peer in side for other in side.intersection(places))
+        return any(facts.machines.running(other, at, at) for other in near)
+
+    return next((at for at in (time, *reversed(facts.changes)) if at <= time and is_in_reach(at - 0.001)), time)
+
+
+def _former_size(facts: Facts, before: Config, since: float, retired_at: float) -> int:
+    """Of the ring, without its growth since then. A zone may be replaced before it is retired."""
+    since += facts.skew_s + 0.001
+    return min(len(before.staying), len((facts.epochs.at(since) if since < retired_at else before).staying))
+
+
+def _replaced_at(facts: Facts, zone: str, before: Config, ring_size: int, since: float) -> float:
     had = len(_zones(facts, before, since)[zone])
     given = (call for call in facts.calls("configure") if "members.retire_after_s" in call.argument)
     times = [max(call.begin, since) for call in given if call.end > since - SETTLE_S]
-    for time, config, _ in (each for each in facts.epochs.decided.values() if each.config.epoch > before.epoch + 1):
-        if 2 * len(_zones(facts, config, time)[zone]) > had or len(config.staying) >= len(before.staying):
+    for time, config, _ in (each for each in facts.epochs.decided.values() if each.config.epoch > before.epoch):
+        if 2 * len(_zones(facts, config, time)[zone]) > had or len(config.staying) >= ring_size:
             times.append(time)
     return min(times, default=inf) - facts.skew_s
 
