@@ -347,6 +347,10 @@ The second reader found that as strict. But in either form it now passes without
 
 Two expected failures arrived together with their fixes. That of a package beside its namesake is a case of `test_fork_after_pip.py`, and `optimize/test_lazy_modules.py` covers that of a lazy module.
 
+## A copy that nobody has fetched
+
+`test_the_caller_may_not_read_other_data_than_joiners_are_sent` demanded a refusal after an edit although no machine had joined. Such a call [now ships the edited file](bugs/removed-file-is-still-shipped.md). So the test notes a joined machine first, and demands the same refusal.
+
 The check of P7 now counts the structures that a fork has scored again when it asks whether the space has run out, as the check of exhaustion already did. Seed 854000283 showed that. A case in `test_reviewed_excuses.py` shows that neither a client's submit nor an unscored old result counts.
 
 `test_index.py` and `test_leaderboard.py` demanded that a better result inherits the mark `archived`, which was [a bug](bugs/better-result-passes-for-archived.md). They now demand that exactly the archived results have it.

@@ -22,10 +22,10 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A lost entry may return as the worse of two results | Open. [A fix failed](bugs/lost-entry-is-still-on-an-island.md), as it left intact entries unsaved ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
 | 14 s of notice are too few to hand over a full history | Not reproduced. Three of six real peers with 150 to 194 MB of history left together in 7.9 s over loopback, and all 66,000 rows remained |
-| A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That has no test |
+| A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That is open ([test](../tests/known_issues/test_unrepeated_results.py)) |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
-| Leavers leave fewer copies if a member that stays is down or full | Open. With a member down, the leavers' folders brought all entries back. With a full one, [the leaver logs](../tests/peer/test_notice_beside_a_full_disk.py) how few copies it leaves |
+| Leavers leave fewer copies if a member that stays is down or full | [Open](bugs/leaver-gives-up-early-on-an-absent-heir.md), unless it is back in time ([test](../tests/known_issues/test_absent_heirs.py)) |
 | Repair takes over 30 s on a slow link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md). It remains if the link slows later or the ring shrinks, for the leaders that a finish archives, and where the link is misjudged ([test](../tests/known_issues/test_unmeasured_links.py)) |
 | A segment keeps two copies while all stand-ins are slow | [Fixed](bugs/slow-disks-are-given-spare-copies.md) |
 | A damaged block in one copy of the history is not mended | [Fixed](bugs/damaged-block-is-never-mended.md) |
@@ -37,7 +37,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Fault | Outcome |
 |---|---|
 | A change to a noisy later objective mixes results | Open ([test](../tests/known_issues/test_later_objectives.py)) |
-| Machines are not compared on such an objective | Open: reproduced on real peers, with no fix tried ([test](../tests/known_issues/test_unseen_differences.py)) |
+| Machines are not compared on such an objective | Open. [A fix failed](bugs/rechecks-compare-only-the-first-objective.md), as it refused a slower machine ([test](../tests/known_issues/test_unseen_differences.py)) |
 | Ranks without weights are called exact | [Fixed](bugs/exact-ranks-without-weights.md) |
 | A program that skips links misses data | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
 | `find` sees the sizes and times of links | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
@@ -51,7 +51,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Ranks are exact without the leaders that a majority's lost disks had | No fix possible: no record of them is left |
 | A noisy run accepts a wrong machine that differs in no file | Open ([test](../tests/known_issues/test_fitness.py)) |
 | A machine that goes wrong counts until its next check | No fix possible: only a second evaluation shows it |
-| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open, with no test |
+| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open ([tests](../tests/known_issues/test_shared_files.py)) |
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
 | An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). An interpolated or smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
@@ -60,28 +60,28 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A noisy winner may have few feasible repeats | [Fixed](bugs/noisy-winner-is-seldom-feasible.md) |
 | A list lacks a leader that only unreachable peers know | Not reproduced. In three simulations, four of seven peers were wiped, and the rest were killed as soon as those had caught up. No exact rank was wrong, and none was called exact where no survivor had the index |
 | Counts are short just after the finish | Not reproduced. In four simulations, four of nine peers were killed within 0.5 s of the finish, and all others gave the exact count |
-| Some evaluations of a group that is down go uncounted | Open: reproduced by retiring one of the group, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). The count is right again once the others are back |
+| Some evaluations of a group that is down go uncounted | [Fixed](bugs/retiring-part-of-a-group-drops-its-counts.md) |
 | `lost_entries` counts an entry that an absent stand-in holds | Open. A wider reach was tried in `463184c7`, and hid a true loss ([test](../tests/known_issues/test_counts_and_repair.py)). A stand-in would have to report before it takes a copy |
 | A file that the function had asked for is added unseen | [Fixed](bugs/file-that-was-asked-for.md), [also beyond the first 64](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
 | An object of the space keeps an evaluation's changes | [Fixed](bugs/space-object-with-hidden-state.md), [also if the function forks](bugs/a-fork-hides-a-written-array.md) |
-| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open, with no test |
+| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A file that keeps changing is watched no longer | [Fixed](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A checkpoint is resumed after its data has grown | [Fixed](bugs/grown-data-passes-for-a-log.md) if it grows over 5 s after the kill. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
-| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files. It is open for undeclared data, with no test |
+| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files, and for undeclared data that both evaluators read early. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
 | `rescore` compares only the first objective | [Fixed](bugs/rescore-excuses-other-objectives.md) |
 | A wild later objective counts until the next check | [Fixed](bugs/wild-later-objective-is-kept.md), but not for niches or violations |
 | Edits of code keep old scores | [Fixed](bugs/name-that-comes-or-goes.md) for code that is reached by name, and [under `defaults`](bugs/defaults-excuse-an-unchecked-edit.md) |
 | Joined machines lack the caller's settings of libraries | [Fixed](bugs/joiners-lack-library-settings.md) where a sample at the end shows it. The rest is open ([test](../tests/known_issues/test_unseen_edits.py)) |
 | A search ends before its noise is found | [Fixed](bugs/search-ends-before-its-check.md), unless evaluations take over 10 minutes |
-| A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check |
+| A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check ([test](../tests/known_issues/test_fitness.py)) |
 | After Ctrl-C, `load` shows an unchecked best, with a warning | Open: hiding it would bring back [a worse bug](bugs/ctrl-c-leaves-out-the-best.md) |
 | A cut-off peer says "finished" after a `continue` | No fix possible: a cut looks like the others' exit |
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |
 | A submit is acknowledged with the worse of two results | No bug: [P3 and P8 allow it](bugs/submit-during-a-restart-replaces-a-result.md) |
-| Counts lack a state that turns up after 16 restarts | Open: reproduced, with no fix tried ([test](../tests/known_issues/test_short_counts.py)). Its results are kept |
+| Counts lack a state that turns up after 16 restarts | [Open](bugs/very-late-state-is-not-counted.md) ([test](../tests/known_issues/test_short_counts.py)). Its results are kept |
 | Lost rows are called rotated | [Fixed](bugs/rotated-history-is-blamed-on-a-crash.md) ([test](../tests/host/test_rotation.py)) |
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
@@ -102,7 +102,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A service that starts before its address exists stays down | Already gone, by reading: the unit retries without limit |
 | A peer without a recorded process id cannot be stopped | [Fixed](bugs/an-unrecorded-peer-cannot-be-stopped.md) |
 | No ring is founded if every join address fails its check | No fix possible: the others know no live address |
-| A drain waits while one of three members that stay is down | Open: a deadline would leave two copies. `status` [now says so](bugs/drain-does-not-say-what-it-waits-for.md) |
+| A drain waits while one of three members that stay is down | Open: a deadline would leave two copies ([test](../tests/known_issues/test_absent_heirs.py)). `status` [now says so](bugs/drain-does-not-say-what-it-waits-for.md) |
 | After a crash, a peer needs up to 16 MB before it writes | [Fixed](bugs/log-cannot-be-written-back.md), except on copy-on-write file systems |
 | One absent voter holds up reads after a power cut | No bug: it may have the only copy of the best |
 | One bare majority in 2,000 refuses reads | No bug: the guarantees state it, and [the best would fall](../tests/peer/test_committee.py) if that majority answered. For 306 of 600 peers the odds are 1 in 2,266 |
@@ -239,7 +239,7 @@ The models that made and tested the fixes named these.
 | `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
 | In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | [Fixed](bugs/complete-list-after-a-lost-elite.md). No test covers a finder that leaves, or a read of stopped folders |
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Not reproduced in one run |
-| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md) for `minimize`, which stops evaluating and names `recover`. `run` still goes on under its old rules |
+| `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md): it stops evaluating and names `recover`. [So does `run`](bugs/run-overruns-rules-that-the-ring-cannot-take.md) |
 | The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
 | If the problem starts programs, some added files and edited modules reach its scores unnoticed | Open ([test](../tests/known_issues/test_project_folder.py)) |
 | Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: reproduced with a pipe ([test](../tests/known_issues/test_project_folder.py)) |
@@ -252,8 +252,8 @@ The models that made and tested the fixes named these.
 | The only joiner of a ring of two seemed to exit about 60 s after the finish | No bug, though it does: the first machine stops its peers about 1 s after the finish. A joiner cannot tell that from their crash, and waits 60 s to tell them of the finish |
 | `tests/peer/test_slow_links.py` takes 44.7 s of its 45 s | No bug: the test was wrong, since evaluations could last until its limit. It is [replaced](changed-tests.md#a-reading-of-the-changes-since-07b10964) |
 | In larger or zoned rings, a peer can be the last holder of several segments, and a neighbour on its machine may answer the probe of its link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md) |
-| Latency may make a sound link pass for too slow, so that submits are refused | Open, not tried: the tester could add no delay to a real link |
-| Results that are set aside while their weights are away are in no hand-over | A leaver [now names them](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
+| Latency may make a sound link pass for too slow, so that submits are refused | Not reproduced in simulation, with round trips of 0.2 s ([test](../tests/peer/test_repairable_acknowledgements.py)). The tester could add no delay to a real link |
+| Results that are set aside while their weights are away are in no hand-over | A leaver [waits for the archived ones](bugs/drain-takes-a-worse-result-for-a-copy.md). It [names the rest](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
 | `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
 | After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |
 | `history` of a restored backup said that 3,662 rows were missing, where 4,074 were | Open, not traced. It showed in one of two runs with a killed peer that had deleted rows for room |

@@ -4,11 +4,18 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A file that was ignored later still went to joiners and forks](file-ignored-later-is-sent.md)
+- [`minimize` sent what the user had removed before any machine joined](removed-file-is-still-shipped.md)
+- [Room for large weights was measured on the wrong volume](room-is-measured-on-the-wrong-volume.md)
 - [The last heir confirmed an entry on a damaged file](heir-trusts-an-old-file.md)
 - [One machine counted as two holders](former-member-counts-as-a-holder.md)
-- [A waiting machine that restarts passes no entries on](restarted-applicant-forgets-the-ring.md) (open)
+- [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
+- [A backup passed for whole without a history, if the ring fell silent meanwhile](backup-of-a-ring-that-falls-silent-lacks-history.md)
+- [A drain took a worse result for a copy of one whose weights were away](drain-takes-a-worse-result-for-a-copy.md)
+- [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md) (partly open)
+- [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
-- [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md) (partly open)
+- [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md)
 - [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)
 - [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
 - [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
@@ -20,6 +27,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md) (partly open)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [Machines that waited to join took no large weights, and passed nothing on](waiting-machines-keep-too-little.md) (partly open)
+- [Entries were acknowledged with all their copies on one machine](acknowledged-on-one-machine.md) (partly open)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
@@ -165,11 +173,15 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Outputs ruined what was at their path](outputs-are-written-in-place.md)
 - [evoring's own cache entered a snapshot](own-cache-enters-a-snapshot.md)
 - [Peers deleted intact weights after their volume had been away](passing-read-errors-delete-weights.md)
+- [Peers deleted their islands' weights once a volume was back after over two minutes](long-absence-deletes-the-islands.md)
+- [`lineages` was short, and called itself whole, while weights were away](lineages-are-short-while-weights-are-away.md)
 - [A peer ran another user's `numpy.py`](pitch-imports-a-strangers-file.md)
 - [A power cut emptied the snapshot](power-cut-empties-the-snapshot.md)
 - [A power cut took the whole history of a single machine](power-cut-takes-the-history.md)
 - [One read error made a restore drop entries](read-error-makes-a-restore-drop-entries.md)
 - [Short read errors made a fork skip entries](read-errors-make-a-fork-skip-entries.md)
+- [Forks and backups took a volume that was away for an empty one](absent-volume-passes-for-empty.md)
+- [A backup deleted files that its own volume had hidden for a moment](backup-sweeps-what-was-away.md)
 - [Backups and forks missed results that were set aside, and broke ties their own way](readers-miss-results-set-aside.md)
 - [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
 - [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
@@ -197,14 +209,16 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
 - [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md)
-- [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md) (open)
+- [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md)
+- [A finished folder without weights had exact ranks](finished-folder-is-exact-without-weights.md)
 - [A fork that was still importing called its ranks exact](importing-fork-calls-ranks-exact.md)
-- [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md) (partly open)
-- [A backup had rows twice after a kill](backup-doubles-spooled-rows.md) (partly open)
+- [A backup's export lacked a best that was being evaluated again](backup-export-lacks-a-held-best.md)
+- [A live backup lacked a best that was being evaluated again, and a kill could lose it](live-backup-lacks-a-held-best.md) (partly open)
+- [A backup had rows twice after a kill](backup-doubles-spooled-rows.md)
 - [A `configure` after the finish did not reach the gathered result](configure-after-the-finish-is-not-gathered.md)
 - [A run whose members were held in their checks passed for healthy](held-members-pass-for-healthy.md)
 - [A disk that stayed full was held against the structure](lasting-full-disk-fails-structures.md)
-- [A fork kept the scores of a package's old version](fork-keeps-an-old-packages-scores.md) (partly open)
+- [A fork kept the scores of a package's old version](fork-keeps-an-old-packages-scores.md)
 - [A new evaluator rewrote prepared data under running evaluations](reload-rewrites-prepared-data.md) (partly open)
 - [An installed package took the place of the project's own](installed-package-replaces-the-projects.md)
 - [A search of the project makes sound structures fail](search-fails-sound-structures.md) (partly open)
@@ -317,6 +331,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
 - [A newcomer made the ring forget the counts of a group that was down](newcomer-hides-a-group-that-is-down.md)
+- [A state that turns up after over 16 restarts is not counted](very-late-state-is-not-counted.md) (open)
+- [Retiring part of a group that was down dropped the counts of the rest](retiring-part-of-a-group-drops-its-counts.md)
 - [A leaver was credited from an old row](leaver-is-credited-from-an-old-row.md)
 - [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)
 - [The hash left out modules in packages, and mapped data](machine-with-other-model-package-passes.md)
@@ -488,6 +504,10 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [An edit from afar of a file that a lasting program had mapped went unseen](mapping-of-a-lasting-program-is-unwatched.md)
 - [`minimize` forgot a file that kept changing, and all but 64 missing files](minimize-forgets-files-that-it-gave-up.md)
 - [`minimize` missed a variable that is read from a copy by a computed name](minimize-misses-a-copied-variable.md) (partly open)
+- [`minimize` neither compared nor sent the command line](minimize-misses-the-command-line.md)
+- [A variable that `os.path.expandvars` read was not compared](expanded-variable-is-not-compared.md)
+- [A finished noisy `minimize` gave its old result after a folder of data was added](finished-minimize-misses-a-new-subfolder.md)
+- [A noisy run accepted a machine that lacked one of its data files](noisy-run-accepts-a-machine-without-a-file.md) (partly open)
 - [`minimize` mixed scores after a change to data that only a program reads](minimize-misses-a-programs-data.md) (partly open)
 - [A noisy `minimize` mixed scores after an edit of a database, or of a native library's data](minimize-misses-native-reads.md) (partly open)
 - [A noisy `minimize` kept the score of a program that had read its data just before an edit](edit-behind-the-first-reader.md) (partly open)
@@ -564,11 +584,16 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A structure could never be submitted once a migrant had outlived its weights](submit-of-a-dropped-migrant.md)
 - [A peer that stood in for a member was also let in as a newcomer](stand-in-is-also-let-in.md)
 - [`minimize` ran every module that was imported lazily](lazy-modules-are-run.md) (partly open)
+- [`minimize` could not run a function that uses a global `filelock.FileLock`](minimize-refuses-a-file-lock.md) (partly open)
+- [`status` did not say that a machine ran one evaluation at a time](status-hides-turns.md)
+- [Too few ranks stay exact after weights that counted as lost are back](returned-weights-leave-fewer-exact-ranks.md) (open)
 - [Too few ranks stayed exact after weights that counted as lost were back](returned-weights-leave-fewer-exact-ranks.md)
 - [A large loss was counted a few segments at a time](large-loss-is-counted-in-steps.md)
 - [The first elites of a run waited for a floor](first-elites-wait-for-a-floor.md)
 - [A second run in a project never evaluated, and said nothing](load-clears-the-strikes-for-ever.md)
 - [`run` waited for ever if it was held from its start](held-start-never-ends.md)
+- [After `restore --partial`, a gap in the history made every backup incomplete](gap-in-the-history-spoils-every-backup.md)
+- [`run` went on past new stop rules that the ring could not take](run-overruns-rules-that-the-ring-cannot-take.md)
 - [A ring needs `recover` if most founders crash just as it starts](founders-crash-before-their-first-sync.md) (open)
 - [A drained peer crashed as it exited](wait-swallows-a-cancellation.md)
 - [A problem that builds its program as it loads was refused](program-that-the-load-builds-is-refused.md)
@@ -584,6 +609,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Thirteen full neighbours blocked submits and the finish](full-neighbours-block-writes.md)
 - [No rank was exact just after a new best](new-best-voids-a-list.md)
 - [A fork that scored large weights again never ended](fork-of-large-weights-never-ends.md)
+- [A pitch fork with another horizon spent its budget on failures](pitch-fork-with-another-horizon.md)
 - [A limit on a measured time passed for a changed function](measured-violation-passes-for-a-change.md)
 - [Two launchers held the same port](two-launchers-hold-one-port.md)
 - [A smaller side idled after a bad network](smaller-side-idles-after-a-bad-network.md)
@@ -751,7 +777,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wasted time and room
 
-- [A peer with 192 quick evaluators does a fraction of its work](wide-peer-is-slow.md) (open)
+- [A peer with 192 quick evaluators did a fraction of its work](wide-peer-is-slow.md)
 - [`run` did not say that evaluations had begun to take turns](run-is-silent-about-turns.md) (partly open)
 - [A look at a log cost minutes of turns](look-at-a-log-costs-many-turns.md)
 - [Without fanotify, another program's new folder cost evaluations](new-folder-costs-evaluations-without-fanotify.md)

@@ -14,7 +14,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
-from evoring.evaluate import rungs
+from evoring.evaluate import rungs, updates
 from evoring.evaluate.check import Check
 from evoring.evaluate.culprits import Attempts, Culprits
 from evoring.evaluate.memory import Memory, recall
@@ -73,7 +73,8 @@ class Lifetime:
         self._options = options
         self._setup = setup
         self._adapt = adapt
-        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from))
+        ignored = tuple(updates.ignored_files(run))
+        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from), ignored=ignored)
         self._scrapes = Scrapes()
         self._told_to_exit = asyncio.Event()
         self._is_hurried = False  # by Ctrl-C
@@ -132,6 +133,7 @@ class Lifetime:
                 merge_rungs=lambda lines: asyncio.to_thread(rungs.merge, self._setup.trials / rungs.FOLDER, lines),
                 http=served_at,
                 in_flight=pool.in_flight,
+                takes_turns=lambda: self._in_use.takes_turns,
                 unnamed_seat=unnamed if unnamed != seat else "",
                 has_read_undeclared=partial(beside.has_read_undeclared, self._run, folder.path),
                 files_of_the_call=partial(beside.files_of_the_call, self._run, folder.path),
@@ -229,6 +231,7 @@ class Lifetime:
                 self._linger_after_finish(peer, network.handshake),
                 self._share_word_of_the_finish(peer),
                 detain_until_gathered(peer, mark) if (mark := self._options.gathered) else _forever(),
+                self._rest_when_told(peer),
                 follow_project(self._run, self._setup, pool, self._log, self._in_use),
                 sweeper.run(),
                 oom.guard(cgroups, pool.pids, self._log) if (cgroups := cgroups_that_die_whole()) else _forever(),
@@ -270,6 +273,14 @@ class Lifetime:
         workers = len(self._setup.workers)
         async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, workers, self._in_use):
             await _forever()
+
+    async def _rest_when_told(self, peer: Peer) -> None:
+        while mark := self._options.resting:
+            rests = await asyncio.to_thread(os.path.exists, mark)
+            if peer.node.serving:
+                peer.node.breeder.rest(rests)
+            await asyncio.sleep(LOOK_S)
+        await _forever()
 
     async def _heed_the_fence(self) -> None:
         """Also for a peer with nothing to write."""

@@ -211,6 +211,10 @@ class Bundles:
         """Whether it is not had only because of an error that may pass. `verify` then finds out."""
         return False
 
+    async def is_gone(self, name: bytes) -> bool:
+        """Whether its whole file is absent although the folder is in place. An error shows no absence."""
+        return True
+
     async def names(self) -> dict[bytes, int]:
         """The bytes that each takes here. It lists partial ones too, and what earlier processes' workers left.
 
@@ -302,6 +306,7 @@ class Ports:
     monotonic: Callable[[], float] = lambda: asyncio.get_running_loop().time()  # a real loop's lags by up to a turn
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
+    takes_turns: Callable[[], bool] = bool  # whether its machine runs one evaluation at a time
     unnamed_seat: str = ""  # the seat that it would have if its machine had not been given a name
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)

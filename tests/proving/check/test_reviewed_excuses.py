@@ -137,3 +137,17 @@ def test_a_space_has_run_out_if_a_fork_has_scored_the_rest_of_it_again(is_inheri
     story.cut_off(5, 40, 0)
     story.audit(60, [])
     assert ("finished no evaluation" in story.evidence("P7")) != (is_inherited and is_scored)
+
+
+@pytest.mark.parametrize(("is_read", "exact_to"), [(False, 0), (False, 1), (True, 0), (True, 1)])
+def test_a_finished_fork_has_exact_ranks_if_and_only_if_its_import_has_ended(is_read, exact_to):
+    story = Story(old_folders=1)
+    story.add(h.Evaluation(4, 5, 0, story.pid[0], ID, "new", 1.0, 1))
+    story.archive(6, ID, (0, 1, 2))
+    if is_read:
+        story.event(10, 0, "import_read", folder="0")
+    for peer in range(story.peers):
+        story.event(30, peer, "finished", declared=peer == 0)
+    story.call(60, 1, "top", [(ID, 1.0)], exact_to=exact_to)
+    assert ("called ranks exact before" in story.evidence("fork")) == (exact_to and not is_read)
+    assert ("called only 0 ranks" in story.evidence("P8")) == (is_read and not exact_to)

@@ -77,6 +77,11 @@ class FileBundles(CheckedBundles):
     def is_unsure(self, name: bytes) -> bool:
         return not self.has(name) and (self._left is None or self._bare_since is not None or name in self._unsure)
 
+    async def is_gone(self, name: bytes) -> bool:
+        with contextlib.suppress(DiskError):
+            return not await self._on_thread(partial(self._shelf.holds, name))
+        return False
+
     async def names(self) -> dict[bytes, int]:
         if self._left is None:
             await self.open()
@@ -190,8 +195,12 @@ class FileBundles(CheckedBundles):
         self._in_turn(gone, partial(self._shelf.delete, gone)).add_done_callback(end)
 
     async def free_bytes(self) -> int:
+        def measure() -> int:
+            """The folder may have a volume of its own, and is made only for the first bundle."""
+            return shutil.disk_usage(self.folder if self.folder.exists() else self.folder.parent).free
+
         with contextlib.suppress(DiskError):
-            return (await self._on_thread(partial(shutil.disk_usage, self.folder.parent))).free
+            return await self._on_thread(measure)
         return 0
 
     async def _give_up_the_unreadable(self) -> None:

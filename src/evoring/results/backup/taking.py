@@ -114,7 +114,7 @@ def _keeping_up(ring: "_Ring") -> Iterator[None]:
 def _in_rounds(
     ring: "_Ring", merge: Merge, writer: Writer, patience_s: float, report: Callable[[str], None]
 ) -> tuple[Seal, list[str]]:
-    deadline, told = None, list[str]()
+    deadline, told, was_importing = None, list[str](), False
     listed, heard, cut = set[bytes](), set[int](), None
     for turn in itertools.count():
         with ExitStack() as held, ThreadPoolExecutor(PEERS_AT_ONCE) as threads:
@@ -129,7 +129,7 @@ def _in_rounds(
             for peer, inventory in zip(peers, threads.map(_Peer.inventory, peers), strict=True):
                 if inventory:
                     merge.add(f"peer {peer.id}", inventory)
-                    offers[peer] = [each.ref for each in inventory.held if each.ref not in writer]
+                    offers[peer] = [ref for ref, *_ in (*inventory.held, *inventory.doubted) if ref not in writer]
                     merge.acknowledged.update(() if turn else inventory.acknowledged)
                     unsaved += inventory.unsaved
             merge.pass_over(heard - (answering := {peer.id for peer in offers}), writer)
@@ -141,7 +141,15 @@ def _in_rounds(
             ring.look(offers)
         if is_cutting:
             files += [stores[peer].label for peer in offers if stores[peer].label in found.silent]
+            gone = heard.intersection(seal.members) - {
+                peer.id for peer in peers if stores[peer].label not in found.silent
+            }
+            if len(gone) >= ring.copies or 2 * len(gone) > len(seal.members):  # as if they had been down from the start
+                files += [f"peer {id}" for id in sorted(gone - answering)]
             cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())], list(seal.elites()[1]))
+        if was_importing and not seal.is_half_imported:  # the history and some inventories may be from before its end
+            cut = None
+        was_importing = seal.is_half_imported
         if cut:
             unread = set(seal.members).difference(answering).union(seal.unread)
             seal = replace(seal, progress=cut.progress, unread_history=cut.unread_files, finish=finish)
@@ -226,7 +234,7 @@ class _Ring:
     """The members and their counts. It outlasts the peers that the command was pointed at."""
 
     def __init__(self, client: Client) -> None:
-        self._run = client.run
+        self._run, self.copies = client.run, client.run.archive.copies
         self._ask(client)
 
     def look(self, first: Iterable[_Peer]) -> None:

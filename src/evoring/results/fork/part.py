@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol, TypeVar
 
+from evoring.host.bundles.shelf import VOLUME, Shelf
+from evoring.host.folder import DATABASE
 from evoring.model.candidate import ID_BYTES
 from evoring.model.elites import repeat_of
 from evoring.model.errors import InvalidInput, Unsure
@@ -20,6 +22,7 @@ from evoring.peer.storage.archive import Retention
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.seal import Seal, Sealed
 from evoring.results.seal.together import Together
+from evoring.system.bundles.format import BUNDLES
 
 T = TypeVar("T")
 
@@ -50,6 +53,7 @@ class Part:
         the import, so its parts go by the ids alone, and an entry that both have is in the same part of both.
         """
         self.archive_bytes = source.seal.archive_bytes() / (merge.share_of_keys() if merge else 1)
+        self._own, self._held = source, merge.held if merge else {}
         if gathered:
             self.archive_bytes = max(self.archive_bytes, gathered.seal.archive_bytes())
             source = Together(source, gathered)
@@ -59,7 +63,7 @@ class Part:
         self._starts: Mapping[int, Trace] = merge.latest if merge else {}
         self._stamps: Sequence[Stamp] = merge.own_stamps() if merge else ()
         # A parent that is only kept for a child may have the score of an earlier run, so it is never an item.
-        self._parents = {ref[:ID_BYTES]: ref for ref in (*(merge.held if merge else ()), *self.seal.results)}
+        self._parents = {ref[:ID_BYTES]: ref for ref in (*self._held, *self.seal.results)}
         self.items = _items(self.seal, id)
         self.files = sorted(self.seal.history)
         self._members: Iterable[int] = self.seal.members or [id]
@@ -89,12 +93,20 @@ class Part:
         )
 
     def require_the_kind_in(self, known: Imports) -> None:
-        """Raises InvalidInput if the ring has begun on the other kind of part. Only folders leave traces of starts."""
+        """Raises InvalidInput if the ring has begun on the other kind of part. Only folders leave traces of starts.
+
+        No peer is the first to read a backup, since another might be the first to read a folder just then.
+        """
         has_folders = known.starts or known.folders or known.is_settled
-        of_a_backup = peerset.unpack(known.members[1]) == peerset.of(range(PARTS_OF_A_BACKUP))
-        if (has_folders or (known.read and of_a_backup)) and bool(has_folders) != self.has_copies:
-            kind = "the old peers' folders" if has_folders else "a backup"
-            raise InvalidInput(f"this run imports {kind}, and nothing else can stand for that")
+        has_a_backup = not has_folders and peerset.unpack(known.members[1]) == peerset.of(range(PARTS_OF_A_BACKUP))
+        may_be_its_own = not (known.read or self._starts) and known.members == self.facts().members
+        if self.has_copies and has_a_backup and not may_be_its_own:
+            raise InvalidInput("this run imports a backup, and nothing else can stand for that")
+        if not (self.has_copies or has_a_backup or (self._fork.imports_a_backup and not has_folders)):
+            raise InvalidInput(
+                "this run imports the old peers' folders. To import a backup instead, write a new run file with "
+                "`evoring fork --from`, and launch every machine with it"
+            )
 
     def folders(self, known: Imports) -> tuple[tuple[int, int], ...]:
         """The folders that this part stands for.
@@ -115,6 +127,25 @@ class Part:
         if (record := next(found, None)) is None and not self.has_copies:
             raise InvalidInput("; ".join(self.source.notes))
         return repeat_of(record, self.seal.sign) if record and item.is_outdone else record
+
+    def require_the_volumes(self, missed: Iterable[Record]) -> None:
+        """Raises what MAY_PASS if the weights of these records may only be away.
+
+        A volume may have no mark. But a disk has had the weights of each entry that it holds.
+        """
+        shelves = [Shelf(disk / BUNDLES) for disk in self._own.folders if self.has_copies]
+        for shelf in shelves:
+            shelf.folder.with_name(DATABASE).stat()
+            if shelf.lacks_its_volume():
+                mark = shelf.folder.with_suffix(VOLUME)
+                raise Unsure(f"the volume of {shelf.folder} is not mounted; if it is gone for good, delete {mark}")
+        if not any(shelf.holds_any() for shelf in shelves) and any(map(self._is_held_as_an_entry, missed)):
+            raise Unsure(f"{shelves[0].folder} holds none of its peer's weights")
+
+    def _is_held_as_an_entry(self, record: Record) -> bool:
+        """Not if a worse result has taken its place, since its own peer had already missed its weights."""
+        held = {ref: each.fitness for ref, each in self._held.items() if each.retention and ref.startswith(record.id)}
+        return record.ref in held and all((each - record.fitness) * self.seal.sign >= 0 for each in held.values())
 
     def is_doubted(self, record: Record) -> bool:
         return record.ref in self.seal.results and self.seal.results[record.ref].is_doubted
