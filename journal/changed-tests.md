@@ -354,3 +354,5 @@ Two expected failures arrived together with their fixes. That of a package besid
 The check of P7 now counts the structures that a fork has scored again when it asks whether the space has run out, as the check of exhaustion already did. Seed 854000283 showed that. A case in `test_reviewed_excuses.py` shows that neither a client's submit nor an unscored old result counts.
 
 `test_index.py` and `test_leaderboard.py` demanded that a better result inherits the mark `archived`, which was [a bug](bugs/better-result-passes-for-archived.md). They now demand that exactly the archived results have it.
+
+The check of P8 excused a best whose copies were all gone only if its id was not listed. In `elastic-107000382` that structure is evaluated again with a worse score. The check had passed because `top` [wrongly called the lost result archived](bugs/better-result-passes-for-archived.md). It now goes by the result.

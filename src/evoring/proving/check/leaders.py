@@ -77,8 +77,11 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
         if not listed or not call.candidates or not facts.finished_at < facts.mark("audit") <= call.begin:
             continue
         is_due = can_archive(facts, call)
-        # The head is the best that the ring remembers (P4), even if every copy of it is gone.
-        leaders = [id for id, _ in call.candidates[: call.exact_to]][call.candidates[0][0] not in listed :]
+        # The head is the best that the ring remembers (P4), even if every copy of that result is gone.
+        head, best = call.candidates[0]
+        kept = (fitness for each in facts.history.all(Listing) for id, fitness in each.candidates if id == head)
+        is_gone = all(fitness * facts.sign < best * facts.sign for fitness in kept)
+        leaders = [id for id, _ in call.candidates[: call.exact_to]][is_gone:]
         for id in [id for id in leaders if id not in listed or (is_due and id not in call.archived)][:1]:
             what = "archived" if id in listed else "listed"
             yield facts.breach(call.end, call.peer, f"showed {id} as a leader after the finish, but it is not {what}")
