@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from evoring.proving.faults import FullDisk, Partition, SlowDisk
+from evoring.proving.faults import FullDisk, Kill, Partition, SlowDisk
 from evoring.proving.generate import generate
 from evoring.proving.history import Call
 from tests.peer.test_configure import follow
@@ -57,3 +57,33 @@ def test_nothing_is_archived_on_one_machine_of_three(fault, answer):
     run, answers = follow(replace(scenario, ring=replace(scenario.ring, hosts=(3, 3, 3))), script, Inheriting())
     assert not [each for each in events(run, "archived") if max(each.fields["holders"]) < 3]
     assert answers == ({answer: 6}, {"Acknowledged": 6})
+
+
+def test_refused_submits_hold_up_neither_leaders_nor_the_finish():
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        assert await submit_all(machines[:1], poor(40)) == {"Unsure": 40}
+        outbox = evolving(machines)[0].outbox
+        assert len(outbox.unacknowledged) == 40
+        await asyncio.sleep(20)
+        waits = [outbox.waited_s(id) for id in outbox.records.keys() - outbox.unacknowledged]
+        await machines[0].request("stop", None)
+        await asyncio.sleep(15)
+        assert stage.now() < 110
+        return max(waits, default=0) < 5, (await machines[1].request("status", None)).state
+
+    full, workload = FullDisk(at_s=0, for_s=110, victims=(4,)), replace(QUICK, trend=50, enter_share=1)
+    scenario = calm(5, ISLANDS, workload=workload, warm_up=0, duration_s=110, faults=(full,))
+    scenario = replace(scenario, ring=replace(scenario.ring, hosts=(4, 1)))
+    assert follow(scenario, script, Inheriting())[1] == (True, "finished")
+
+
+def test_the_last_peer_on_another_machine_is_asked_however_many_the_large_one_runs():
+    async def script(stage, machines):
+        await asyncio.sleep(15)
+        return [await submit_all(machines[:8], some) for some in zip(*[iter(poor(24))] * 8, strict=True)]
+
+    crash = Kill(at_s=2, for_s=70, victims=(9,))
+    scenario = calm(10, ISLANDS, workload=QUICK, warm_up=0, duration_s=80, faults=(crash,))
+    scenario = replace(scenario, ring=replace(scenario.ring, hosts=(8, 1, 1)))
+    assert follow(scenario, script, Inheriting())[1] == [{"Acknowledged": 8}] * 3

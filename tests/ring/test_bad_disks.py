@@ -32,6 +32,7 @@ def test_a_peer_that_cannot_open_its_database_says_so_can_be_stopped_and_resumes
     report = until(lambda: ring.clients[0].this_peer().restart, "the report")
     assert report.source == "disk" and report.evaluations >= 10
     assert [each["outcome"] for each in ring.events(0, "restart")].count("new") == 1
+    ring.kill(0)  # or a draft may be renamed between the listing and its `stat`
     assert [path for path in [ring.data(0), *ring.data(0).rglob("*")] if path.stat().st_mode & 0o077] == []
 
 

@@ -6,7 +6,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from evoring.evaluate import updates
 from evoring.evaluate.contents import some_of
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
@@ -23,6 +22,8 @@ def write_invitation(run: Run, contacts: Contacts, path: Path) -> None:
 
 def for_joiners(run: Run) -> Run:
     """Raises InvalidInput if no machine could join with it."""
+    from evoring.evaluate import updates  # slow to import, and clients load this module
+
     if not run.secret:
         raise InvalidInput("a client's file cannot invite; give the run file that has the `secret`, or a peer's --dir")
     if run.problem.has_project and not run.snapshot:

@@ -136,15 +136,21 @@ class Holders:
                 return
             (domain,) = domains
             row = (*self._owner(rule), *self.usual(rule)[: max(rule.copies, 2)])
-            if any(level.domains[peer] != domain for peer in row) and self._has_room_outside(depth, domain):
+            if any(level.domains[peer] != domain for peer in row) and self._has_room_outside(rule, depth, domain):
                 yield level, domain
 
-    def _has_room_outside(self, depth: int, domain: int) -> bool:
+    def _has_room_outside(self, rule: Rule, depth: int, domain: int) -> bool:
+        """Where P1 promises entries a second machine, any live peer there will do."""
         level = self._placement.levels[depth]
         if depth not in self._sizes:
             self._sizes[depth] = Counter(each for peer, each in level.domains.items() if peer in self._live)
         live = self._sizes[depth].total()
-        return 0 < live <= (live - self._sizes[depth][domain]) * level.ceiling(self._placement.copies)
+        if not (outside := live - self._sizes[depth][domain]):
+            return False
+        if live <= outside * level.ceiling(self._placement.copies):
+            return True
+        is_for_entries = rule == Rule(rule.position, rule.copies)
+        return is_for_entries and level is self._placement.levels[-1] and self._placement.needs_a_second(domain)
 
 
 def with_fallbacks(peers: Iterator[int], count: int, refusing: Container[int]) -> list[int]:

@@ -99,10 +99,13 @@ class Placement:
     def lack_a_machine(self, holders: Collection[int]) -> bool:
         """Whether they share a machine, though that runs few enough of the peers for P1 to promise a second."""
         hosts = self.levels[-1].domains if self.levels else {}
-        if len(holders) < 2 or self.copies < 2 or len(used := set(map(hosts.get, holders))) > 1:
-            return False
-        outside = [hosts.get(id) not in used for at, id in enumerate(self.ids) if self.stays(at)]
-        return 0 < len(outside) <= sum(outside) * (5 if self.copies == 2 else 6)
+        used = set(map(hosts.get, holders))
+        return bool(hosts) and len(holders) > len(used) == 1 and self.needs_a_second(used.pop())
+
+    def needs_a_second(self, host: int | None) -> bool:
+        hosts = self.levels[-1].domains
+        outside = [hosts.get(id) != host for at, id in enumerate(self.ids) if self.stays(at)]
+        return self.copies > 1 and 0 < len(outside) <= sum(outside) * (5 if self.copies == 2 else 6)
 
     def shared(self, peer: int, others: Collection[int]) -> int:
         """At how many levels it shares a domain with one of them."""

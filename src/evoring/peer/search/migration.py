@@ -82,6 +82,7 @@ class Migration:
         self._better = BetterResults(ctx, state.islands, archive, writer, index)
         self._receipts: dict[bytes, asyncio.Future[list[int]]] = {}
         self._unsent: deque[Record] = deque()
+        self._resting: set[bytes] = set()  # submits that have just got too few copies
         self._sharing: set[bytes] = set()  # the ids that are on their way in the write of another
         self._sorted_at = -math.inf
         self._delivered_at: deque[float] = deque()  # for the last BACKLOG_S
@@ -128,7 +129,7 @@ class Migration:
                 record = self._unsent.popleft()
                 if outbox.records.get(record.id) is record:
                     has_room = self._window.has_room(record.size, self._ctx.store.write_s)
-                    if record.id not in self._receipts and not has_room:
+                    if not has_room and (record.id not in self._receipts or record.id in outbox.unacknowledged):
                         self._unsent.appendleft(record)
                         break
                     others = self._take_others_for(record) if self._sort_every_s() == OUTRUN_S else []
@@ -164,8 +165,9 @@ class Migration:
         if outbox.prune():
             self.on_delivered()
         unsent = [record for record in outbox.to_send() if record.id not in self._window] if outbox else []
-        unsent = [record for record in unsent if record.id not in self._sharing]
+        unsent = [record for record in unsent if record.id not in self._sharing and record.id not in self._resting]
         unsent.sort(key=lambda record: (record.id in outbox.submitted, outbox.rank(record)), reverse=True)
+        unsent.sort(key=lambda record: record.id in outbox.unacknowledged)  # these may be refused for weeks
         self._unsent, self._sorted_at = deque(unsent), now()
 
     def _has_holders(self) -> bool:
@@ -192,7 +194,7 @@ class Migration:
         is_late = self._ctx.health.is_crowded and outbox.waited_s(id) > LATE_S
         others_wait = is_late or len(outbox) > MOST_ENTRIES
         kept = await self._writer.write(record, submitted, others_wait=others_wait, others=others)
-        if kept is None or (submitted and kept.is_short):
+        if kept is None:
             await asyncio.sleep(RETRY_S)
         # Slow disks must not pass for a full link. This peer's own stands for those that did not answer.
         disk_s = kept.disk_s if kept else 0.0
@@ -203,6 +205,11 @@ class Migration:
             for each in (record, *others):
                 self._on_kept(each, submitted, kept)
             self.on_delivered()
+            if submitted and kept.is_short:
+                self._resting.add(id)
+                await asyncio.sleep(RETRY_S)
+                self._resting.discard(id)
+                outbox.posted.set()
 
     def _on_kept(self, record: Record, submitted: bool, kept: Kept) -> None:
         outbox, id = self._outbox, record.id
