@@ -124,6 +124,20 @@ def test_the_caller_may_not_read_other_data_than_joiners_are_sent(tmp_path):
     assert done.returncode and "rare changed" in done.stderr.splitlines()[-1]
 
 
+def test_until_a_machine_has_joined_the_data_that_the_caller_reads_is_shipped_anew(tmp_path, held):
+    (tmp_path / "project").mkdir()
+    (rare := tmp_path / "project/rare").write_text("1")
+    same = {
+        "term": '(p["x"] == 7 and int(open("rare").read()))',
+        "listen": f"127.0.0.1:{reserve('127.0.0.1', 0, held)}",
+    }
+    call(tmp_path, evaluations=3, **same).check_returncode()
+    rare.write_text("2")
+    call(tmp_path, evaluations=6, points=[{"x": 7}], **same).check_returncode()
+    (copy,) = tmp_path.glob("project/ring/**/rare")
+    assert copy.read_text() == "2" and load_run(tmp_path / "project/ring/invitation.toml").snapshot in copy.parts
+
+
 @pytest.mark.parametrize(
     ("setup", "term", "cause"),
     [

@@ -10,4 +10,4 @@ def test_an_interpolated_part_of_a_flight_is_found(save):  # noqa: F811
     for seed in range(5):
         save(without_a_clock(flight(seed, 800)), f"{seed}.csv")
     path = save(without_a_clock(interpolated(cut(flight(2, 800), slice(400)), 280)), "again.csv")
-    assert doubted(path.parent), "none is named"
+    assert doubted(path.parent) == ["again.csv"]

@@ -167,4 +167,4 @@ def test_a_fork_that_is_stopped_in_mid_import_calls_no_rank_exact(tmp_path, laun
     until(lambda: fork.ask(0, lambda client: client.top(1).candidates), "a leader")
     evoring("stop", "--dir", fork.folder.path)
     until(lambda: fork.ask(0, lambda client: client.status().state == "finished"), "the finish")
-    assert not (top := fork.ask(0, lambda client: client.top(1))).exact_to, top
+    assert until(lambda: fork.ask(0, lambda client: client.top(1)), "an answer").exact_to == 0

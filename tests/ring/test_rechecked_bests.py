@@ -70,6 +70,5 @@ def test_it_outlives_a_kill_although_it_was_the_first_to_read_a_file(tmp_path, n
     ring.boot(0)
     ring.await_finish(0)
     best = until(ring.clients[0].best, "the best").fitness
-    assert best == 1000 or best < 2
     assert best == 1000, "it is gone"
     assert not (tmp_path / "anew").exists(), "its structure had been saved, and was evaluated anew"

@@ -243,6 +243,7 @@ class Inherited(Item, frozen=True):
     is_leader: bool  # surely above that run's floor
     is_settled: bool  # it was made long enough before that run's end to be on its disks, unless it was dropped
     traits: Traits | None = None  # as the old run scored it
+    is_bred: bool = True  # a client's submit is no part of a finite space
 
 
 class Elite(msgspec.Struct, array_like=True, frozen=True, gc=False):

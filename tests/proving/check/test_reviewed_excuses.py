@@ -125,18 +125,19 @@ def test_a_smaller_side_may_idle_only_once_it_has_notice(asked_at, may_idle):
     assert ("finished no evaluation" in story.evidence("P7")) != may_idle
 
 
-@pytest.mark.parametrize("is_inherited", [False, True])
+@pytest.mark.parametrize("inherited", [None, "submitted", "bred"])
 @pytest.mark.parametrize("is_scored", [False, True])
-def test_a_space_has_run_out_if_a_fork_has_scored_the_rest_of_it_again(is_inherited, is_scored):
+def test_a_space_has_run_out_if_a_fork_has_scored_the_rest_of_it_again(inherited, is_scored):
     story = Story(space=2)
-    story.history.extend([h.Inherited(key(1), 1.0, False, False, False, True)] * is_inherited)
+    if inherited:
+        story.history.extend([h.Inherited(key(1), 1.0, False, False, False, True, is_bred=inherited == "bred")])
     story.event(1, 0, "started")
     story.evaluate(3, 0)
     if is_scored:
         story.add(h.Evaluation(3, 4, 0, story.pid[0], key(1), "submitted", 1.0, 1.0))
     story.cut_off(5, 40, 0)
     story.audit(60, [])
-    assert ("finished no evaluation" in story.evidence("P7")) != (is_inherited and is_scored)
+    assert ("finished no evaluation" in story.evidence("P7")) != (inherited == "bred" and is_scored)
 
 
 @pytest.mark.parametrize(("is_read", "exact_to"), [(False, 0), (False, 1), (True, 0), (True, 1)])

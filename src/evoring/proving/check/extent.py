@@ -85,6 +85,6 @@ def early_exhaustion(facts: Facts) -> Iterator[Breach]:
         made = {each.id for each in counted if each.kind != "submitted" and each.end < time + facts.skew_s}
         # A result that has had its copies is kept, though no restart may ever report on the process that made it.
         made |= {each.fields["id"][: facts.id_digits] for each in facts.events("replicated") if each.time < time} & bred
-        made |= {old.id for old in facts.history.all(Inherited) if old.id in imported}
+        made |= {old.id for old in facts.history.all(Inherited) if old.is_bred and old.id in imported}
         if len(made) < space:
             yield Breach(time, (), f"the search space ran out after {len(made)} of its {space} structures")

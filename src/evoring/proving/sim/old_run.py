@@ -58,8 +58,9 @@ class OldRun:
         results = {e.id: (e.fitness, e) for e in reversed(history.all(Evaluation)) if e.fitness is not None}
         floor = sorted((fitness * sign for fitness, e in results.values() if not e.violation))[-LEADERS:][0]
         self.results = {
-            id: Inherited(id, fitness - bonus, not bonus, id in archived, fitness * sign > floor, is_old, each.traits)
+            id: Inherited(id, fitness - bonus, not bonus, id in archived, leads, is_old, each.traits, is_bred)
             for id, (fitness, each) in results.items()
+            for leads, is_bred in [(fitness * sign > floor, each.kind != "submitted")]
             for is_old in [each.end < ended_s - BEHIND_S and not each.violation]
         }
 
