@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, Restored
 from evoring.peer import inventory
-from evoring.proving.faults import Kill
+from evoring.proving.faults import FullDisk, Kill
 from evoring.proving.history import Evaluation
 from evoring.proving.sim import stage
 from evoring.proving.sim.disk import Medium
@@ -17,7 +17,7 @@ from evoring.results.fork.folders import run_before
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.merge import Merge
 from tests.peer.test_imports import draw_out, fork, read_before_the_finish
-from tests.peer.watched import watch
+from tests.peer.watched import events, watch
 
 FAULTS = Kill(at_s=2, for_s=2, victims=(0,)), Kill(at_s=8, for_s=2, victims=(2,), disk="empty")
 
@@ -56,3 +56,10 @@ def test_a_restore_scores_nothing_again(monkeypatch):
     run = watch(fork(4, 6, *FAULTS, archive=ArchiveSettings(size=LEADERS)))
     assert read_before_the_finish(run) == set(range(PARTS_OF_A_BACKUP))
     assert len(run.history.all(Evaluation)) == 1, "the search's own budget"
+
+
+def test_a_restore_that_is_to_stop_does_not_wait_for_room_on_a_second_machine(monkeypatch):
+    monkeypatch.setattr(stage, "fork_of", lambda new: replace(fork_of(new), restores=Restored((), 0.0, 0)))
+    scenario = fork(5, 6, FullDisk(at_s=0, for_s=90, victims=(4,)), duration_s=100)
+    run = watch(replace(scenario, ring=replace(scenario.ring, hosts=(4, 1))))
+    assert events(run, "finished")[0].time < run.zero_s + 90

@@ -157,6 +157,27 @@ def test_a_waiting_machine_that_restarts_brings_its_entries_to_a_ring_that_was_s
     play(replace(ring(3, *ALL_ARE_LOST, spare=2), duration_s=60), script, must_pass=False)
 
 
+def test_so_it_does_if_it_has_recalled_the_old_ring_before_the_new_one_answers():
+    async def script(ask, machines):
+        await asyncio.sleep(3)
+        id = (await ask(0, "submit", STRUCTURES[0])).id
+        await at(34)
+        machines[3].take_down("kill")
+        machines[4].launch([], "empty")
+        await asyncio.sleep(2)
+        await insist(ask, 4, 1)
+        await asyncio.sleep(3)
+        machines[4].take_down("kill")
+        machines[3].launch([machines[4].address], "intact")
+        await asyncio.sleep(20)
+        assert machines[3].processes[0].peer.node.ctx.config.is_started
+        machines[4].launch([], "intact")
+        await asyncio.sleep(25)
+        assert (await ask(4, "get", id)).archived
+
+    play(replace(ring(3, *ALL_ARE_LOST, spare=2), duration_s=100), script, must_pass=False)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_waiting_machine_that_knows_only_lost_ones_finds_the_one_that_recovered_the_ring(restarts):
     async def script(ask, machines):

@@ -186,8 +186,11 @@ class Lifecycle:
         await ctx.has_passed.wait()
         ctx.log("applying", life=ctx.session)
         ctx.rpc.open_only(*APPLICANTS_ANSWER)
-        taken = admitted.taken if admitted else ()
+        taken, known = admitted.taken if admitted else (), ctx.config
         admitted = self._admitted = await node.joining.apply(bool(node.snapshots.manifests), taken)
+        if admitted is None:
+            self._go_on_as(Admitted(ctx.me, granted, RunState(), known, taken=taken))
+            return False
         if admitted.is_new and ctx.config.by_id[admitted.id].voter:  # a founder, which has promised nothing
             node.register.trust_the_disk()
         if admitted.id != ctx.me:

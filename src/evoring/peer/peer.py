@@ -98,7 +98,7 @@ class Peer:
             self.has_left = lifecycle.is_over.is_set() and admitted is None
             may_go_on = not self.has_left and not lifecycle.stays_a_member
             if may_go_on and self._has_time:
-                addresses = [row.address for row in ctx.members.table()]
+                addresses = [*ctx.rpc.turned_away_by, *(row.address for row in ctx.members.table())]
                 id = admitted.id if admitted else ctx.me
                 self._ports.evaluator.withdraw(self.node.state.submitted)  # nobody would take their results
                 memory = self.node.register.memory() if admitted is None else None

@@ -171,6 +171,10 @@ class Writer:
         return not members.span_two_zones(holders, [*holders, *willing])
 
     def _lacks_a_machine(self, request: Coordinate, holders: list[int]) -> bool:
+        """A restore goes on to its end after a stop, and the finish must not wait for room on another machine."""
+        state = self._register.run_state
+        if self._ctx.run.fork.restores and self._register.owes_imports and (state.stop_asked or state.stop_reason):
+            return False
         return request.submitted and self._ctx.members.placement.lack_a_machine(holders)
 
     def _rule(self, record: Record) -> Rule:

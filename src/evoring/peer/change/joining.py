@@ -149,6 +149,7 @@ class Joining:
         self._heard: deque[MemberState] = deque(maxlen=ROWS_PASSED_ON)
         self._fellows: list[str] = []  # the addresses of other applicants, the latest heard of first
         self._saved: object = None  # tells whether `Sheltered` has changed
+        self._is_only_recalled = False  # no member of its ring has answered since
         self._asking: set[str] = set()
         self._taken: set[int] = set()  # ids of this process's seats, with which other processes run
         self._stands_in_for: int | None = None
@@ -160,13 +161,18 @@ class Joining:
         ctx.rpc.serve(Apply, self._on_apply)
         ctx.rpc.serve(Welcome, lambda welcome, _: self._on_welcome(welcome))
 
-    async def apply(self, has_islands: bool = False, taken: Sequence[int] = ()) -> Admitted:
-        """Until this process has an id in a started ring, which may be the one that it came with."""
+    async def apply(self, has_islands: bool = False, taken: Sequence[int] = ()) -> Admitted | None:
+        """Until this process has an id in a started ring, which may be the one that it came with.
+
+        None if another ring answers in place of the one that it has recalled. Only a new node can hear that ring.
+        """
         ctx, began, self._is_applying = self._ctx, now(), True
         self._taken.update(taken)
         me = self._me = replace(self._me, has_islands=has_islands, granted=ctx.members.mine.granted)
         self.founding.view = Election(me, me)
         while (id := await self._free_id()) is None:
+            if self._is_only_recalled and ctx.rpc.turned_away_by:
+                return None
             if now() - max(began, self.founding.referred_at) > SHELTER_EVERY_S and await self._recall_the_ring():
                 continue
             known = self._addresses()
@@ -246,6 +252,7 @@ class Joining:
         if ring and not ctx.config.is_started:
             self._hear_of(ring.fellows)
             self._on_welcome(Welcome(ring.run_state, ring.config, ring.rows))
+            self._is_only_recalled = True
         return ctx.config.is_started
 
     async def _free_id(self) -> int | None:
@@ -299,6 +306,7 @@ class Joining:
         self._asking.discard(address)
         self.founding.on_answer(address, answer.election)
         self._hear_of(answer.fellows)
+        self._is_only_recalled &= not answer.mine
         if answer.mine and answer.mine not in self._heard:
             self._heard.append(answer.mine)
         if answer.referral:

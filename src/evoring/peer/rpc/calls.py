@@ -62,7 +62,7 @@ class Request(Message, Generic[Reply], frozen=True):
 
 
 class Bare(Request[None], frozen=True):
-    """Nobody serves it. Its envelope shows a caller of another generation this one, and an address in it."""
+    """Nobody serves it. Its envelope shows a caller of another ring or generation this one, and an address in it."""
 
 
 Asked = TypeVar("Asked", bound=Request[Any])
@@ -153,6 +153,7 @@ class Rpc:
         self.ahead: tuple[Version, str] = ((0, 0), "")  # the latest config heard of, and an address that has it
         self.heard_ahead = AutoResetEvent()
         self.other_ring = "", 0.0  # an address in it, and when that was last heard
+        self.turned_away_by: list[str] = []  # the last member of another ring to which this process has applied
         self.proposed_generation: int | None = None  # of the next config, if this peer has accepted one
         self.other_generations: dict[int, str] = {}  # that are yet to be met, each with an address in it
         self.heard_another_generation = AutoResetEvent()
@@ -369,7 +370,7 @@ class Rpc:
         call, row = self._calls.get(envelope.call), self._members.rows.get(envelope.sender)
         address = envelope.reply_to or (call.address if call else row.address if row else None)
         if envelope.ring != config.ring:
-            self.other_ring = address or self.other_ring[0], now()
+            self._note_another_ring(envelope, address or self.other_ring[0])
         elif envelope.generation != config.generation and not self._is_kin(envelope):
             return self._spans_generations(envelope, call, address)
         elif envelope.version in self.given_up:
@@ -378,6 +379,18 @@ class Rpc:
             self.ahead = envelope.version, address
             self.heard_ahead.set()
         return envelope.ring == config.ring
+
+    def _note_another_ring(self, envelope: Envelope, address: str) -> None:
+        """A member shows itself to an applicant, which may know its own ring only from its disk."""
+        self.other_ring = address, now()
+        if envelope.kind == Bare.__name__:
+            self.turned_away_by = [address]
+        elif envelope.kind == "Apply" and self._members.me in self._members.config.by_id:
+            self._show_the_envelope(envelope)
+
+    def _show_the_envelope(self, to: Envelope) -> None:
+        if to.reply_to and to.call:
+            self._send(to.reply_to, self._wrap(Bare.__name__, 0, to.sender, 0, Bare()), Bare.traffic)
 
     def _is_kin(self, envelope: Envelope) -> bool:
         """Whether one of the two configs is known to have led to the other."""
@@ -392,8 +405,7 @@ class Rpc:
         kind = self.kinds.get(envelope.kind) if envelope.kind else call.kind if call else None
         if kind and kind.spans_generations:
             return True
-        if envelope.reply_to and envelope.call:
-            self._send(envelope.reply_to, self._wrap(Bare.__name__, 0, envelope.sender, 0, Bare()), Bare.traffic)
+        self._show_the_envelope(envelope)
         return False
 
     def _reply(self, to: Envelope, received: float, kind: type[Request[Any]], reply: object) -> None:
