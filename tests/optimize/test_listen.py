@@ -1,5 +1,6 @@
 """Other machines join a search by `minimize`."""
 
+import base64
 import json
 import os
 import shutil
@@ -18,6 +19,7 @@ from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
 from evoring.model.search import Contacts
+from evoring.optimize.shipping import FUNCTION
 from tests.ring.harness import PATIENCE_S, Launchers, ask, until
 
 HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1
@@ -220,3 +222,40 @@ def test_what_is_cleaned_up_before_any_machine_has_joined_can_no_longer_be_fetch
         clean_up(tokens)
         assert json.loads(call(tmp_path, evaluations=6, **options).stdout)[0] == 6
     assert "secret = 1" not in copies()
+
+
+def test_nor_can_an_argument_that_the_next_call_lacks(tmp_path):
+    with ExitStack() as held:
+        options = {"listen": f"127.0.0.1:{reserve('127.0.0.1', 0, held)}", "http_port": 0, "version": "1"}
+        for evaluations, more in ((3, ["token"]), (6, [])):
+            words = command(tmp_path, term="0 * len(sys.argv)", evaluations=evaluations, **options)
+            subprocess.run(**words | {"args": words["args"] + more}, check=True, timeout=PATIENCE_S)
+            (sent,) = tmp_path.glob(f"project/ring/**/{FUNCTION}")
+            assert (base64.b64encode(b"token") in sent.read_bytes()) == bool(more)
+
+
+TRAINS = """
+import os, signal
+def train():
+    if (saved := evoring.trial().dir / "saved").exists():
+        print("RESUMED", flush=True)
+    elif os.readlink("/proc/self/fd/1").endswith("peer-0.log") and os.path.exists(f"/proc/{CALLER}/cwd/../interrupt"):
+        saved.touch()
+        evoring.trial().report(1, 1.0)
+        os.kill(CALLER, signal.SIGINT)
+        time.sleep(600)
+    return 0
+CALLER = os.getpid()
+"""
+
+
+def test_checkpoints_outlast_a_copy_that_is_shipped_anew(tmp_path):
+    (tmp_path / "interrupt").touch()
+    (tmp_path / "project").mkdir()
+    with ExitStack() as held:
+        options = {"listen": f"127.0.0.1:{reserve('127.0.0.1', 0, held)}", "http_port": 0, "version": "1"}
+        for notes in "ab":
+            (tmp_path / "project/notes.txt").write_text(notes)
+            assert "are sent" in call(tmp_path, setup=TRAINS, term="train()", evaluations=3, **options).stderr
+            (tmp_path / "interrupt").unlink(missing_ok=True)
+    assert "RESUMED" in (tmp_path / "project/ring/peer-0.log").read_text()

@@ -9,6 +9,7 @@ from evoring.proving.faults import FullDisk, Kill, Partition, SlowDisk
 from evoring.proving.generate import generate
 from evoring.proving.history import Call
 from tests.peer.test_configure import follow
+from tests.peer.test_notice import notice
 from tests.peer.test_poor_links import SMALL, acknowledged, with_submits
 from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, events, evolving, watch
@@ -87,3 +88,14 @@ def test_the_last_peer_on_another_machine_is_asked_however_many_the_large_one_ru
     scenario = calm(10, ISLANDS, workload=QUICK, warm_up=0, duration_s=80, faults=(crash,))
     scenario = replace(scenario, ring=replace(scenario.ring, hosts=(8, 1, 1)))
     assert follow(scenario, script, Inheriting())[1] == [{"Acknowledged": 8}] * 3
+
+
+def test_a_refused_submit_does_not_keep_its_peer_from_leaving():
+    async def script(stage, machines):
+        await asyncio.sleep(8)
+        return await submit_all(machines[:1], poor(2))
+
+    faults = Kill(at_s=2, for_s=88, victims=(5,)), notice([0], at_s=60)
+    scenario = calm(6, ISLANDS, workload=QUICK, warm_up=0, duration_s=95, faults=faults)
+    run, answers = follow(replace(scenario, ring=replace(scenario.ring, hosts=(5, 1))), script, Inheriting())
+    assert answers == {"Unsure": 2} and [each.peer for each in events(run, "left")] == [0]

@@ -49,7 +49,9 @@ class Inputs:
     def __init__(self, settings: ProblemSettings) -> None:
         self._settings, self._project = settings, settings.path_of(".")
         plan = given_plan()
-        self.snapshot = plan.snapshot
+        self.snapshot = self.basis = plan.snapshot  # the second names what checkpoints depend on
+        if plan.snapshot and settings.is_a_call and not plan.project:  # the caller reads none of the shipped copies
+            self.basis = digest(sorted(plan.inputs.items())).hex()
         self.code = ""  # a hash of the problem's own source, the same on every machine that has it
         self.sources: dict[str, str] = {}  # the digests of those outside the snapshot, without their comments
         self.outputs: set[str] = set()  # undeclared files that the problem writes

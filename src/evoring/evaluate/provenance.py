@@ -118,7 +118,8 @@ class Provenance:
     def _holds(self, entry: Entry, busy: set[str]) -> bool:
         if self._inputs.is_outdated(entry.name):
             return False
-        if self._entry(entry.name).digest in (entry.digest, "", UNSURE):
+        is_of_this_snapshot = entry == Entry(_SNAPSHOT, None, self._inputs.snapshot)
+        if is_of_this_snapshot or self._entry(entry.name).digest in (entry.digest, "", UNSURE):
             return True
         with repeating(self._is_alive):
             size = entry.state[0] if entry.is_unsure and entry.name in busy and entry.state else None
@@ -133,7 +134,7 @@ class Provenance:
 
     def _entry(self, name: str) -> Entry:
         if name == _SNAPSHOT:
-            return Entry(name, None, self._inputs.snapshot)
+            return Entry(name, None, self._inputs.basis)
         if name == _CODE:
             return Entry(name, None, digest(sorted(map(bytes.fromhex, self._inputs.sources.values())), 8).hex())
         with repeating(self._is_alive):

@@ -29,7 +29,7 @@ from evoring.model.search import Run
 from evoring.optimize import sameness
 from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.reports import Request, Shipment
-from evoring.optimize.shipping import CANNOT_SHIP, FUNCTION, MODULES, ON_TRIAL
+from evoring.optimize.shipping import CANNOT_SHIP, FUNCTION, MODULES, ON_TRIAL, arguments_in
 from evoring.peer.orders import Evaluated, Failed, Output
 from evoring.results.reevaluate import evaluators
 from evoring.results.reference import with_reference
@@ -72,8 +72,10 @@ def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
     lists = [(each.problem.ignore, each.problem.outputs, each.problem.noisy) for each in (ours, shipped)]
     is_alike = is_alike and lists[0] == lists[1] and _is_current(shipped, shipment)
     with suppress(InvalidInput):  # its copy is damaged
-        if is_alike and snapshot.store(shipped, folder.path):
-            return shipped
+        if is_alike:
+            sent = snapshot.store(shipped, folder.path) / FUNCTION
+            if arguments_in(sent) == arguments_in(Path(shipment.files.get(FUNCTION, sent))):
+                return shipped
     folder.shipped.unlink()
     return None
 

@@ -210,6 +210,11 @@ def _can_pack(value: object) -> bool:
     return False
 
 
+def arguments_in(packed: Path) -> list[bytes]:
+    with packed.open("rb") as file:
+        return msgspec.json.decode(file.readline(), type=_Header).arguments
+
+
 def unpack() -> Task:
     if is_in_a_snapshot := bool(store := os.fsdecode(given_plan().store)):
         os.environ[VARIABLE] = os.path.join(store, FUNCTION)

@@ -351,7 +351,8 @@ class Node:
             return False
         self.breeder.pause()
         heirs = self._heirs()
-        is_delivering = bool(self.outbox) and len(heirs) >= self.register.copies  # or else it goes with the islands
+        # What cannot get its copies goes with the islands.
+        is_delivering = self.outbox.holds_up_the_finish and len(heirs) >= self.register.copies
         is_working = is_delivering or (self.breeder.is_evaluating and now() < self.evaluates_until)
         holdings: dict[str, hand_over.Holdings] = {
             hand_over.OWN_ISLANDS: self.replicator,
