@@ -249,3 +249,43 @@ def test_exact_ranks_may_end_at_a_result_whose_only_weights_were_lost_with_their
     story.add(h.GivenUp(15, 0, key(1), ()))
     story.call(60, 1, "top", [(key(0), 9.0), (key(2), 7.0)], exact_to=1)
     assert ("ranks exact" in story.evidence("P8")) == (disk == "intact")
+
+
+@pytest.mark.parametrize(
+    ("full", "wiped", "is_listed", "is_excused"),
+    [
+        ((5, 20), (1, 2), True, True),
+        ((5, 20), (1,), True, False),
+        ((5, 20), (1, 2), False, False),
+        ((5, 12), (1, 2), True, False),
+        ((11, 20), (1, 2), True, False),
+    ],
+)
+def test_ranks_are_inexact_from_a_leader_that_lost_all_the_disks_that_had_room(full, wiped, is_listed, is_excused):
+    story = Story(3)
+    best, short, worst = [(key(n), 4.0 - n) for n in (1, 2, 3)]
+    story.fault(*full, "full_disk", peers=(0,))
+    story.evaluate(10, 1, *short)
+    story.wipe(15, *wiped)
+    for peer in wiped:
+        story.report(17, peer, "lost")
+        story.catch_up(17, peer)
+    for id, fitness in (best, worst):
+        story.archive(30, id, (0, 1, 2), fitness)
+    story.call(60, 0, "top", [best, short, worst] if is_listed else [best, worst], exact_to=1)
+    assert ("called only 1 ranks exact" in story.evidence("P8")) != is_excused
+
+
+@pytest.mark.parametrize(
+    ("bundle_bytes", "full", "is_excused"),
+    [(10**6, (5, 35), True), (0, (5, 35), False), (10**6, (11, 35), False), (10**6, (5, 15), False)],
+)
+def test_a_result_spends_no_budget_while_its_disk_refuses_its_large_weights(bundle_bytes, full, is_excused):
+    story = Story(stop=StopRules(evaluations=1), bundle_bytes=bundle_bytes)
+    story.fault(*full, "full_disk", peers=(0,))
+    life = story.work(9, 10, 0)
+    story.kill(30, 0)
+    story.evaluate(36, 1)
+    story.launch(40, 0)
+    story.report(41, 0, "resumed", {str(life): 1}, state_time=30)
+    assert ("of a budget of 1" in story.evidence("P5")) != is_excused

@@ -7,7 +7,6 @@ written again here, so that a bug in the ring's cannot hide itself.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import chain
 from math import inf
 from operator import attrgetter, ge
 from typing import NamedTuple
@@ -156,8 +155,7 @@ def _needlessly_unsure(facts: Facts, truth: Truth, calls: list[Call]) -> Iterato
     for call in (each for each in calls if not each.complete and each.begin > is_whole_from):
         if call.status == 503 and (awaits_an_operator(facts, call.begin) or not can_read(facts, call.begin)):
             continue  # P4 demands this refusal
-        uncopied = chain(truth.lost_before_a_copy(call), truth.being_copied(call))
-        if call.status == OK and not all(map(_Answer(facts, call).has_outdone, uncopied)):
+        if call.status == OK and not all(map(_Answer(facts, call).has_outdone, truth.uncopied(call))):
             continue  # an elite lacks its copies
         is_a_member = facts.serving(call.peer, call.begin - QUIET_S, call.end)
         if is_a_member and truth.has_no_reason_to_doubt(call) and truth.best_lost(call) == -inf:

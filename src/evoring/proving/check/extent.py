@@ -56,6 +56,9 @@ def _unheard_from(facts: Facts, evaluation: Evaluation, process: Process) -> flo
     if process.end == inf or "left" in process.events:
         return inf
     stalled_s = facts.conditions.stalled_s(process.peer, evaluation.end, process.end)
+    if facts.setup.bundle_bytes and facts.score(evaluation) > -inf:  # it counts only once its weights are synced
+        full = facts.conditions.on(process.peer, evaluation.end, evaluation.end, "full_disk")
+        stalled_s += max((each.end - evaluation.end for each in full), default=0.0)
     return process.end if process.end < evaluation.end + HEARD_S + stalled_s else inf
 
 

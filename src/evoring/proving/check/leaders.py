@@ -8,7 +8,7 @@ from bisect import bisect
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
-from itertools import pairwise, takewhile
+from itertools import chain, pairwise, takewhile
 from math import inf
 from operator import attrgetter
 
@@ -292,8 +292,11 @@ class Truth:
             before = self._that_fit(call, results, [time for time in sizes if time < shrunk[0]])
             owed = max(owed, before[: max(had, default=0)], key=len)
         lost = self.best_lost(call) if len(owed) > call.exact_to else -inf
-        lost = max([lost, *map(facts.score, [*self.being_copied(call), *self.lost_before_a_copy(call)])])
+        lost = max([lost, *map(facts.score, self.uncopied(call))])
         return min(sum(score > max(lost, self._old_floor) for score in owed), self.size)
+
+    def uncopied(self, call: Call) -> Iterator[Evaluation]:
+        return chain(self.lost_before_a_copy(call), self.being_copied(call), self._lost_for_lack_of_room(call))
 
     def being_copied(self, call: Call) -> Iterator[Evaluation]:
         """The results whose bundles lacked their copies, and had not yet had the time for them."""
@@ -366,6 +369,28 @@ class Truth:
             for made in facts.results_of(lost.id) if lost.id not in self._copied else ():
                 if made.peer != NOWHERE and not facts.machines.disk_keeps(made.peer, made.end, made.end, lost.time):
                     yield made
+
+    def _lost_for_lack_of_room(self, call: Call) -> Iterator[Evaluation]:
+        """The listed results that full disks left short of copies, until all the other disks went for good.
+
+        A small ring ranks such a result, and no event says so.
+        """
+        facts = self._facts
+        for id, fitness in (*call.candidates, *((each.id, each.fitness) for each in call.elites)):
+            if not any(each.fitness == fitness and each.time < call.end for each in self._copied.get(id, ())):
+                made = [each for each in facts.results_of(id) if each.fitness == fitness and each.end < call.end]
+                if all(self._had_only_lost_disks(each.end, call) for each in made):
+                    yield from made
+
+    def _had_only_lost_disks(self, time: float, call: Call) -> bool:
+        facts, machines = self._facts, self._facts.machines
+        full = {peer: c.end for peer in facts.members(time) for c in facts.conditions.on(peer, time, time, "full_disk")}
+        able = set(facts.members(time)) - full.keys()
+        return 0 < len(full) < len(able) < facts.copies_due(time) and not any(
+            machines.running(peer, time, min(*full.values(), call.end))
+            or (machines.disk_keeps(peer, time, time, call.end) and not facts.is_given_up(peer, time, call.end))
+            for peer in able
+        )
 
     def best_lost(self, call: Call) -> float:
         """The score of a leader that may be lost with all its disks. Without the index, the ring cannot tell which."""
