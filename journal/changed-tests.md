@@ -356,3 +356,29 @@ The check of P7 now counts the structures that a fork has scored again when it a
 `test_index.py` and `test_leaderboard.py` demanded that a better result inherits the mark `archived`, which was [a bug](bugs/better-result-passes-for-archived.md). They now demand that exactly the archived results have it.
 
 The check of P8 excused a best whose copies were all gone only if its id was not listed. In `elastic-107000382` that structure is evaluated again with a worse score. The check had passed because `top` [wrongly called the lost result archived](bugs/better-result-passes-for-archived.md). It now goes by the result.
+
+## A second reading of the changes after `107d421d`
+
+A model that wrote none of them read every change to a test, a checker and the docs. No limit, timing, workload or seed was eased, and `blackbox` is unchanged.
+
+| Change | Finding |
+|---|---|
+| `test_data_in_a_new_subfolder_is_a_change_until_it_has_gone` | Stricter. It demands a refusal that names the file, and the old refusal even after the user has vouched |
+| `test_the_caller_may_not_read_other_data_than_joiners_are_sent` | As strict once a machine has joined, but its old case had lost its test. A new one demands that the only copy is the edited file, and that the invitation names it |
+| `_has_run_out` in the check of P7 | Right, but **too wide**: an old run's submits counted towards the finite space, so a side could idle with structures left. The check of exhaustion had the same gap. Both now count only what the old run bred |
+| The late recount: 29 for 27, where it had 30 for 26 | The pattern was narrower than before. The scenario has since moved unchanged to `test_mended_seeds.py`, which allows no breach |
+| P8 asks no exact rank of a fork that is importing, or was stopped in mid-import | Right, since its list may lack better results of the old run. **It is a case that P8 of 0.4.0 did not list,** and a stopped fork is no longer exact at its finish. The checker now forbids exact ranks there, and demands them afterwards. It allows 10 s after the last folder, as after a fault |
+| P8's lost best goes by the result, not the id | Right, as P4 keeps it in `top`. As before, this check infers the loss from the archive's listing |
+| Newcomers replace a zone before it is retired | A wider excuse, which `changing.md` gives: the ring is back to its former size. Four of its seven cases show what is still a breach |
+| `test_index.py`, `test_leaderboard.py` | They had demanded a bug, and are as exact now |
+| `test_absent_storage.py` | Stricter: it excuses no breach |
+| `test_lost_elites.py`, `test_two_results.py` | The lost elite's file is now really gone. The assertions are unchanged |
+| The pitch fork with another horizon | Its assertion **could not fail,** since it looked for a message that the fix had removed. Only the exit status was checked. It now demands a new score for every old structure |
+| The interpolated part of a flight | It passed if any log was doubted. It now demands that one alone |
+| A backup whose own volume is away | A new case had replaced two. All three stay |
+| A fork that is stopped in mid-import | Its last read now waits for an answer, as a busy peer may refuse one |
+| The other expected failures that became ordinary tests | As strict as they were |
+| `inputs.md` said that no machine can fetch a file that is ignored later | **Untrue** unless `evoring run` has restarted the peers. A real peer sent such a file after `init`. The page now says so |
+| P1's further refusals: a large submit with a silent holder, and copies on one machine | They cost availability, and weaken nothing about what is acknowledged |
+
+The new tests were not run again on the source before their fixes.

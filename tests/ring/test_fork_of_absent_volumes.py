@@ -71,7 +71,9 @@ def test_a_backup_of_such_a_folder_says_that_it_lacks_the_history(old, tmp_path)
         assert "history could not be read" in " ".join(taking.from_stopped(source, out)[1])
 
 
-@pytest.mark.parametrize(("owner", "read"), [(writer.Writer, "_reuse"), (writer, "_backups_of")])
+@pytest.mark.parametrize(
+    ("owner", "read"), [(Backup, "damaged"), (writer, "paths_in"), (writer.Writer, "_reuse"), (writer, "_backups_of")]
+)
 def test_a_backup_whose_own_volume_is_away_for_a_moment_keeps_its_files(old, tmp_path, monkeypatch, owner, read):
     def while_away(*arguments):
         backup.rename(away := tmp_path / "away")
