@@ -223,9 +223,7 @@ def _has_run_out(facts: Facts, process: Process, time: float) -> bool:
         old = {each.id for each in facts.history.all(Inherited)} - {each.id for each in begun}
         probes = PROBES * facts.setup.old_folders + facts.peers  # each peer rounds its share up
         budget -= min(len(old), probes) if _knows_that_scores_are_kept(facts, process, time) else len(old)
-    inherited = {
-        each.id for each in facts.history.all(Inherited) if each.is_bred
-    }  # a fork scores these again as submits
+    inherited = {each.id for each in facts.history.all(Inherited) if each.is_bred}  # scored again, as submits
     of_the_space = {each.id for each in begun if each.kind != "submitted" or each.id in inherited}
     return len(begun) >= budget or 0 < facts.setup.space <= len(of_the_space)
 
