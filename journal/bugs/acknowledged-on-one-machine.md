@@ -10,6 +10,17 @@
 
 **Test.** `test_nothing_is_archived_on_one_machine_of_three` in `tests/peer/test_two_machines.py`.
 
+**What the fix broke.** Until then a refused submit had been rare and brief. A model that tested the fix on real peers found four hangs, all now fixed:
+
+| Hang | Fix |
+|---|---|
+| 32 refused submits filled the window of deliveries, so no leader got copies and the run could not finish | They rest outside the window, and go last |
+| One live peer on another machine was too small a share to be asked, though P1 promises a copy there | Both rules now count the members |
+| A restore could not be stopped while the second machine was full | Like a finish, it then does without that machine |
+| A peer with a refused submit could not leave | That submit goes with its islands |
+
+Their tests are the last three of that file, and the last of `tests/peer/test_imports_of_a_backup.py`.
+
 **Cost.** While all other machines are down, cut off or full, submits get 503, leaders are not archived, and a fork's import of archived results waits.
 
 **What is left.** The finish still archives its leaders on one machine if no other has room, since the run could not end otherwise.

@@ -8,6 +8,8 @@
 
 **Fix.** Until a machine has joined, the copy is kept only if every file in it is unchanged. Otherwise it is made anew, and the old one is deleted, since an earlier invitation could still fetch it.
 
-**Test.** `test_what_is_cleaned_up_before_any_machine_has_joined_can_no_longer_be_fetched` in `tests/optimize/test_listen.py`.
+**What failed.** A model that tested the fix found that it cost running trainings their checkpoints, which were tied to the copy's name. The caller's now depend only on its declared inputs and on what it reads. That model also saw that an old command line was still sent, so that is compared too.
+
+**Tests.** The last three in `tests/optimize/test_listen.py`.
 
 **Cost.** Any edit before the first join, even of the budget in the script, voids an invitation that was already handed out.

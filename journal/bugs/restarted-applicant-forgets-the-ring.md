@@ -15,3 +15,8 @@ A peer that cannot let applicants in tells each of the eight that it last heard 
 **Test.** The four tests of a waiting machine in `tests/peer/test_shelter.py`, and `tests/ring/test_restarted_shelter.py` with real peers.
 
 **Cost.** One more value in the database, which is written when the config or an address changes. `evoring recover` waits through the first 10 s after the restart. After those, `start --anew` is refused there, and names `recover`. If a ring that was started anew is out of reach for those 10 s, the machine needs another restart to join it.
+
+## A recalled ring that is dead
+
+A model that tested the fix found that such a machine never joined a run that had been started anew, if it booted over 10 s before the members. A first repair waited for the new ring's welcome, which never came, since peers drop every message of another ring.
+Now a member answers such an application with a bare envelope. An applicant that has heard no member of its recalled ring then begins again without it. `test_so_it_does_if_it_has_recalled_the_old_ring_before_the_new_one_answers` shows it.

@@ -239,7 +239,7 @@ import os, signal
 def train():
     if (saved := evoring.trial().dir / "saved").exists():
         print("RESUMED", flush=True)
-    elif os.readlink("/proc/self/fd/1").endswith("peer-0.log") and os.path.exists(f"/proc/{CALLER}/cwd/../interrupt"):
+    elif os.path.exists("ring/peer-0.log") and os.path.exists("ring/../../interrupt"):
         saved.touch()
         evoring.trial().report(1, 1.0)
         os.kill(CALLER, signal.SIGINT)
