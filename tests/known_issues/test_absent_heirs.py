@@ -1,5 +1,7 @@
 """A peer is to leave while one of the three members that stay is down."""
 
+import pytest
+
 from evoring.proving.faults import Drain, Kill
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_copies_beside_leavers import with_submits
@@ -26,8 +28,9 @@ def test_a_peer_that_leaves_on_notice_leaves_three_copies_with_the_members():
 
 
 @known("a drain wants three copies, and has no deadline")
-def test_a_drain_ends_while_one_of_three_that_stay_is_down():
+@pytest.mark.parametrize("peers", [4, 5])
+def test_a_drain_ends_while_one_of_few_that_stay_is_down(peers):
     faults = Drain(at_s=12, victims=(3,)), Kill(at_s=12.05, for_s=60, victims=(0,))
-    run = watch(calm(4, SMALL, warm_up=0, duration_s=90, faults=faults))
+    run = watch(calm(peers, SMALL, warm_up=0, duration_s=90, faults=faults))
     (left,) = events(run, "left")
     demand(left.time < events(run, "boot", 0)[1].time, left.time)
