@@ -714,6 +714,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [On a busy machine, `minimize` was still importing while its ring ran](caller-imports-while-its-ring-runs.md)
 - [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
 - [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
+- [One lineage's absent weights cost an export of pitch the others](absent-lineage-costs-an-export-the-others.md)
 - [One leader's unreadable weights cost the whole export](unreadable-weights-cost-the-whole-export.md)
 - [A repeat ended the exact ranks of `top`](repeat-ends-the-exact-ranks.md)
 - [A peer that had joined again kept `top` inexact for good](ignored-result-is-expected-for-ever.md)

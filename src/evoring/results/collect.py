@@ -25,7 +25,7 @@ from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
 from evoring.results.seal.seal import NOT_IMPORTED, Seal, Sealed
 from evoring.system.bundles.copies import on_disks
-from evoring.system.bundles.format import BUNDLES
+from evoring.system.bundles.format import BUNDLES, BundleDamaged
 from evoring.system.bundles.unread import candidate_in, copies_of, loaded
 
 _REPORT_EVERY_S = 5.0
@@ -59,7 +59,8 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
     ids, exact_to = _best_ids(leaders, found.values(), top, client.run.problem.sign)
     best, read_to, notes = _with_weights(client, ids, found)
     rest = _ranked(list(found.values()), client.run)
-    lineages = list(_lineages_of_ring(client)) if client.run.is_pitch else []
+    lineages, left_out = _in_reach(_lineages_of_ring(client) if client.run.is_pitch else ())
+    notes += left_out
     if unreachable:
         notes.insert(
             0, f"incomplete: {unreachable} of the peers did not answer; entries that only they hold are missing"
@@ -168,17 +169,37 @@ def from_seal(run: Run, source: Sealed, top: int) -> Collected:
     notes, exact_to = [NOT_IMPORTED] * seal.is_half_imported + notes, seal.exact_to(held)
     found |= {id: candidate_in(each, source.folders) for id, each in _best(best, top, run).items()}
     ranked = _ranked(list(found.values()), run)
-    lineages = (
-        [loaded(candidate_in(each, source.folders)) for each in lineages_of(source, LINEAGES)] if run.is_pitch else []
-    )
-    return Collected(ranked, notes, exact_to, min(top, len(ranked)), lineages, seal.settings)
+    lineages, left_out = _in_reach(_lineages_of_seal(source) if run.is_pitch else ())
+    return Collected(ranked, notes + left_out, exact_to, min(top, len(ranked)), lineages, seal.settings)
 
 
-def _lineages_of_ring(client: Client) -> Iterator[Candidate]:
-    with suppress(Unsure):  # the leaders are worth having without them
+def _in_reach(bests: Iterable[Candidate | None]) -> tuple[list[Candidate], list[str]]:
+    """None stands for the best of a lineage whose weights cannot be read. Also gives a note on those."""
+    found = list(bests)
+    away = sum(each is None for each in found)
+    note = f"incomplete: the weights of {away} of the lineages are out of reach"
+    return list(filter(None, found)), [note] * bool(away)
+
+
+def _lineages_of_ring(client: Client) -> Iterator[Candidate | None]:
+    asked = client  # holders that are down are waited for once
+    with suppress(Unsure), Client(client.run, client.address) as hasty:  # the leaders are worth having without them
         for each in client.lineages(LINEAGES).candidates:
-            with suppress(NotFound):  # outdone meanwhile
-                yield replace(_candidate(client.get(each.id)), weights=client.weights(each.id))
+            try:
+                with suppress(NotFound):  # outdone meanwhile
+                    yield replace(_candidate(asked.get(each.id)), weights=asked.weights(each.id))
+            except Unsure:
+                asked = hasty
+                yield None
+                client.top(1, partial=True)  # raises if it is the whole ring that has gone
+
+
+def _lineages_of_seal(source: Sealed) -> Iterator[Candidate | None]:
+    for each in lineages_of(source, LINEAGES):
+        try:
+            yield loaded(candidate_in(each, source.folders))
+        except (NotFound, BundleDamaged):
+            yield None
 
 
 def lineages_of(source: Sealed, count: int) -> list[Record]:
