@@ -79,7 +79,7 @@ class FileBundles(CheckedBundles):
 
     async def is_gone(self, name: bytes) -> bool:
         with contextlib.suppress(DiskError):
-            return not (self._was_away or await self._on_thread(partial(self._shelf.holds, name)))
+            return not await self._on_thread(partial(self._shelf.holds, name))
         return False
 
     async def names(self) -> dict[bytes, int]:

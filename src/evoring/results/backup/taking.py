@@ -144,7 +144,7 @@ def _in_rounds(
             gone = heard.intersection(seal.members) - {
                 peer.id for peer in peers if stores[peer].label not in found.silent
             }
-            if len(gone) >= min(ring.copies, 2) or 2 * len(gone) > len(seal.members):
+            if len(gone) >= ring.copies or 2 * len(gone) > len(seal.members):  # as if they had been down from the start
                 files += [f"peer {id}" for id in sorted(gone - answering)]
             cut = Cut(turn, progress, files, [*unsaved, *(each[:2] for each in seal.ranking())], list(seal.elites()[1]))
         if was_importing and not seal.is_half_imported:  # the history and some inventories may be from before its end
