@@ -254,6 +254,7 @@ The models that made and tested the fixes named these.
 | In larger or zoned rings, a peer can be the last holder of several segments, and a neighbour on its machine may answer the probe of its link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md) |
 | Latency may make a sound link pass for too slow, so that submits are refused | Not reproduced in simulation, with round trips of 0.2 s ([test](../tests/peer/test_repairable_acknowledgements.py)). The tester could add no delay to a real link |
 | Results that are set aside while their weights are away are in no hand-over | A leaver [waits for the archived ones](bugs/drain-takes-a-worse-result-for-a-copy.md). It [names the rest](bugs/drain-passes-over-absent-weights.md), and exits with 1 |
+| Members of islands that are set aside may not return if their peer goes meanwhile | Not reproduced in simulation ([test](../tests/peer/test_long_absence.py)). The drain waited for the weights, and a retired peer's members returned at its heir |
 | `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
 | After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |
 | `history` of a restored backup said that 3,662 rows were missing, where 4,074 were | Open, not traced. It showed in one of two runs with a killed peer that had deleted rows for room |

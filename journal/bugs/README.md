@@ -186,6 +186,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
 - [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
 - [A restore dropped elites that were evaluated twice](restore-drops-elites-evaluated-twice.md)
+- [Weights in a moved folder pass for gone after a restart](moved-weights-pass-for-gone.md) (open)
+- [A backup exits with 0 without history whose two holders vanished meanwhile](backup-lacks-the-history-of-two-peers.md) (open)
+- [A restore to as many peers dropped leaders if `archive.disk_mb` was tight](restore-with-little-room-drops-leaders.md) (partly open)
 - [The restore of a ring that had shrunk dropped leaders](restore-of-a-shrunk-ring-drops-leaders.md)
 - [A restored `minimize` lacked its points and its record of the function](restored-minimize-lacks-its-files.md)
 - [Restoring a private file overwrote the user's data](restoring-overwrites-a-hard-linked-input.md)

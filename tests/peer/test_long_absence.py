@@ -9,7 +9,7 @@ from evoring.model.record import seal
 from evoring.peer import inventory
 from evoring.peer.copies.stock import Stock
 from evoring.peer.search.aside import Aside
-from evoring.proving.faults import Kill, Stop, UnreadableDisk
+from evoring.proving.faults import Drain, Kill, Retire, Stop, UnreadableDisk
 from evoring.proving.sim.bundles import Bundles
 from evoring.results.seal.lacks import lacks_of
 from evoring.results.seal.merge import Merge
@@ -85,6 +85,27 @@ def test_lineages_and_backups_leave_out_nothing_meanwhile(request, counts_as_los
     held = before.results.keys() - before.only_borrowed()
     assert held <= meanwhile.results.keys() and not list(lacks_of(meanwhile, held))
     assert all(list(lacks_of(each, held - {ref})) for ref in held for each in (before, meanwhile))
+
+
+@pytest.mark.parametrize(
+    "departure",
+    [(Drain(at_s=55, victims=(3,)),), (Kill(at_s=55, for_s=1000, victims=(3,)), Retire(at_s=70, victims=(3,)))],
+    ids=["drained", "retired"],
+)
+def test_what_a_peer_had_set_aside_is_back_though_it_has_gone_meanwhile(after_two_minutes, departure):
+    async def script(stage, machines):
+        await until(stage, 19)
+        own, bests = members(machines)[3], {each.id for each in await lineages(machines)}
+        await until(stage, 54)
+        aside = {each.record.ref for each in evolving(machines)[3].state.set_aside}
+        await until(stage, 115)
+        assert 3 not in evolving(machines) and {each.id for each in await lineages(machines)} == bests
+        return own & set().union(*members(machines).values()), aside
+
+    (usual, _), (kept, aside) = (
+        follow(heavy(4, duration_s=120, faults=(Stop(at_s=10), *away, *departure)), script)[1] for away in ((), (AWAY,))
+    )
+    assert kept == usual and kept & aside
 
 
 def test_a_leader_that_had_no_copy_yet_is_back_with_its_file():

@@ -299,7 +299,11 @@ class LeaderPoll:
         shown = self._index.ranking[
             : bisect.bisect(self._index.ranking, run_state.best_rank, key=lambda each: each[:2])
         ]
-        floor = floor_for(self._ctx, shown[::-1], run_state.floor, self._index.coverage.most_segments)
+        fork, segments = self._ctx.run.fork, self._index.coverage.most_segments
+        if fork.restores and run_state.imports.is_open(fork):
+            # One full segment must not shut out leaders that are yet to come. So room is pooled, as in a shrunk ring.
+            segments = max(segments, len(self._ctx.config.spans) + 1)
+        floor = floor_for(self._ctx, shown[::-1], run_state.floor, segments)
         if floor and len(shown) > floor.leaders * (1 + by):
             self._register.merge(RunState(floor=replace(floor, by_a_majority=self._ctx.members.is_majority(answered))))
 
