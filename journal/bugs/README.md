@@ -186,6 +186,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
 - [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
 - [A restore dropped elites that were evaluated twice](restore-drops-elites-evaluated-twice.md)
+- [Weights in a moved folder pass for gone after a restart](moved-weights-pass-for-gone.md) (open)
+- [A backup exits with 0 without history whose two holders vanished meanwhile](backup-lacks-the-history-of-two-peers.md) (open)
+- [A restore to as many peers dropped leaders if `archive.disk_mb` was tight](restore-with-little-room-drops-leaders.md) (partly open)
 - [The restore of a ring that had shrunk dropped leaders](restore-of-a-shrunk-ring-drops-leaders.md)
 - [A restored `minimize` lacked its points and its record of the function](restored-minimize-lacks-its-files.md)
 - [Restoring a private file overwrote the user's data](restoring-overwrites-a-hard-linked-input.md)
@@ -714,6 +717,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [On a busy machine, `minimize` was still importing while its ring ran](caller-imports-while-its-ring-runs.md)
 - [A calm ring called its niches incomplete](beaten-elite-is-not-reported.md)
 - [An elite counted as missing while a better result of its structure arrived](replaced-elite-counts-as-missing.md)
+- [One lineage's absent weights cost an export of pitch the others](absent-lineage-costs-an-export-the-others.md)
 - [One leader's unreadable weights cost the whole export](unreadable-weights-cost-the-whole-export.md)
 - [A repeat ended the exact ranks of `top`](repeat-ends-the-exact-ranks.md)
 - [A peer that had joined again kept `top` inexact for good](ignored-result-is-expected-for-ever.md)
