@@ -38,7 +38,7 @@ The first has [a test](../tests/known_issues/test_open_seeds.py). Every link car
 | Seed | What |
 |---|---|
 | 853000666 | **Three peers' islands are in one zone only for 55 to 60 s after the faults (P9).** The weights are 20 MB. One of three zones is lost, and the other two are cut apart for nearly a minute. All three peers then have the same holder in the smaller zone, whose link stays 94% to 100% full. Most other links there are idle for the last 25 s, but nobody stands in for a holder that makes progress |
-| 851001546 | **`front` is still incomplete 16 s after a cut has healed,** where the checker allows 10 s. The weights are 1.2 MB. One peer has 39 elites without copies at the heal, and goes on finding more. They rise to 58 before they fall, and the polls find none lacking after 17 s. Its link is 41% full, and why it sends no faster is not traced. The answer is true. The seed passes on `4d895977`, where the timing may merely have shifted |
+| 851001546 | **`front` is still incomplete 16 s after a cut has healed,** where the checker allows 10 s. The weights are 1.2 MB. One peer has 39 elites without copies at the heal, and goes on finding more. They rise to 58 before they fall, and the polls find none lacking after 17 s. Its link is 41% full, and why it sends no faster is not traced. The answer is true. The seed passes on `4d895977` and `4eb7e8d5`, where the timing may merely have shifted |
 
 In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md) has more on this kind.
 
