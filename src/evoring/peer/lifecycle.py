@@ -266,7 +266,9 @@ class Lifecycle:
                 self.is_over.set()
         ctx.log("removed", epoch=ctx.config.epoch)
         await ctx.has_passed.wait()
-        return self._go_on_as(await node.joining.apply())
+        admitted = await node.joining.apply()
+        assert admitted, "a former member has recalled no ring"
+        return self._go_on_as(admitted)
 
     async def _hand_late_rows_over(self) -> None:
         """With notice, a peer does not wait for every evaluation before it goes."""
