@@ -356,3 +356,7 @@ The check of P7 now counts the structures that a fork has scored again when it a
 `test_index.py` and `test_leaderboard.py` demanded that a better result inherits the mark `archived`, which was [a bug](bugs/better-result-passes-for-archived.md). They now demand that exactly the archived results have it.
 
 The check of P8 excused a best whose copies were all gone only if its id was not listed. In `elastic-107000382` that structure is evaluated again with a worse score. The check had passed because `top` [wrongly called the lost result archived](bugs/better-result-passes-for-archived.md). It now goes by the result.
+
+## Replaced zones and full disks
+
+The checks of P9, of the least `exact_to` and complete lists, and of the budget each [allow one more case](bugs/false-alarms-of-zones-and-full-disks.md). These changes have had no second reader.

@@ -52,6 +52,28 @@ In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md
 | 852000005 | 20 MB, 14 s | Eight of nine peers leave. The last one's link is 68% full, since the links of two senders are full. Over two thirds of what those send goes to peers that are leaving too. Why they go on fetching is not traced. It fails on `4d895977` too |
 | 854000135 | 8 MB, 10 s | Five of nine leave just after a tenth has joined, with round trips of 60 ms between zones. The newcomer's link is the fullest, at 90%. The fetches are not traced |
 
+### Seeds from 860000000
+
+Those from 860000000 ran on `107d421d`, those from 861000000 on `1b267428`, and those from 862000000 on `a683253d`.
+
+| Mended | Cause |
+|---|---|
+| 860000938 | `lost_entries` was 10 where 9 were lost. Four lost entries came back near the finish. One count found three of them, and the next, 3 s later, the fourth. The seed passes on its commit with only [the fix by which a recount covers every segment](bugs/large-loss-is-counted-in-steps.md), which also shifts the timing |
+| 860001207, 860002131 | A [false alarm](bugs/false-alarms-of-zones-and-full-disks.md) of P9: the first zone had been replaced before it was retired |
+| 860001282, 860001682 | A [false alarm](bugs/false-alarms-of-zones-and-full-disks.md): lists were rightly inexact or incomplete, since an unacknowledged leader had lost both of the disks that had room for it |
+| 861000308 | A [false alarm](bugs/false-alarms-of-zones-and-full-disks.md) of the budget: a result had waited uncounted for a full disk |
+
+The first three open seeds have [tests](../tests/known_issues/test_open_seeds.py).
+
+| Open | What |
+|---|---|
+| 860002790 | **A lost zone is never retired, and the run needs `recover`.** One of three zones is cut off while six of nine disks are full or unreadable. The standing order names it in the run state, where it lapses only with the epoch, and no epoch is agreed. That zone returns, and another is lost 24 s later, while four disks are still unreadable. Only three of the six that were not given up are left, so each retirement is refused. No fix was tried: letting the order lapse without an epoch changes who makes a majority |
+| 860000483 | **The standing order is 2.4 s late.** A zone dies 1.2 s after the network stops losing a tenth of its packets and delaying others by 5 s. Probes still have longer timeouts and more tries, so two of its three peers are declared down only after 11.5 s. The order's time counts from then. No fix was tried: quicker verdicts would accuse live peers on a bad network |
+| 860000077 | One of four peers with weights of 8 MB misses 8 s of notice, and says so. Four newcomers arrive after 3 s, and their links are 74% to 100% full in the last 4 s |
+| 860002595 | Seven of ten peers with weights of 20 MB miss 10 s of notice, and say so; the checker blames three. Three heirs' links are 95% to 100% full, and one leaver's 98% |
+| 860001208 | **A read of `best` times out, with 40 peers on [one full core](bugs/full-core-stays-full.md).** Peer 39 is alone on its machine, so every peer that measures its link sends the padding there: 16 MB in 16 s. It falls behind, and its receive buffer drops the hub's answer. A throwaway patch chose receivers only as far away as a segment's next holders. That read then no longer failed, but two reads of `front` at other peers timed out. It would also leave the link between the machines unmeasured, so it was dropped. The seed takes 200 s, and has no test of its own |
+| 862000981 | Untraced |
+
 ### Just before them
 
 On `13f45e2c`, at least 303 seeds ran, from 840100000, 840200000 (`--elastic`), 840300000 (`--zones`) and 840400000 (both). Only 840100045 fails, with "a row is written before its bundle is here".

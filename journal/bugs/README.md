@@ -829,4 +829,5 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A test failed on a warning about an earlier test's garbage](warnings-of-an-earlier-test.md)
 - [The simulator's watchdog took a garbage collection for a peer that spins](watchdog-fires-in-a-collection.md)
 - [The checker excused more than the guarantees do](checker-excused-too-much.md) (partly open)
+- [The checker raised false alarms about replaced zones and full disks](false-alarms-of-zones-and-full-disks.md)
 - [Simulated loss outlasted its fault](simulated-loss-outlasts-its-fault.md)
