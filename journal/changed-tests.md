@@ -382,3 +382,7 @@ A model that wrote none of them read every change to a test, a checker and the d
 | P1's further refusals: a large submit with a silent holder, and copies on one machine | They cost availability, and weaken nothing about what is acknowledged |
 
 The new tests were not run again on the source before their fixes.
+
+## Replaced zones and full disks
+
+The checks of P9, of the least `exact_to` and complete lists, and of the budget each [allow one more case](bugs/false-alarms-of-zones-and-full-disks.md). These changes have had no second reader.
