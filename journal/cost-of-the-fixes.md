@@ -19,7 +19,7 @@ The same jobs were timed again on `645a490f`, which also has fanotify, rows in t
 
 The medians differ by 4% or less. Both jobs together took 6% more CPU.
 
-They were timed a last time on `b3b1de5b`, with a third job.
+They were timed once more on `b3b1de5b`, with a third job.
 
 | Job | 0.4.0 | `b3b1de5b` |
 |---|---|---|
@@ -28,6 +28,13 @@ They were timed a last time on `b3b1de5b`, with a third job.
 | 192 slept evaluators of one peer, which log in the project | 3,758, 3,766 and 3,765 a second | 537, 1,074 and 355 a second |
 
 The medians of the first two are 7% and 36% longer. The third was [a bug](bugs/wide-peer-is-slow.md), and makes 3,324 to 3,385 a second since its fix. It had shown before, and was wrongly put down to a busy machine.
+
+The first two jobs, written anew from that description, were timed on `0fd50e21`. Their medians are 4% and 62% longer.
+
+| Job | 0.4.0 | `0fd50e21` |
+|---|---|---|
+| 50 ms | 27.4, 25.9 and 26.7 s | 27.7, 27.2 and 29.2 s |
+| No cost | 16.8, 14.5 and 13.5 s | 26.0, 23.5 and 19.0 s |
 
 Profiles of a job like the second, on a busy machine, showed no single mistake. About a third of an evaluator's time goes to the lock, the watch and the judgement around each call of the problem, in many small parts. Nothing stood out in a peer.
 

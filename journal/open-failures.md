@@ -54,7 +54,13 @@ In the others, peers miss their notice, and say so. [Heavy waves](heavy-waves.md
 
 ### Seeds from 860000000
 
-Those from 860000000 ran on `107d421d`, those from 861000000 on `1b267428`, and those from 862000000 on `a683253d`.
+Of 5,587 more, 13 failed. The checker finds no lost archived result in them.
+
+| Commit | First seed | Failed, with a fixed roster | `--elastic` | `--zones` | Both |
+|---|---|---|---|---|---|
+| `107d421d` | 860000000 | 1 of 708 | 1 of 708 | 4 of 707 | 4 of 707 |
+| `1b267428` | 861000000 | 1 of 160 | 0 of 160 | 0 of 160 | 0 of 160 |
+| `a683253d` | 862000000 | 0 of 530 | 1 of 529 | 0 of 529 | 1 of 529 |
 
 | Mended | Cause |
 |---|---|
@@ -72,7 +78,8 @@ The first three open seeds have [tests](../tests/known_issues/test_open_seeds.py
 | 860000077 | One of four peers with weights of 8 MB misses 8 s of notice, and says so. Four newcomers arrive after 3 s, and their links are 74% to 100% full in the last 4 s |
 | 860002595 | Seven of ten peers with weights of 20 MB miss 10 s of notice, and say so; the checker blames three. Three heirs' links are 95% to 100% full, and one leaver's 98% |
 | 860001208 | **A read of `best` times out, with 40 peers on [one full core](bugs/full-core-stays-full.md).** Peer 39 is alone on its machine, so every peer that measures its link sends the padding there: 16 MB in 16 s. It falls behind, and its receive buffer drops the hub's answer. A throwaway patch chose receivers only as far away as a segment's next holders. That read then no longer failed, but two reads of `front` at other peers timed out. It would also leave the link between the machines unmeasured, so it was dropped. The seed takes 200 s, and has no test of its own |
-| 862000981 | Untraced |
+| 862000981 | `front` calls itself incomplete in a calm ring. It is untraced |
+| 862001867 | Peers miss their notice. It is untraced |
 
 ### Just before them
 
