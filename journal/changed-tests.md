@@ -386,3 +386,7 @@ The new tests were not run again on the source before their fixes.
 ## Replaced zones and full disks
 
 The checks of P9, of the least `exact_to` and complete lists, and of the budget each [allow one more case](bugs/false-alarms-of-zones-and-full-disks.md). These changes have had no second reader.
+
+## A planted mistake on Python 3.14
+
+None of the three seeds of `test_planted_archive.py` met the planted `order_by_score` on Python 3.14 any more, though they still do on 3.11. Seed 40 does, and was added. That the fixes only shifted the timing was not traced, and the change has had no second reader.

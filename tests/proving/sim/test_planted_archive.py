@@ -32,7 +32,7 @@ def order_by_score(patch):
     ("plant", "seeds", "breach"),
     [
         (take_errors_for_losses, (3, 47, 6), "intact file is deleted"),
-        (order_by_score, (116, 125, 85), "before its bundle"),
+        (order_by_score, (116, 125, 85, 40), "before its bundle"),
     ],
 )
 def test_the_mistake_is_found(monkeypatch, plant, seeds, breach):
