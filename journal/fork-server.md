@@ -20,7 +20,7 @@ A fork is not always as good as a load. It lacks the loader's threads and childr
 
 A problem with private folders has [one loaded server for each slot](snapshot.md#one-load-for-each-slot), so the savings of memory below hold only for `minimize` and the pitch problem.
 
-`evaluate/sharing.py` lists what counts as personal. Any use of the system's entropy was to count, but `numpy.random.RandomState(0)` draws some
+`evaluate/workers/sharing.py` lists what counts as personal. Any use of the system's entropy was to count, but `numpy.random.RandomState(0)` draws some
 before it takes its seed, so nothing that uses scikit-learn would be shared. Unseeded generators are therefore found and reseeded in each fork. A seeded one keeps its state, except in a noisy
 problem, where every replacement would repeat the same noise. Workers with different GPUs have different servers. We had no GPU to try.
 

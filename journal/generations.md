@@ -20,7 +20,7 @@ Two needs pull apart. A ring that an operator has recovered must beat any dead d
 
 No order of configs alone can meet both needs: a dead disk and a member of a live majority hold the very same bytes. They differ only in whether a quorum answers, so the peer asks.
 Epochs still decide among the generations that pass that test, and a ring that meets a dead, later epoch simply decides a later one. Every merge therefore stays as it was.
-`peer/quorum/generations.py` has the rules and the argument.
+`peer/consensus/generations.py` has the rules and the argument.
 
 We first feared that two live sides could each lose their majority to the other, when a confirmation fails by chance and both overtake. We drafted a rule that let a peer return
 to a generation that it had just left. That would have let a second late disk pull the first one back out. It is also needless: the latest config that was ever confirmed always keeps its majority.

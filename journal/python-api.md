@@ -15,7 +15,7 @@ This choice gave wrong answers. [Evaluators are now forks](the-callers-function.
 | **cloudpickle, in an anonymous file in memory** | Chosen. |
 
 Pickle is banned from messages and files because those cross machines, users and versions. These bytes go from a process to its own
-descendants and end with the call. The lint rule bans cloudpickle everywhere but `optimize/shipping.py`. The price is that only the
+descendants and end with the call. The lint rule bans cloudpickle everywhere but `optimize/shipping/packing.py`. The price is that only the
 program can resume its search; `evoring run --dir` cannot. Trials found two gaps: cloudpickle drops file names, which left tracebacks
 without source, and it looks for a `functools.cache` function of `__main__` by name. Both are overridden.
 

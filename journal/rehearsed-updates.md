@@ -2,7 +2,7 @@
 
 **The problem.** `update` took an edit of `breed` without `--same-fitness` if its text showed no change of state. Each way to change an object needed a case of its own. After `p /= x` had got one, `heapq.heappush`, `np.copyto`, a loop's variable and a cached function's result all still passed.
 
-**The decision.** The old and the new text must prove that the method gets hold of nothing that outlasts the call. `evaluate/confinement.py` lists what is allowed, so a missing case asks for the flag. Each member or variable that the method gets hold of must also be immutable all through in the loaded problem (`evaluate/values.py`). The evaluator that repeats the results also breeds between them, so breeding that plainly changes their scores is refused even with the flag.
+**The decision.** The old and the new text must prove that the method gets hold of nothing that outlasts the call. `evaluate/project/confinement.py` lists what is allowed, so a missing case asks for the flag. Each member or variable that the method gets hold of must also be immutable all through in the loaded problem (`evaluate/checks/values.py`). The evaluator that repeats the results also breeds between them, so breeding that plainly changes their scores is refused even with the flag.
 
 | Option | Outcome |
 |---|---|

@@ -75,7 +75,7 @@ The 24 peers were also backed up four times while one was killed every 2 s, one 
 
 ## The importer
 
-With local disks no process sees every folder, so there is a seal for each old id, and the run state merges what they say of the whole (`peer/quorum/owed.py`).
+With local disks no process sees every folder, so there is a seal for each old id, and the run state merges what they say of the whole (`peer/consensus/owed.py`).
 
 - **All that a seal lists is imported, copies included.** The old importer took a copy only once it had judged the owner's folder stale, damaged or lost. That judgement is gone. Before it sends a member, a reader asks the heir whether it has it, so a copy costs one small message.
 - **The owner of an id scores it, and keeps the verdict on its disk.** Before, each holder scored its own copy unless the new ring had kept another's result. A real fork of three peers made 124 evaluations for 124 results, where 0.3.0 made 168. It was no quicker for that with evaluations of 50 ms: 8.9 s against 7.4, in one run each. This also spreads the work when only one machine has the backup. A result that raises an error is still tried twice, because one outage of a millisecond would otherwise lose it.

@@ -12,7 +12,7 @@ The common cause is that nothing controlled the flow. A receiver could not tell 
 
 ## The decision
 
-`peer/copies/` has one service, in three layers.
+`peer/replication/` has one service, in three layers.
 
 | Layer | Its job | What it replaced |
 |---|---|---|

@@ -10,7 +10,7 @@ Ruff's banned imports were the obvious guard for `peer/`, but a ban must name ev
 `tests/test_structure.py` lists what is allowed instead, down to the names used of `asyncio`.
 
 Two knots remained between folders, with no cycle between modules. In `pitch`, `data`, `logs` and `net` import each other.
-The other, between `peer/copies` and `peer/evolve`, went when restarts got a folder of their own.
+The other, between `peer/replication` and `peer/evolve`, went when restarts got a folder of their own.
 
 ## A second review
 

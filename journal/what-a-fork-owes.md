@@ -7,7 +7,7 @@ looked like one that was done.
 
 **The rule.** A fork owes the folder of every old member, and every other old folder that a peer has seen. It finishes only when each has been read or given up.
 
-- The run state holds sets of old ids, which merge in any order: the members, and the folders seen, read and damaged (`peer/quorum/imports.py`). Any one old
+- The run state holds sets of old ids, which merge in any order: the members, and the folders seen, read and damaged (`peer/consensus/imports.py`). Any one old
   folder names the members. Until one has been seen, everything is owed.
 - Each peer's row in the progress table says which owed folders it can read, and which it has taken. Who imports the rest is a function of the members' rows
   (`peer/termination/importers.py`). Peers that disagree import a folder twice.

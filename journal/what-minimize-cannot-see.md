@@ -10,4 +10,4 @@ A call has no project to copy: its function is memory, and its folder is the cal
 | A file is changed and restored within an evaluation | Missed after two harmless changes | Counted for each evaluation, and without limit for a declared input |
 | A script deletes a file that the function has read | The call raised | A file that goes during a call is no change by itself |
 | A Hydra config | It caches the time of the start, so no script resumed | It counts by its resolved values |
-| A library's pickle holds an address | The search begins anew, names the value and advises a `version` | The same. An address looks like any other number, and to skip numbers that might be one would keep wrong scores. `optimize/states.py` knows the common libraries |
+| A library's pickle holds an address | The search begins anew, names the value and advises a `version` | The same. An address looks like any other number, and to skip numbers that might be one would keep wrong scores. `optimize/resuming/states.py` knows the common libraries |

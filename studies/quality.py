@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 
 import cyclopts
 
-from evoring.evaluate.child import ONE_THREAD
+from evoring.evaluate.workers.child import ONE_THREAD
 from evoring.model.candidate import Candidate, Problem
 from evoring.model.search import IslandSettings
 from evoring.pitch import PitchProblem

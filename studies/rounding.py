@@ -11,7 +11,7 @@ from random import Random
 import msgspec
 
 from evoring.evaluate import problem
-from evoring.evaluate.child import ONE_THREAD
+from evoring.evaluate.workers.child import ONE_THREAD
 from evoring.model.candidate import Origin
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings

@@ -21,7 +21,8 @@ import cyclopts
 from msgspec.structs import replace
 
 import evoring
-from evoring.evaluate import rungs, trial
+from evoring.evaluate import trial
+from evoring.evaluate.trials import rungs
 from evoring.model.candidate import Candidate, Pruned, Result, Structure, structure_id
 from evoring.model.files import FUNCTION_ISLANDS
 from evoring.model.search import IslandSettings, Search, StopRules

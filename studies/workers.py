@@ -10,11 +10,11 @@ from pathlib import Path
 
 import uvloop
 
-from evoring.evaluate.child import start_workers
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.snapshot import with_snapshot
-from evoring.evaluate.surroundings import Surroundings
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project.snapshot import with_snapshot
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.workers.child import start_workers
+from evoring.evaluate.workers.pool import WorkerPool
+from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.launch.creation import create_run
 from evoring.model.search import ProblemSettings, Search
 from evoring.peer.orders import Evaluate

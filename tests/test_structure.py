@@ -39,26 +39,26 @@ PEER_PARTS = [
     "rpc.health",
     "rpc.clock",
     "rpc.calls",
-    "copies.priority",
-    "copies.deadlines",
-    "copies.lending",
-    "copies.bundles",
+    "replication.priority",
+    "replication.deadlines",
+    "replication.lending",
+    "replication.bundles",
     "context",
-    "copies",
+    "replication",
     "rpc",
-    "copies.stock",
+    "replication.stock",
     "membership",
-    "quorum",
+    "consensus",
     "archive",
-    "saved",
+    "island_replication",
     "search",
     "restart",
     "termination",
-    "change",
+    "reconfiguration",
     "healing",
     "inventory",
     "node",
-    "copies.courier",
+    "replication.courier",
     "lifecycle",
     "zone_status",
     "status",
@@ -177,7 +177,7 @@ def test_each_part_imports_only_lower_ones(parent, order):
     assert upward == []
 
 
-@pytest.mark.parametrize("module", ["evoring.evaluate.worker_main", "evoring.cli.peer"])
+@pytest.mark.parametrize("module", ["evoring.evaluate.workers.worker_main", "evoring.cli.peer"])
 def test_the_workers_start_before_anything_imports_the_event_loop(module):
     program = f"import sys, {module}; print(*sys.modules)"
     assert "asyncio" not in subprocess.check_output([sys.executable, "-c", program], text=True).split()
@@ -202,7 +202,7 @@ EARLIER_FORMAT = re.compile(
     r"formats?[ _]\d|(earlier|older|previous) (release|format)|\b0\.[1-9]\.0\b|format_at_init *(==|<|>)", re.I
 )
 # Pitch has formats of its own: networks, and the rules for logs. A function's old hash needs the live function.
-KNOW_EARLIER_FORMATS = ["migrate", "pitch", "optimize.labels", "optimize.identities"]
+KNOW_EARLIER_FORMATS = ["migrate", "pitch", "optimize.resuming.labels", "optimize.resuming.identities"]
 
 
 def test_only_the_migrator_knows_an_earlier_format():

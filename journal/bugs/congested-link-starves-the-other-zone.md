@@ -12,7 +12,7 @@
 4. Changes and leaders of up to 500 KB went without credit, timed out, and were sent again.
 5. A holder whose change or pull timed out counted as ailing. It was no longer waited for, and a stand-in was sent a whole copy over the same link.
 
-**Fix.** `peer/copies/crossing.py` calls the link congested once a payload has been on it for a second. While it is:
+**Fix.** `peer/replication/crossing.py` calls the link congested once a payload has been on it for a second. While it is:
 
 - A peer begins nothing, and withdraws what has not begun, if the other zones lack results that are 2 s old. A side without a majority does not (P7).
 - Less urgent batches wait for a late first copy, and leaders cross one batch at a time. After 2 s of waiting a batch of 2 KB goes, so nothing times out.

@@ -6,7 +6,7 @@
 
 **Cause.** Patterns were compared only with a file's own relative name, and added modules joined the list after the filter.
 
-**Fix.** `Withheld` in `evaluate/selection.py` judges every path that a file's links lead through, and the folders above them, against each spelling of a pattern. Added modules pass through it too. Two more cases came from reading: `update` now honours patterns that were added to the search file, and a later call of `minimize` keeps no shipment that holds an ignored file.
+**Fix.** `Withheld` in `evaluate/project/selection.py` judges every path that a file's links lead through, and the folders above them, against each spelling of a pattern. Added modules pass through it too. Two more cases came from reading: `update` now honours patterns that were added to the search file, and a later call of `minimize` keeps no shipment that holds an ignored file.
 
 **Test.** `tests/host/test_snapshot_selection.py`. The search file's patterns are in `tests/ring/test_updates.py`.
 

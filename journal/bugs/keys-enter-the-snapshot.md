@@ -6,7 +6,7 @@
 
 **Cause.** One regular expression looked at the starts of lines in a file's first 16 KB. Nothing looked for the keys themselves.
 
-**Fix.** `evaluate/credentials.py` searches all of each copied file for the operator's key, and for the secret, token and viewing key of the run, of the run that it forks, and of run files in the project. A file that is only a key, or a log with a dashboard's link, is left out. Any other with a key is refused.
+**Fix.** `evaluate/project/credentials.py` searches all of each copied file for the operator's key, and for the secret, token and viewing key of the run, of the run that it forks, and of run files in the project. A file that is only a key, or a log with a dashboard's link, is left out. Any other with a key is refused.
 
 **Test.** `tests/host/test_snapshot_selection.py`.
 

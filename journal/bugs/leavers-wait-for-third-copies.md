@@ -13,7 +13,7 @@ It was staged with 24 simulated peers in two zones 2 ms apart, of which two are 
 4. A leaver adopted the state of each peer that left before it, and then had to hand over its own again.
 5. A state's bundles came two at a time, each after three round trips. At 1.6 MB and 40 ms, that is a fifth of the link.
 
-**Fix.** `peer/saved/precedence.py` has the rule.
+**Fix.** `peer/island_replication/precedence.py` has the rule.
 
 - A leaver marks the copies that give a state two holders that stay, in two zones. An heir lets other new copies wait for those, up to 30 s each. Changes to a copy never wait (P2).
 - A leaver still waits for three copies until the last quarter of its time. From then on two in two zones are enough, so that any one disk or zone can be lost (P9). Archive entries always need all their copies (P1), and so does everything in a drain.

@@ -6,7 +6,7 @@
 
 **Cause.** A value was hashed by its pickle, which may hold an address or a global generator's state. Those hashes name the default folder, so the old folder was never looked at.
 
-**Fix.** `optimize/states.py` says what counts in such objects. A generator that every evaluator seeds anew counts by its type: the global ones, and all of a noisy function's.
+**Fix.** `optimize/resuming/states.py` says what counts in such objects. A generator that every evaluator seeds anew counts by its type: the global ones, and all of a noisy function's.
 A new default folder is announced with what differs from the latest one that has its space or its function. A folder that holds the released hashes is opened with those, and records the new ones beside them.
 
 **Test.** `tests/optimize/test_states.py`. Its torch is a stand-in. With real torch, 20 kinds of object from torch, scikit-learn, SciPy and pandas had the same hash in two processes, and another after a change of seed.

@@ -19,7 +19,7 @@ The first fix also raised for a file that the function itself had read and delet
 
 **How it showed.** A file was wrong for 15 evaluations, and then as before. The call returned those scores as its best.
 
-**Fix.** When the function opens a listed file, its evaluator compares the size and both times, of which `ctime` cannot be set back. If one has changed, it adds the file's hash to the list before it hands over the result. A file with two hashes stays changed for good (`optimize/inputs.py`). An evaluation under which such a file was written is made again.
+**Fix.** When the function opens a listed file, its evaluator compares the size and both times, of which `ctime` cannot be set back. If one has changed, it adds the file's hash to the list before it hands over the result. A file with two hashes stays changed for good (`optimize/resuming/inputs.py`). An evaluation under which such a file was written is made again.
 
 **Test.** `tests/optimize/test_data_wrong_for_a_moment.py`.
 

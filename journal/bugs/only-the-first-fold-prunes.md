@@ -6,7 +6,7 @@
 
 **Cause.** A step that is not the highest so far was taken for a repeat after a checkpoint, and ignored.
 
-**Fix.** A report that goes back to the first step begins a fold (`evaluate/folds.py`). Once any evaluation has done so, the search prunes only between folds, and only what the best whole evaluation beat in every fold so far (`evaluate/rungs.py`). A resumed evaluation cannot tell which fold it is in, so it is not pruned by folds.
+**Fix.** A report that goes back to the first step begins a fold (`evaluate/trials/folds.py`). Once any evaluation has done so, the search prunes only between folds, and only what the best whole evaluation beat in every fold so far (`evaluate/trials/rungs.py`). A resumed evaluation cannot tell which fold it is in, so it is not pruned by folds.
 
 **Cost.** At least two folds are trained, so five folds save at most 60%. Two phases of one training that each count from 1 look like two folds, and are not pruned.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every evaluation of a worker got the same object.
 
-**Fix.** The worker pickles each mutable object that an evaluation gets, before its first use and after each. If the pickle differs, the worker is replaced by a fresh fork (`optimize/mutations.py`). The buffers of arrays stay out of the pickle. A large one is read only if the kernel says that the fork has written one of its pages, and the kernel is asked only after a page fault.
+**Fix.** The worker pickles each mutable object that an evaluation gets, before its first use and after each. If the pickle differs, the worker is replaced by a fresh fork (`optimize/spaces/mutations.py`). The buffers of arrays stay out of the pickle. A large one is read only if the kernel says that the fork has written one of its pages, and the kernel is asked only after a page fault.
 
 **Cost.** A call of an empty function took 4 µs of CPU with no mutable object, 14 with a `Ridge`, and 26 with an array of 80 MB (means of 5,000, on a busy machine).
 

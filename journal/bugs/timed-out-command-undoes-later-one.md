@@ -6,7 +6,7 @@
 
 **Cause.** Nothing in a request said how old it was, and a peer ran it to the end whether or not its client was still there.
 
-**Fix.** The config counts the commands that another could undo. That count and the finish make the run's *revision* (`peer/change/command.py`). The client names the last revision that it has heard, and the peer compares it inside the Paxos proposal. On a 412 a client that is still there repeats the command with the new one. A command that names none, as from `curl`, is dropped if its client has hung up by the time of the proposal.
+**Fix.** The config counts the commands that another could undo. That count and the finish make the run's *revision* (`peer/reconfiguration/command.py`). The client names the last revision that it has heard, and the peer compares it inside the Paxos proposal. On a 412 a client that is still there repeats the command with the new one. A command that names none, as from `curl`, is dropped if its client has hung up by the time of the proposal.
 
 A command that changes nothing makes an epoch too. Otherwise "keep it at 50,000" would not void an older "set it to 2,000", nor a proposal that one acceptor holds. `stop` makes no epoch, so that it works while peers catch up; the finish that it causes counts in its place. `drain`, `retire` and `recover` check the revision and leave it as it is, so many machines can drain at once.
 

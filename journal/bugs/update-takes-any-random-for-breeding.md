@@ -6,7 +6,7 @@
 
 **Cause.** The comparison blanked every method of those two names.
 
-**Fix.** `evaluate/edits.py` blanks only those of the problem's class and its bases, and only if no other imported code may reach them and they assign to nothing that lasts. See [the decision](../confirmed-updates.md).
+**Fix.** `evaluate/project/edits.py` blanks only those of the problem's class and its bases, and only if no other imported code may reach them and they assign to nothing that lasts. See [the decision](../confirmed-updates.md).
 
 **Test.** `tests/host/test_edits.py`.
 

@@ -55,7 +55,7 @@ The checker demanded a majority of all members for a retirement, and now allows 
 ## When one epoch takes the whole notice
 
 At 20 times, a round took 5 to 7 s even before the notice, since votes queued behind deliveries and repair. The epoch was decided 13.5 s after the notice, just as the leavers exited, and its joint round then had no majority.
-`peer/change/last_votes.py` replaced the third change with two others. The second of those has since been removed.
+`peer/reconfiguration/last_votes.py` replaced the third change with two others. The second of those has since been removed.
 
 4. **On a full core, copies wait while the ring still needs a wave's votes,** for at most 15 s. Changes of islands go on (P2).
 5. **A peer that has saved everything stays for a change that is under way,** if the others would have no majority without those that have notice. That lasted for at most 8 s beyond its time to leave.

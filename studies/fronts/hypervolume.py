@@ -18,7 +18,7 @@ import numpy as np
 from pymoo.problems import get_problem
 
 from evoring import Float
-from evoring.optimize.surrogate import Array
+from evoring.optimize.methods.surrogate import Array
 from studies.fronts import ours
 
 Case = tuple[str, int, int]  # a problem, its variables and its objectives

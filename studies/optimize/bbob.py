@@ -17,8 +17,8 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from evoring import Float, FunctionProblem
-from evoring.evaluate.devices import SLOT
 from evoring.evaluate.protocol import TRIALS
+from evoring.evaluate.workers.devices import SLOT
 from evoring.model.search import ProblemSettings
 from studies.optimize.operators import search
 

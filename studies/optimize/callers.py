@@ -136,7 +136,8 @@ loss = lambda x: pooled.pool.submit(abs, x - math.tau).result()""",
 WAYS = {
     "as-built": "",
     "bare-fork": """
-from evoring.optimize import doubts, inheritance
+from evoring.optimize.shipping import doubts
+from evoring.optimize import inheritance
 inheritance._connections = inheritance._regular_files = list
 inheritance.ThreadpoolController.select = lambda self, **_: type("", (), {"lib_controllers": []})
 inheritance.Inheritance.part_from_caller = doubts.Doubts.open = lambda *_: None""",

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import cyclopts
 import numpy as np
 
-from evoring.evaluate.child import ONE_THREAD
+from evoring.evaluate.workers.child import ONE_THREAD
 from studies.policy import native, simulated
 from studies.policy.alternatives import POLICIES
 from studies.policy.baselines import Single

@@ -27,8 +27,8 @@ from typing import Any
 
 import evoring
 from evoring import Choice, Float, Int
-from evoring.evaluate.child import ONE_THREAD
-from evoring.evaluate.worker_main import NICENESS
+from evoring.evaluate.workers.child import ONE_THREAD
+from evoring.evaluate.workers.worker_main import NICENESS
 from studies.training.spaces import REPORTED, suggested
 
 SEEDS = range(10, 15)  # earlier ones were seen before the operators had their present settings

@@ -19,7 +19,7 @@ from unittest import mock
 
 import evoring
 from evoring.evaluate import trial
-from evoring.evaluate.rungs import Rungs
+from evoring.evaluate.trials.rungs import Rungs
 from evoring.model.search import ProblemSettings
 from studies.training.against_optuna import EPOCHS, GRID_SPACE, interpolated
 from studies.training.spaces import suggested

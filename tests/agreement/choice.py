@@ -18,14 +18,14 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from evoring.peer.change import next_config as real
-from evoring.peer.change import wishes
-from evoring.peer.change.next_config import Application, Seen
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving, Member
 from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import NOBODY, PeerSet
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.reconfiguration import next_config as real
+from evoring.peer.reconfiguration import wishes
+from evoring.peer.reconfiguration.next_config import Application, Seen
 from tests.agreement.walk import Breached, walk
 
 UNABLE = "most voters of the next config have not caught up, or nobody stays"

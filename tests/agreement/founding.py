@@ -18,10 +18,10 @@ from unittest import mock
 
 from evoring.model.errors import Unsure
 from evoring.model.search import Search
-from evoring.peer.change import founding
-from evoring.peer.change.founding import Applicant, AskFounder, Election, Founding, KeepTicket, TicketOffer
-from evoring.peer.change.joining import id_of
 from evoring.peer.membership.config import Config
+from evoring.peer.reconfiguration import founding
+from evoring.peer.reconfiguration.founding import Applicant, AskFounder, Election, Founding, KeepTicket, TicketOffer
+from evoring.peer.reconfiguration.joining import id_of
 from tests.agreement.walk import Breached, walk
 
 TWO_RINGS = "two rings are founded"

@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from evoring.peer.consensus import generations
+from evoring.peer.consensus.generations import Move
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Version
-from evoring.peer.quorum import generations
-from evoring.peer.quorum.generations import Move
 from tests.agreement.walk import Breached, walk
 
 UNDONE = "a peer gives up its history for a config that never had a majority"

@@ -25,9 +25,9 @@ import functools
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum.run_state import RunState
 from tests.agreement.states import Change, States, mask_of, peers_in
 
 TWO_CONFIGS = "an epoch has two configs"

@@ -6,8 +6,8 @@ import operator
 from collections import deque
 from typing import NamedTuple
 
+from evoring.peer.consensus.committee import committee
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.committee import committee
 from tests.agreement.model import Asker, Model, World
 from tests.agreement.states import mask_of, peers_in
 

@@ -7,12 +7,12 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from evoring.peer.consensus.agreement import Agreement
+from evoring.peer.consensus.committee import committee, read_quorum
+from evoring.peer.consensus.run_state import Best, RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.committee import committee, read_quorum
-from evoring.peer.quorum.run_state import Best, RunState
 
 
 def mask_of(peers: Iterable[int]) -> int:

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from evoring.peer.consensus.agreement import Agreement
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.run_state import RunState
 from tests.agreement.model import BEST_FELL, REVIVED, TWO_CONFIGS, Model, Role, Scene
 from tests.agreement.scenes import SETTING, SHORT, SWAP_ONE
 from tests.agreement.search import explore

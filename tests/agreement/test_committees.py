@@ -2,9 +2,9 @@
 
 import pytest
 
+from evoring.peer.consensus import committee as quorums
+from evoring.peer.consensus.agreement import Agreement
 from evoring.peer.membership import peerset
-from evoring.peer.quorum import committee as quorums
-from evoring.peer.quorum.agreement import Agreement
 from tests.agreement.model import BEST_FELL, REVIVED, Model, Scene
 from tests.agreement.search import explore
 from tests.agreement.states import Change

@@ -2,9 +2,9 @@
 
 import pytest
 
+from evoring.peer.consensus import generations as real
+from evoring.peer.consensus.generations import Move, move_for
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum import generations as real
-from evoring.peer.quorum.generations import Move, move_for
 from tests.agreement import generations
 from tests.agreement.scenes import GENERATIONS_SHORT
 

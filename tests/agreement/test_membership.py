@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from evoring.peer.change import founding as real_founding
-from evoring.peer.change import next_config
-from evoring.peer.change.founding import Founding
 from evoring.peer.membership.members import Wish
+from evoring.peer.reconfiguration import founding as real_founding
+from evoring.peer.reconfiguration import next_config
+from evoring.peer.reconfiguration.founding import Founding
 from tests.agreement import choice, founding
 from tests.agreement.scenes import CHOICE_SHORT, FOUNDING_SHORT
 

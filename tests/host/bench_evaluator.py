@@ -16,10 +16,10 @@ from pathlib import Path
 import uvloop
 
 from evoring import Result
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.snapshot import with_snapshot
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project.snapshot import with_snapshot
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.record import seal
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import Bred, Breed, Evaluate

@@ -8,10 +8,10 @@ from unittest.mock import Mock, call
 
 import pytest
 
-from evoring.evaluate.activity import Activity
-from evoring.evaluate.plan import Plan
-from evoring.evaluate.tree import Tree
-from evoring.evaluate.watch import CLOSED_AFTER_WRITING, MODIFIED, READ, Watch
+from evoring.evaluate.project.plan import Plan
+from evoring.evaluate.watch.activity import Activity
+from evoring.evaluate.watch.inotify import CLOSED_AFTER_WRITING, MODIFIED, READ, Watch
+from evoring.evaluate.watch.tree import Tree
 from evoring.model.search import ProblemSettings
 
 

@@ -7,9 +7,9 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate import snapshot
-from evoring.evaluate.openings import Openings
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project import snapshot
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.watch.openings import Openings
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 from tests.host.support import a_run, on_uvloop
@@ -32,9 +32,9 @@ CHANGES = {
     "model.py": (f"{RUN}([__import__('sys').executable, 'train.py'])", "sed -i s/1/1000/ model.py"),
 }
 LIBC = "global c; c = __import__('ctypes').CDLL(None)"
-NO_FANOTIFY = "import evoring.evaluate.openings as o; o._libc.fanotify_init = lambda *_: -1"
+NO_FANOTIFY = "import evoring.evaluate.watch.openings as o; o._libc.fanotify_init = lambda *_: -1"
 REMOTE = (
-    "import evoring.evaluate.turns as t, evoring.evaluate.watch as w; "
+    "import evoring.evaluate.watch.turns as t, evoring.evaluate.watch.inotify as w; "
     "t.is_on_a_network = lambda _: True; w.REMOVED = w.CREATED = 0"
 )
 

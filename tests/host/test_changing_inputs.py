@@ -9,11 +9,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from evoring.evaluate.check import Check, Passes
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.samples import Samples
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.checks.check import Check, Passes
+from evoring.evaluate.checks.samples import Samples
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.search import ProblemSettings, Reference
 from evoring.peer.orders import COMPLAINT, WITHDRAWN, Evaluated, Failed
 from tests.host.support import a_run, on_uvloop, until

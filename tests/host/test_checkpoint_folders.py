@@ -7,12 +7,12 @@ import sys
 
 import pytest
 
-from evoring.evaluate.checkpoints import Checkpoints
+from evoring.evaluate.trials.checkpoints import Checkpoints
 from tests.ring.harness import argv, write_search
 
 READ_ONLY = """
 import pathlib
-from evoring.evaluate.checkpoints import Checkpoints
+from evoring.evaluate.trials.checkpoints import Checkpoints
 saved = Checkpoints(pathlib.Path("ab"))
 for end in (saved.clear, lambda: saved.close(keep=False)):
     (saved.files / "case").mkdir()

@@ -9,10 +9,10 @@ from contextlib import closing
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.culprits import Attempts, Culprits
-from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.protocol import TRIALS
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.culprits import Attempts, Culprits
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.search import ProblemSettings
 from tests.host import test_trial
 from tests.host.support import on_uvloop, until, wait_for

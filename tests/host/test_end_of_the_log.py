@@ -9,7 +9,7 @@ from evoring.host.database import Database
 from evoring.host.folder import DATABASE, DataFolder
 from evoring.host.owner import owned
 from evoring.host.witness import Note, Witness
-from evoring.peer.quorum import stored
+from evoring.peer.consensus import stored
 from evoring.peer.storage import meta, schema
 
 

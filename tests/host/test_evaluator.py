@@ -11,16 +11,16 @@ import msgspec
 import pytest
 
 from evoring import Result
-from evoring.evaluate import pool as pool_module
-from evoring.evaluate import slot
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.fingerprints import changed
-from evoring.evaluate.jobs import JobQueue
-from evoring.evaluate.parents import CACHE_BYTES
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.probe import check_identity, problem_identity
 from evoring.evaluate.protocol import DATA, Hash
-from evoring.evaluate.spool import Spool
+from evoring.evaluate.watch.fingerprints import changed
+from evoring.evaluate.workers import pool as pool_module
+from evoring.evaluate.workers import slot
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.jobs import JobQueue
+from evoring.evaluate.workers.parents import CACHE_BYTES
+from evoring.evaluate.workers.pool import WorkerPool
+from evoring.evaluate.workers.probe import check_identity, problem_identity
+from evoring.evaluate.workers.spool import Spool
 from evoring.model import limits
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput

@@ -8,9 +8,9 @@ import textwrap
 import pytest
 
 from evoring.cli.init import new_run
-from evoring.evaluate.child import start_workers
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.spool import Spool
+from evoring.evaluate.workers.child import start_workers
+from evoring.evaluate.workers.pool import WorkerPool
+from evoring.evaluate.workers.spool import Spool
 from evoring.host.footprint import memory_need
 from evoring.launch.creation import create_run
 from evoring.model.search import ProblemSettings, Search

@@ -11,8 +11,8 @@ from evoring.host.history.folder import find, sizes
 from evoring.host.history.log import HistoryLog
 from evoring.model.gaps import Count
 from evoring.model.history import DESCENT, History, Store
+from evoring.peer.island_replication.manifest import SESSIONS_KEPT
 from evoring.peer.orders import Evaluate, Failed
-from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.peer.search.state import State
 from tests.peer.watched import context
 

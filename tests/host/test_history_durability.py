@@ -8,9 +8,9 @@ import pytest
 
 from evoring.host.history import folder, writer
 from evoring.host.history.log import HistoryLog
-from evoring.peer.copies.history import HistoryCopies
-from evoring.peer.copies.offers import Stored
-from evoring.peer.copies.transfer import Wanted
+from evoring.peer.replication.history import HistoryCopies
+from evoring.peer.replication.offers import Stored
+from evoring.peer.replication.transfer import Wanted
 from tests.host.support import until
 from tests.host.test_bundles import flip
 from tests.host.test_history import add, read, session, single_rows  # noqa: F401

@@ -3,7 +3,7 @@
 import random
 
 from evoring.evaluate.protocol import Raised, Scored
-from evoring.evaluate.replies import spooled
+from evoring.evaluate.workers.replies import spooled
 from evoring.host.history.unsaved import lacking_rows
 from evoring.model.candidate import Origin, Result
 from evoring.model.gaps import Count

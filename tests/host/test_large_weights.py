@@ -8,11 +8,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate.check import Check, Passes
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.checks.check import Check, Passes
+from evoring.evaluate.checks.samples import Samples
 from evoring.evaluate.protocol import DATA
-from evoring.evaluate.samples import Samples
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.limits import INLINE_BYTES
 from evoring.peer.orders import WITHDRAWN, Breed
 from evoring.system.bundles.format import DRAFT, PINNED, path_of

@@ -1,6 +1,6 @@
 from unittest.mock import Mock
 
-from evoring.evaluate.activity import Activity
+from evoring.evaluate.watch.activity import Activity
 
 
 def test_the_project_is_walked_once_for_each_loss_of_events_and_not_at_every_later_look():

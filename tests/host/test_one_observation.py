@@ -8,8 +8,8 @@ from contextlib import closing
 
 import pytest
 
-from evoring.evaluate.child import start_workers
-from evoring.evaluate.ledger import TURNS
+from evoring.evaluate.watch.ledger import TURNS
+from evoring.evaluate.workers.child import start_workers
 from tests.host.support import on_uvloop, until
 from tests.host.test_changed_project import LIBC, require_fanotify, user
 from tests.host.test_evaluator import evaluate
@@ -216,7 +216,7 @@ async def test_a_database_can_be_read_after_an_earlier_run_has_left_its_index(ho
 @on_uvloop
 async def test_a_database_that_was_open_for_the_snapshot_holds_only_after_an_edit(home, monkeypatch, is_older):
     if is_older:
-        monkeypatch.setattr("evoring.evaluate.selection.is_an_idle_journal", lambda path: False, raising=False)
+        monkeypatch.setattr("evoring.evaluate.project.selection.is_an_idle_journal", lambda path: False, raising=False)
     with closing(sqlite3.connect(home / "d.db")) as db:
         db.executescript("pragma journal_mode=wal; create table t as select 1 v; pragma wal_checkpoint(truncate)")
         code = "self.db.execute('select v from t').fetchone()[0]"

@@ -14,12 +14,12 @@ import msgspec
 import pytest
 
 from evoring import Result
-from evoring.evaluate import pool as pool_module
-from evoring.evaluate import rows, slot
-from evoring.evaluate.margins import Margins
+from evoring.evaluate.checks.margins import Margins
 from evoring.evaluate.problem import copier
 from evoring.evaluate.protocol import CALLED, NEXT_LOOK, Hash
-from evoring.evaluate.spool import Spool
+from evoring.evaluate.workers import pool as pool_module
+from evoring.evaluate.workers import rows, slot
+from evoring.evaluate.workers.spool import Spool
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
 from evoring.peer.orders import WITHDRAWN, Breed, Evaluate, Failed
@@ -191,7 +191,7 @@ async def test_no_job_is_both_withdrawn_and_evaluated(tmp_path):
 
 def after_the_spool(action):
     """It happens between this result's two writes."""
-    spool = "sys.modules['evoring.evaluate.spool']"
+    spool = "sys.modules['evoring.evaluate.workers.spool']"
     return f"setattr({spool}, 'observer', lambda: setattr({spool}, 'observer', None) or {action})"
 
 

@@ -12,13 +12,13 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate.check import Check, Passes
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.names import is_checkpoint
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.project import HELD
-from evoring.evaluate.samples import Samples
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.checks.check import Check, Passes
+from evoring.evaluate.checks.samples import Samples
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.watch.names import is_checkpoint
+from evoring.evaluate.watch.project import HELD
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.launch.creation import create_run
 from evoring.model.files import load_search
 from evoring.peer.orders import Evaluated

@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from evoring.evaluate import blame, verdicts
 from evoring.evaluate.protocol import Raised
-from evoring.evaluate.slot import Slot
-from evoring.evaluate.spool import Spool
+from evoring.evaluate.workers import blame, verdicts
+from evoring.evaluate.workers.slot import Slot
+from evoring.evaluate.workers.spool import Spool
 from evoring.peer.orders import COMPLAINT, Evaluated
 from tests.host import test_evaluator
 from tests.host.support import on_uvloop, until
@@ -127,7 +127,7 @@ def test_no_structure_is_in_doubt_while_the_machine_cannot_write(monkeypatch):
 async def test_checkpoints_go_only_after_a_long_wait_for_the_disk(home, monkeypatch):
     with a_pool(home) as pool:
         assert await outcomes(pool, saves := f"evoring.trial().dir; {FILLS}") == [None] and not pool.ended_trials
-        monkeypatch.setattr("evoring.evaluate.outcomes.CHECKPOINTS_PATIENCE_S", 0.0)
+        monkeypatch.setattr("evoring.evaluate.workers.outcomes.CHECKPOINTS_PATIENCE_S", 0.0)
         assert await outcomes(pool, saves) == [None]
         await until(lambda: pool.ended_trials)
 
@@ -135,7 +135,7 @@ async def test_checkpoints_go_only_after_a_long_wait_for_the_disk(home, monkeypa
 @pytest.mark.parametrize(("saved_bytes", "is_doubted"), [(100, False), (2 * blame.PROBE_BYTES, True)])
 @on_uvloop
 async def test_a_disk_that_stays_full_puts_only_large_checkpoints_in_doubt(home, monkeypatch, saved_bytes, is_doubted):
-    monkeypatch.setattr("evoring.evaluate.outcomes.CHECKPOINTS_PATIENCE_S", -1.0)
+    monkeypatch.setattr("evoring.evaluate.workers.outcomes.CHECKPOINTS_PATIENCE_S", -1.0)
     no_room = "import tempfile; tempfile.TemporaryFile = lambda **_: open('/dev/full', 'wb')"
     saves = f"(evoring.trial().dir / 'a').write_bytes(bytes({saved_bytes}))"
     with a_pool(home) as pool:

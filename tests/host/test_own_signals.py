@@ -2,9 +2,9 @@
 
 import contextlib
 
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.pool import WorkerPool
 from evoring.evaluate.trial import NOTICE_S
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import Evaluated
 from tests.host.test_trial import collect, job, on_uvloop

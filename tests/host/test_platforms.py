@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from evoring.evaluate import devices
+from evoring.evaluate.workers import devices
 from evoring.host import oom
 from evoring.host.resources import cgroups_that_die_whole
 from evoring.host.zone import zone_label

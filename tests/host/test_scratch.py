@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from evoring.evaluate.scratch import Scratch
+from evoring.evaluate.watch.scratch import Scratch
 
 FILE = Path("file")
 

@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import WITHDRAWN
 from tests.host.test_trial import collect, job, on_uvloop, until

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli.init import new_run, write_new_run
-from evoring.evaluate import snapshot, updates, workspace
-from evoring.evaluate.ignores import with_later_ignores
+from evoring.evaluate.project import snapshot, updates, workspace
+from evoring.evaluate.project.ignores import with_later_ignores
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, write_run
 from tests.host.support import a_run, on_uvloop
@@ -170,8 +170,8 @@ async def score_after_an_edit_among_many_files(home, read, loading="pass", edit=
 
 
 UNSEEN = 'os.popen("cat ../dat?/0").read()'
-NO_WATCH = "import evoring.evaluate.watch as w; w._libc.inotify_init1 = lambda flags: -1"
-FROM_AFAR = "import evoring.evaluate.watch as w; w.Watch.changes = lambda self: {}"  # as with an edit over NFS
+NO_WATCH = "import evoring.evaluate.watch.inotify as w; w._libc.inotify_init1 = lambda flags: -1"
+FROM_AFAR = "import evoring.evaluate.watch.inotify as w; w.Watch.changes = lambda self: {}"  # as with an edit over NFS
 
 
 @pytest.mark.parametrize(

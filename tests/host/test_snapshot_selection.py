@@ -11,14 +11,14 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli.init import write_new_run
-from evoring.evaluate import snapshot, updates
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project import snapshot, updates
+from evoring.evaluate.project.workspace import Workspace
 from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import load_run, write_run
 from evoring.model.search import ProblemSettings, Search
-from evoring.optimize import opening
+from evoring.optimize.shipping import opening
 from evoring.web.access import viewing_key
 from tests.host.support import on_uvloop
 from tests.host.test_other_data import a_machine, put

@@ -6,9 +6,9 @@ import msgspec
 import pytest
 
 from evoring import Result
-from evoring.evaluate import spool
 from evoring.evaluate.protocol import Scored
-from evoring.evaluate.spool import Spool, SpoolWriter, read_entries
+from evoring.evaluate.workers import spool
+from evoring.evaluate.workers.spool import Spool, SpoolWriter, read_entries
 from evoring.model.record import seal
 
 

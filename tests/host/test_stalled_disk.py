@@ -15,9 +15,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from evoring.client import Client
-from evoring.evaluate import slot, spool
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.spool import Spool
+from evoring.evaluate.workers import slot, spool
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.spool import Spool
 from evoring.host import disk as disk_module
 from evoring.host.history.files import Files
 from evoring.host.history.writer import Backlog, Encoded, Writer

@@ -6,7 +6,7 @@ import sys
 
 SCRIPT = """
 import os, signal
-from evoring.evaluate import worker_main
+from evoring.evaluate.workers import worker_main
 
 os.register_at_fork(after_in_child=lambda: os.kill(os.getpid(), signal.SIGTERM))  # it runs before the worker's
 worker_main._leave_signals_to_the_peer()

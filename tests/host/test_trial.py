@@ -8,11 +8,12 @@ import msgspec
 import pytest
 
 import evoring
-from evoring.evaluate import checkpoints, devices
-from evoring.evaluate.checkpoints import Checkpoints
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.rungs import WINDOW, Rungs
+from evoring.evaluate.trials import checkpoints
+from evoring.evaluate.trials.checkpoints import Checkpoints
+from evoring.evaluate.trials.rungs import WINDOW, Rungs
+from evoring.evaluate.workers import devices
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings

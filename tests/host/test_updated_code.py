@@ -10,10 +10,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate import checkpoints, snapshot, updates
+from evoring.evaluate.project import snapshot, updates
+from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import TRIALS, TrialFields
 from evoring.evaluate.trial import Subject, Trial
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.trials import checkpoints
 from evoring.host import project
 from evoring.model.candidate import Candidate, structure_id
 from evoring.model.errors import Unsure

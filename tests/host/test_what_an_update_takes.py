@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from evoring.cli.init import new_run, write_new_run
-from evoring.evaluate import updates
+from evoring.evaluate.project import updates
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search
 from tests.host.support import on_uvloop

@@ -7,8 +7,8 @@ import subprocess
 
 import pytest
 
-from evoring.evaluate.project import HELD
-from evoring.evaluate.workspace import products_of
+from evoring.evaluate.project.workspace import products_of
+from evoring.evaluate.watch.project import HELD
 from tests.host.support import on_uvloop, until
 from tests.host.test_evaluator import collect, job
 from tests.host.test_fork_server import scores
@@ -95,7 +95,7 @@ async def test_a_program_may_link_the_same_input_over_a_file_of_the_snapshot_twi
 
 @on_uvloop
 async def test_a_module_that_is_saved_again_and_again_does_not_pass_for_a_generated_one(home, monkeypatch):
-    before_any_python(home, monkeypatch, "import evoring.evaluate.calls as c; c.SLOW_REFERENCE_S = 0")
+    before_any_python(home, monkeypatch, "import evoring.evaluate.watch.calls as c; c.SLOW_REFERENCE_S = 0")
     put(home / "cost.py", "print(1)")
     saved = "shell('echo \"print(2)\" | tee cos?.py')"  # unseen, and after the import, as the user would
     with a_pool(home) as pool:
@@ -136,7 +136,7 @@ async def test_a_log_that_the_constructor_would_begin_anew_keeps_its_lines_throu
 
 @on_uvloop
 async def test_an_evaluator_that_is_stopped_during_its_turn_stops_no_other(home, monkeypatch):
-    before_any_python(home, monkeypatch, "import evoring.evaluate.frozen as f; f.LOOK_S = 0.02")
+    before_any_python(home, monkeypatch, "import evoring.evaluate.watch.frozen as f; f.LOOK_S = 0.02")
     stop = f"Path('out/once').exists() or (Path('out/once').touch(), os.killpg(0, {signal.SIGSTOP:d}))"
     with a_pool(home, slots=2, outputs=("out/",)) as pool:
         write = "time.sleep(0.05), Path('x').write_text('1')"

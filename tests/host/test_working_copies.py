@@ -7,8 +7,8 @@ from contextlib import closing
 
 from msgspec.structs import replace
 
-from evoring.evaluate import snapshot
-from evoring.evaluate.workspace import COPIES, Workspace
+from evoring.evaluate.project import snapshot
+from evoring.evaluate.project.workspace import COPIES, Workspace
 from evoring.model.files import with_directory
 from evoring.results.trial import do, one_evaluator
 from tests.host.support import on_uvloop

@@ -10,11 +10,11 @@ import tempfile
 
 import pytest
 
-from evoring.evaluate import snapshot
-from evoring.evaluate.child import start_workers
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.project import HELD
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project import snapshot
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.watch.project import HELD
+from evoring.evaluate.workers.child import start_workers
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 from tests.host.support import a_run, on_uvloop, until
@@ -72,7 +72,7 @@ def is_held_for(name, found):
     return str(found).startswith(f"{HELD}the problem reads {name},")
 
 
-BLIND = "import evoring.evaluate.watch as w; w._libc.inotify_init1 = lambda flags: -1"
+BLIND = "import evoring.evaluate.watch.inotify as w; w._libc.inotify_init1 = lambda flags: -1"
 NATIVE = "(c := __import__('ctypes').CDLL(None)).read(d := c.open(b'a', 0), b := bytes(2), 1) and c.close(d) or b[:1]"
 
 
@@ -142,7 +142,9 @@ async def test_outputs_and_logs_need_no_turns(home, write):
 
 @on_uvloop
 async def test_machines_that_share_the_folder_refuse_a_problem_with_scratch_files(home, monkeypatch):
-    before_any_python(home, monkeypatch, "import evoring.evaluate.turns as t; t.is_on_a_network = lambda folder: True")
+    before_any_python(
+        home, monkeypatch, "import evoring.evaluate.watch.turns as t; t.is_on_a_network = lambda folder: True"
+    )
     with a_pool(home) as pool, open(home / ".evoring-machines", "a+") as claims:
         assert await outcome(pool, code := "Path('x').write_text('5'), Path('x').read_text()") == 5
         fcntl.lockf(claims, fcntl.LOCK_SH, 1)
@@ -212,7 +214,7 @@ async def test_edits_of_code_and_of_files_that_are_never_read_hold_nothing(home,
 
 @on_uvloop
 async def test_a_slow_evaluation_is_not_made_again_for_an_edit_of_code_or_notes(home, monkeypatch):
-    before_any_python(home, monkeypatch, "import evoring.evaluate.calls as c; c.SLOW_REFERENCE_S = 0")
+    before_any_python(home, monkeypatch, "import evoring.evaluate.watch.calls as c; c.SLOW_REFERENCE_S = 0")
     put(home / "README.md", "old")
     with a_pool(home, outputs=("out/",)) as pool:
         wait = "shell('echo >> out/calls; until [ -e out/go ]; do sleep 0.01; done; cat a')"

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from evoring.evaluate.snapshot import with_snapshot
+from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import Evaluated
 from tests.host import test_trial

@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.evaluate.ledger import TURNS
+from evoring.evaluate.watch.ledger import TURNS
 from tests.host.support import on_uvloop
 from tests.host.test_one_observation import with_a_user
 from tests.host.test_other_data import put

@@ -74,7 +74,7 @@ async def test_an_edit_that_a_helper_reads_for_native_code_is_in_no_score(home):
 @known("during a slow evaluation, a read of a log passes for the user's")
 @on_uvloop
 async def test_slow_evaluations_whose_programs_read_their_log_do_not_share_it(home, monkeypatch):  # noqa: F811
-    before_any_python(home, monkeypatch, "import evoring.evaluate.calls as c; c.SLOW_REFERENCE_S = 0")
+    before_any_python(home, monkeypatch, "import evoring.evaluate.watch.calls as c; c.SLOW_REFERENCE_S = 0")
     code = "print({}, file=open('cases.log', 'a')), shell('sleep 1; tail -n1 c*')"
     with a_pool(home, slots=2) as pool:
         assert await outcome(pool, code.format(0)) == 0

@@ -6,7 +6,7 @@ import os
 import pytest
 
 from evoring import Float, minimize
-from evoring.evaluate import scratch
+from evoring.evaluate.watch import scratch
 from tests.host.support import on_uvloop, until
 from tests.host.test_fork_server import scores
 from tests.host.test_other_data import put

@@ -1,6 +1,6 @@
 """The count of evaluations can lack work whose results the ring has."""
 
-from evoring.peer.saved.manifest import SESSIONS_KEPT
+from evoring.peer.island_replication.manifest import SESSIONS_KEPT
 from evoring.proving.faults import Kill, Partition, Terminate
 from tests.known_issues.verdict import demand, known
 from tests.peer.test_census import made

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 from evoring.model.candidate import structure_id
 from evoring.model.search import ArchiveSettings, Run
 from evoring.peer.archive.budget import floor_for
+from evoring.peer.consensus.run_state import Floor
 from evoring.peer.membership.config import Config, Newcomer
-from evoring.peer.quorum.run_state import Floor
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Label
 from tests.known_issues.verdict import demand, known

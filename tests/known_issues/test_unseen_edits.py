@@ -6,7 +6,7 @@ import subprocess
 from contextlib import suppress
 
 from evoring.model.errors import InvalidInput
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.resuming.fingerprint import Fingerprint
 from tests.known_issues.verdict import demand, known
 from tests.optimize.test_unseen_files import gains, pytestmark  # noqa: F401
 

@@ -5,7 +5,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.evaluate import openings
+from evoring.evaluate.watch import openings
 from evoring.model.errors import InvalidInput
 from tests.known_issues.test_edits_during_a_call import calls
 from tests.known_issues.verdict import demand, known

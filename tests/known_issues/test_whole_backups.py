@@ -9,9 +9,9 @@ import msgspec
 
 from evoring.model.errors import Unsure
 from evoring.model.history import Store
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.inventory import Inventory
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.backup import taking
 from evoring.results.backup.writer import writing

@@ -10,7 +10,7 @@ import pytest
 import evoring
 from evoring import Choice, Float, Int
 from evoring.model.errors import InvalidInput
-from evoring.optimize.encoding import Encoding, types_in
+from evoring.optimize.spaces.encoding import Encoding, types_in
 from evoring.results.fork import given
 
 

@@ -7,10 +7,10 @@ import pytest
 
 import evoring
 from evoring.evaluate import trial
-from evoring.evaluate.rungs import Rungs
+from evoring.evaluate.trials.rungs import Rungs
 from evoring.optimize import problem
-from evoring.optimize.encoding import Encoding
-from evoring.optimize.operators import Operators
+from evoring.optimize.methods.operators import Operators
+from evoring.optimize.spaces.encoding import Encoding
 from studies.optimize.operators import search
 from studies.training.spaces import TUNING
 

@@ -16,7 +16,7 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.optimize.labels import Labels
+from evoring.optimize.resuming.labels import Labels
 from tests.host.support import wait_for
 
 

@@ -6,7 +6,7 @@ import subprocess
 import threading
 
 import evoring
-from evoring.optimize import forking
+from evoring.optimize.shipping import forking
 
 
 def test_another_call_waits_with_its_fork(monkeypatch):

@@ -12,7 +12,7 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.evaluate import clashes
+from evoring.evaluate.checks import clashes
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
 UNSHARED = 12  # the first evaluations, which the other checks repeat

@@ -5,7 +5,7 @@ import socket
 
 import evoring
 from evoring import Float
-from evoring.optimize import forking
+from evoring.optimize.shipping import forking
 
 
 def test_the_search_runs_though_connections_are_closed_just_before_the_fork(monkeypatch):

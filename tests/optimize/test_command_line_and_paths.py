@@ -12,11 +12,11 @@ import pytest
 
 from evoring import Float
 from evoring.model.errors import InvalidInput
-from evoring.optimize import shipping
+from evoring.optimize.shipping import packing
 from evoring.optimize.task import Task
 from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
 
-COPY = "from evoring.optimize.shipping import unpack; print(unpack().function(0))"
+COPY = "from evoring.optimize.shipping.packing import unpack; print(unpack().function(0))"
 
 
 @pytest.fixture(params=["argparse", "sys.argv"])
@@ -40,14 +40,14 @@ def test_another_command_line_is_a_doubt(monkeypatch, option):
 
 def test_the_command_line_is_sent_only_with_a_function_that_may_read_it(monkeypatch, tmp_path, option):
     def sent(function):
-        return shipping.shipment(Task(function, Float(0, 1), {}, True, tmp_path), []).files[shipping.FUNCTION]
+        return packing.shipment(Task(function, Float(0, 1), {}, True, tmp_path), []).files[packing.FUNCTION]
 
     def in_a_copy(function):
-        variables = os.environ | {shipping.VARIABLE: sent(function)}
+        variables = os.environ | {packing.VARIABLE: sent(function)}
         return subprocess.check_output([sys.executable, "-c", f"import argparse; {COPY}"], env=variables, timeout=60)
 
     monkeypatch.setattr(sys, "argv", ["tune.py", os.fsdecode(b"\xff"), "--gain", "7"])
-    monkeypatch.setattr(shipping, "_is_in_the_project", lambda path: True)  # no snapshot gives the copy a path
+    monkeypatch.setattr(packing, "_is_in_the_project", lambda path: True)  # no snapshot gives the copy a path
     assert in_a_copy(option) == b"7\n"
     assert in_a_copy(lambda x: vars(sys)["argv"][1:]) == b"[]\n"
 

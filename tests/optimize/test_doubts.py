@@ -11,8 +11,8 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.optimize.fingerprint import Fingerprint
-from evoring.optimize.labels import Labels
+from evoring.optimize.resuming.fingerprint import Fingerprint
+from evoring.optimize.resuming.labels import Labels
 
 RARE = 0.75
 # The module `parts` with a 1 or a 2 in it, and what the function does with that.
@@ -96,7 +96,7 @@ def test_objects_may_be_linked_to_any_depth():
 
 def test_a_c_library_is_the_same_at_each_start():
     program = (
-        "import ctypes; from evoring.optimize import fingerprint, labels; c = ctypes.CDLL('libm.so.6'); c.cos\n"
+        "import ctypes; from evoring.optimize.resuming import fingerprint, labels; c = ctypes.CDLL('libm.so.6'); c.cos\n"
         "f = lambda: c.cos; print(labels.Labels(f).own, fingerprint.Fingerprint(f, {}).prints)"
     )
     first, second = (subprocess.check_output([sys.executable, "-c", program], text=True) for _ in range(2))

@@ -9,7 +9,7 @@ import pytest
 import evoring
 from evoring import Choice, Float, Int, List
 from evoring.model.errors import InvalidInput
-from evoring.optimize.encoding import Encoding
+from evoring.optimize.spaces.encoding import Encoding
 
 SPACE = {"x": Float(0, 1)}
 

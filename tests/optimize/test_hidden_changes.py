@@ -9,7 +9,7 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.optimize.labels import Labels
+from evoring.optimize.resuming.labels import Labels
 from tests.optimize import test_data_wrong_for_a_moment as moment
 from tests.optimize import test_files_come_and_go as files
 from tests.optimize.test_files_come_and_go import shell

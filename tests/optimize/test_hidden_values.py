@@ -11,13 +11,14 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.evaluate.contents import digest
+from evoring.evaluate.project.contents import digest
 from evoring.host.folder import SPOOL
 from evoring.launch.folder import RingFolder
-from evoring.optimize import additions, outcome
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize import outcome
 from evoring.optimize.launcher import _recording_function
-from evoring.optimize.shipping import shipment
+from evoring.optimize.resuming import additions
+from evoring.optimize.resuming.fingerprint import Fingerprint
+from evoring.optimize.shipping.packing import shipment
 from evoring.optimize.task import Task
 from tests.disks import from_disks
 

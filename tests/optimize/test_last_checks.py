@@ -12,7 +12,8 @@ import pytest
 import evoring
 from evoring import Float
 from evoring.launch.folder import RingFolder
-from evoring.optimize import outcome, sameness
+from evoring.optimize import outcome
+from evoring.optimize.resuming import sameness
 from tests.optimize import test_files_come_and_go as files
 from tests.optimize.test_files_come_and_go import data, shell  # noqa: F401
 

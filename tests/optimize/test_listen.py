@@ -19,7 +19,7 @@ from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
 from evoring.model.search import Contacts
-from evoring.optimize.shipping import FUNCTION
+from evoring.optimize.shipping.packing import FUNCTION
 from tests.ring.harness import PATIENCE_S, Launchers, ask, until
 
 HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1

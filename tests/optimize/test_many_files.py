@@ -4,7 +4,7 @@ from pathlib import Path
 
 import evoring
 from evoring import Float
-from evoring.evaluate.inputs import LATE_FILES
+from evoring.evaluate.watch.inputs import LATE_FILES
 
 
 def test_a_cache_that_is_written_after_many_reads_is_no_data():

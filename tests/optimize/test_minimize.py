@@ -18,7 +18,7 @@ import evoring
 from evoring import Choice, Float, Int
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_search
-from evoring.optimize.sameness import SAMPLES
+from evoring.optimize.resuming.sameness import SAMPLES
 from tests.ring.harness import until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"

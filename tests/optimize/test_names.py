@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 import evoring
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.resuming.fingerprint import Fingerprint
 
 MODELS = """\
 import dataclasses, functools, random, threading, time, types

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from evoring import Choice, Float, List
-from evoring.optimize.encoding import Encoding, space_of
+from evoring.optimize.spaces.encoding import Encoding, space_of
 
 
 class Scale:

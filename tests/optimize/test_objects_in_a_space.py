@@ -17,9 +17,9 @@ from sklearn.linear_model import Ridge
 import evoring
 from evoring import Choice, Float, Int
 from evoring.model.errors import InvalidInput
-from evoring.optimize.encoding import Encoding, space_of
 from evoring.optimize.problem import FunctionProblem
-from evoring.optimize.starts import points_in
+from evoring.optimize.resuming.starts import points_in
+from evoring.optimize.spaces.encoding import Encoding, space_of
 
 
 class Tree:

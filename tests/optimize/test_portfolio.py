@@ -8,11 +8,11 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from evoring import Choice, Float, FunctionProblem, Int, List
-from evoring.evaluate.devices import SLOT
 from evoring.evaluate.protocol import TRIALS
+from evoring.evaluate.workers.devices import SLOT
 from evoring.model.search import ProblemSettings
-from evoring.optimize.blackboard import Blackboard
-from evoring.optimize.portfolio import Portfolio
+from evoring.optimize.methods.blackboard import Blackboard
+from evoring.optimize.methods.portfolio import Portfolio
 from studies.optimize.operators import search
 
 

@@ -7,8 +7,8 @@ import pytest
 
 PROGRAM = """
 import sys
-from evoring.optimize.fingerprint import Fingerprint
-from evoring.optimize.labels import Labels
+from evoring.optimize.resuming.fingerprint import Fingerprint
+from evoring.optimize.resuming.labels import Labels
 START = int(sys.argv[1])
 {}
 loss = lambda x: it

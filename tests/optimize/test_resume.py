@@ -14,7 +14,7 @@ import pytest
 
 import evoring
 from evoring import Float
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.resuming.fingerprint import Fingerprint
 
 SPACE = Float(0, 1)
 PLANT = """

@@ -6,9 +6,9 @@ import types
 import pytest
 
 from evoring import Float
-from evoring.evaluate.packages import with_packages
+from evoring.evaluate.project.packages import with_packages
 from evoring.model.errors import InvalidInput
-from evoring.optimize.shipping import _Pickler, _Unpickler, shipment
+from evoring.optimize.shipping.packing import _Pickler, _Unpickler, shipment
 from evoring.optimize.task import Task
 from tests.host.support import a_run
 

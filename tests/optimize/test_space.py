@@ -16,8 +16,8 @@ import evoring
 from evoring import Choice, Float, FunctionProblem, Int, List
 from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
-from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.labels import Labels
+from evoring.optimize.resuming.labels import Labels
+from evoring.optimize.spaces.encoding import Encoding, space_of
 from studies.optimize.operators import search
 
 NESTED = {
@@ -187,12 +187,12 @@ def test_an_array_hashed_in_place_has_the_hash_that_stored_runs_hold(array, monk
         return array
 
     in_place = Labels(loss).own
-    monkeypatch.setattr("evoring.optimize.digests._of_array", lambda _: [])
+    monkeypatch.setattr("evoring.optimize.resuming.digests._of_array", lambda _: [])
     assert Labels(loss).own == in_place
 
 
 def test_the_fingerprint_is_the_same_in_another_process():
-    program = f"{SOURCE}\nfrom evoring.optimize.labels import *\nprint(Labels(loss).own)"
+    program = f"{SOURCE}\nfrom evoring.optimize.resuming.labels import *\nprint(Labels(loss).own)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == str(fingerprint_of(SOURCE))
 
 

@@ -1,6 +1,6 @@
 import numpy as np
 
-from evoring.evaluate import generators
+from evoring.evaluate.workers import generators
 
 
 def test_workers_that_begin_with_one_generator_spawn_different_streams_from_it():

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from evoring.evaluate.names import Names
-from evoring.evaluate.plan import Plan
+from evoring.evaluate.project.plan import Plan
 from evoring.evaluate.startup import sitecustomize
+from evoring.evaluate.watch.names import Names
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
 from tests.optimize.test_unseen_files import gains, pytestmark  # noqa: F401

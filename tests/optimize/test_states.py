@@ -12,8 +12,8 @@ import numpy as np
 import pytest
 
 import evoring
-from evoring.optimize import labels, states
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.resuming import labels, states
+from evoring.optimize.resuming.fingerprint import Fingerprint
 
 SCRIPT = """
 import collections, functools, json, random, sys, types, typing, numpy
@@ -21,8 +21,8 @@ from random import gauss
 from scipy.spatial import KDTree
 from scipy.stats import norm
 from sklearn.feature_extraction.text import TfidfVectorizer
-from evoring.optimize.fingerprint import Fingerprint
-from evoring.optimize.labels import Labels
+from evoring.optimize.resuming.fingerprint import Fingerprint
+from evoring.optimize.resuming.labels import Labels
 class Table(dict):
     def score(self): return {0}
 class Pair(typing.NamedTuple):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.resuming.fingerprint import Fingerprint
 
 SOURCE = """
 class Model: pass

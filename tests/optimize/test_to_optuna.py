@@ -14,7 +14,7 @@ from evoring import Choice, Float, Int, List
 from evoring.model.errors import EvoringError
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings
-from evoring.optimize.encoding import Encoding
+from evoring.optimize.spaces.encoding import Encoding
 from evoring.optimize.to_optuna import study_of
 
 matplotlib.use("agg")

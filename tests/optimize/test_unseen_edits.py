@@ -12,7 +12,7 @@ import pytest
 
 from evoring import Float, minimize
 from evoring.model.errors import InvalidInput
-from evoring.optimize.fingerprint import Fingerprint
+from evoring.optimize.resuming.fingerprint import Fingerprint
 from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
 
 

@@ -10,7 +10,7 @@ from random import SystemRandom
 import pytest
 
 from evoring import Float, minimize
-from evoring.evaluate.inputs import MISSING_FILES
+from evoring.evaluate.watch.inputs import MISSING_FILES
 from evoring.model.errors import InvalidInput
 
 pytestmark = pytest.mark.filterwarnings("ignore:no leader of this noisy search")

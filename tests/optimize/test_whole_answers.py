@@ -20,8 +20,9 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.export import read_manifest
 from evoring.model.search import Reference, Search
-from evoring.optimize import outcome, sameness
+from evoring.optimize import outcome
 from evoring.optimize.reports import Request
+from evoring.optimize.resuming import sameness
 from tests.host.support import is_alive, wait_for
 from tests.ring import harness
 

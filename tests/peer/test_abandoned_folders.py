@@ -9,8 +9,8 @@ from evoring.migrate import imports as migration
 from evoring.migrate.step import Source
 from evoring.model.search import Fork, IslandSettings, Run
 from evoring.peer import inventory
+from evoring.peer.consensus.owed import Imports
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.owed import Imports
 from evoring.peer.storage import meta
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium

@@ -3,8 +3,8 @@
 import random
 from types import SimpleNamespace
 
-from evoring.peer.saved import admission
-from evoring.peer.saved.manifest import REF_BYTES, Head, Manifest, SavedState, Session
+from evoring.peer.island_replication import admission
+from evoring.peer.island_replication.manifest import REF_BYTES, Head, Manifest, SavedState, Session
 
 
 def a_version(step, refs):

@@ -5,7 +5,7 @@ import itertools
 
 from msgspec.structs import replace
 
-from evoring.peer.saved.replicator import Replicator
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.search.claimant import Claimant
 from tests.peer.watched import calm, watch
 

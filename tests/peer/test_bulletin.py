@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 import evoring
-from evoring.evaluate import rungs
+from evoring.evaluate.trials import rungs
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.search import bulletin
 from evoring.peer.search.islands import OPEN

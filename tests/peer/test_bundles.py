@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from evoring.model.record import Bundle
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.copies.bundles import RESERVE_BYTES, Fetcher, Got
-from evoring.peer.copies.priority import Priority
-from evoring.peer.copies.stock import at_hand
+from evoring.peer.replication.bundles import RESERVE_BYTES, Fetcher, Got
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.stock import at_hand
 from evoring.peer.search.weights import Weights
 from evoring.proving.faults import FullDisk, Partition, Pause, PowerLoss, SlowDisk, StalledDisk, Stop, Terminate, Twin
 from evoring.proving.generate import generate

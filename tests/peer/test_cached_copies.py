@@ -1,6 +1,6 @@
 """A holder that is no successor may be one that the owner still counts on, as it does on a displaced one (P2)."""
 
-from evoring.peer.saved import replica
+from evoring.peer.island_replication import replica
 from evoring.proving.faults import Join
 from tests.peer.test_history_copies import SMALL
 from tests.peer.watched import calm, evolving, watch

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from evoring import Result
-from evoring.evaluate.samples import SAMPLE_BYTES, Samples
+from evoring.evaluate.checks.samples import SAMPLE_BYTES, Samples
 from evoring.model.record import seal
 from evoring.proving.faults import Join, Kill
 from tests.peer.test_evaluator_check import Inherits, contributed, evaluations, old_run, ring  # noqa: F401

@@ -9,7 +9,7 @@ from evoring.model.candidate import Result
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive import repair
 from evoring.peer.archive.store import ArchiveStore
-from evoring.peer.saved.manifest import Head, Manifest
+from evoring.peer.island_replication.manifest import Head, Manifest
 from evoring.peer.search import claims, idset, known
 from evoring.peer.storage import archive, blobs, meta
 from evoring.peer.termination import progress

@@ -6,11 +6,11 @@ from random import Random
 import msgspec
 import pytest
 
+from evoring.peer.consensus import committee as quorums
+from evoring.peer.consensus import register
+from evoring.peer.consensus.committee import committee, meets_every_read_quorum, read_quorum
+from evoring.peer.consensus.run_state import Best, RunState
 from evoring.peer.membership import peerset
-from evoring.peer.quorum import committee as quorums
-from evoring.peer.quorum import register
-from evoring.peer.quorum.committee import committee, meets_every_read_quorum, read_quorum
-from evoring.peer.quorum.run_state import Best, RunState
 from evoring.proving.faults import Fault
 from evoring.proving.workload import Shape
 from tests.peer.test_configure import follow, sleep

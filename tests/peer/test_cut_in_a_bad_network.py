@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
+from evoring.peer.island_replication.admission import Admission
 from evoring.peer.rpc.health import Health
-from evoring.peer.saved.admission import Admission
 from evoring.proving.faults import BadNetwork, Partition
 from evoring.proving.generate import generate
 from evoring.proving.history import Evaluation

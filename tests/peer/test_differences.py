@@ -4,11 +4,11 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from evoring.model.search import StopRules
-from evoring.peer.change.next_config import removing
+from evoring.peer.consensus.differences import KEPT, Difference, RecentDifferences
 from evoring.peer.membership.config import Config, Leaving, Phase
 from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
-from evoring.peer.quorum.differences import KEPT, Difference, RecentDifferences
+from evoring.peer.reconfiguration.next_config import removing
 
 ids = st.sets(st.integers(1, 15))  # peer 0 always stays
 

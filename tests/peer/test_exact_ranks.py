@@ -17,9 +17,9 @@ from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.poll import HIGHEST, LeaderPoll
 from evoring.peer.archive.promotion import HOLD_UP_THE_FINISH_S, Promoter
 from evoring.peer.archive.store import ArchiveStore, label_of
+from evoring.peer.consensus.run_state import Floor, RunState
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.node import Node
-from evoring.peer.quorum.run_state import Floor, RunState
 from evoring.peer.restart.restore import Restart
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST

@@ -3,7 +3,7 @@
 import asyncio
 
 from evoring.host.setup import LEAVING_SHARE
-from evoring.peer.quorum.reconfigure import Reconfigurer
+from evoring.peer.consensus.reconfigure import Reconfigurer
 from evoring.proving.faults import Leave, Terminate
 from evoring.proving.history import Exit
 from evoring.proving.workload import Shape

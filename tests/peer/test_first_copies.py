@@ -1,5 +1,5 @@
+from evoring.peer.island_replication.messages import Whole
 from evoring.peer.rpc.calls import Rpc
-from evoring.peer.saved.messages import Whole
 from evoring.proving.faults import Kill
 from tests.peer.watched import calm, events, watch
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, EvoringError, Unsure
-from evoring.peer.quorum import stored
+from evoring.peer.consensus import stored
 from evoring.peer.storage import meta
 from evoring.proving.faults import BadNetwork, Kill, Partition
 from evoring.proving.history import Call, call

@@ -113,7 +113,7 @@ def test_a_drained_peer_hands_all_its_rows_over_however_long_that_takes(disks, m
         return await keep(history, name, offset, content)
 
     monkeypatch.setattr(History, "keep", keep_slowly)
-    monkeypatch.setattr("evoring.peer.copies.history.FILES_AT_ONCE", 1)  # so that it does take long
+    monkeypatch.setattr("evoring.peer.replication.history.FILES_AT_ONCE", 1)  # so that it does take long
     shape, faults = Shape(cost_s=0.3, weights_bytes=100), (Drain(at_s=80, victims=(0, 1, 2)),)
     run, nodes = last_nodes(calm(6, SMALL, workload=shape, duration_s=260, faults=faults))
     assert events(run, "left")[-1].time > run.zero_s + 80 + 70

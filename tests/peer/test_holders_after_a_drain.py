@@ -1,8 +1,8 @@
 """A drain has no deadline, so the owner's own disk does not pass for one of a state's three holders."""
 
-from evoring.peer.copies.offers import Answer, Stored
+from evoring.peer.island_replication.replica import SavedStateReplica
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.saved.replica import SavedStateReplica
+from evoring.peer.replication.offers import Answer, Stored
 from evoring.proving.faults import Drain
 from tests.peer.test_history_copies import SMALL
 from tests.peer.watched import calm, events, watch

@@ -14,8 +14,8 @@ from evoring import Result
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
+from evoring.peer.island_replication.store import read_everything
 from evoring.peer.orders import Failed
-from evoring.peer.saved.store import read_everything
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.storage import blobs
 from evoring.proving.faults import Drain, Kill, Leave, Retire, Stop, Terminate

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings, Restored
 from evoring.peer import inventory
 from evoring.peer.archive.budget import floor_for
-from evoring.peer.quorum.run_state import Floor
+from evoring.peer.consensus.run_state import Floor
 from evoring.proving.faults import FullDisk, Kill
 from evoring.proving.history import Evaluation
 from evoring.proving.sim import stage

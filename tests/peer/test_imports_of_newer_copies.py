@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from evoring.model.search import Fork
+from evoring.peer.consensus.owed import Imports
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.owed import Imports
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.old_run import OldFolders

@@ -16,8 +16,8 @@ from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import now

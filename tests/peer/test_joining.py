@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
-from evoring.peer.change.joining import Joining
-from evoring.peer.saved.replicator import Replicator
+from evoring.peer.island_replication.replicator import Replicator
+from evoring.peer.reconfiguration.joining import Joining
 from evoring.proving.faults import Drain, Join
 from evoring.proving.sim.machine import Machine
 from evoring.proving.sim.stage import Stage

@@ -1,6 +1,6 @@
 """A name with many addresses leads to the ring, whichever of them the resolver has settled on."""
 
-from evoring.peer.change.joining import Joining
+from evoring.peer.reconfiguration.joining import Joining
 from evoring.proving.faults import Join
 from tests.peer.watched import calm, events, watch
 

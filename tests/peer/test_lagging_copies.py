@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.outbox import Outbox
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.ports import History
-from evoring.peer.saved.replicator import Replicator
 from evoring.proving.faults import Partition
 from evoring.proving.workload import Shape
 from tests.peer.test_founding import play

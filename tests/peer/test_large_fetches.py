@@ -4,7 +4,7 @@ import asyncio
 
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.lookup import FOUND
-from evoring.peer.copies.transfer import Pull
+from evoring.peer.replication.transfer import Pull
 from evoring.proving.faults import Stop
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, evolving, watch

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from evoring.peer.change.operator import Operator
+from evoring.peer.reconfiguration.operator import Operator
 from evoring.proving.faults import Configure, Drain, Join, Kill, Leave, Partition, Recover
 from evoring.proving.history import Evaluation
 from tests.peer.test_founding import play

@@ -4,8 +4,8 @@ import pytest
 
 from evoring.model.candidate import Result
 from evoring.model.record import Bundle, seal
-from evoring.peer.copies.bundles import RESERVE_BYTES
 from evoring.peer.loans import Loans
+from evoring.peer.replication.bundles import RESERVE_BYTES
 from evoring.proving.sim.files import File
 from tests.peer.test_bundles import MB, heavy, rest
 from tests.peer.test_configure import follow, sleep

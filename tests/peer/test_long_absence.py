@@ -7,7 +7,7 @@ import pytest
 from evoring.model.candidate import Result, structure_id
 from evoring.model.record import seal
 from evoring.peer import inventory
-from evoring.peer.copies.stock import Stock
+from evoring.peer.replication.stock import Stock
 from evoring.peer.search.aside import Aside
 from evoring.proving.faults import Drain, Kill, Retire, Stop, UnreadableDisk
 from evoring.proving.sim.bundles import Bundles

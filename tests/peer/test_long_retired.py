@@ -1,7 +1,7 @@
 """A retired peer never passes for one that has left, and handed everything over."""
 
-from evoring.peer.change.next_config import removing
 from evoring.peer.membership.config import Config
+from evoring.peer.reconfiguration.next_config import removing
 
 
 def test_a_peer_that_was_retired_long_ago_is_still_called_retired():

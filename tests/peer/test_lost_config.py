@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from evoring.peer.quorum import stored
+from evoring.peer.consensus import stored
 from evoring.peer.storage import meta
 from evoring.proving.faults import Kill
 from tests.peer.watched import calm, events, watch

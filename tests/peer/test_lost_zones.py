@@ -9,13 +9,13 @@ from evoring.cli import words
 from evoring.model.health import health
 from evoring.model.search import MemberSettings
 from evoring.peer import status
-from evoring.peer.change import standing_order
-from evoring.peer.change.lost_zones import may_retire
-from evoring.peer.change.next_config import Application, Seen, next_config
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, LostZone, Member
 from evoring.peer.membership.place import Place
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.reconfiguration import standing_order
+from evoring.peer.reconfiguration.lost_zones import may_retire
+from evoring.peer.reconfiguration.next_config import Application, Seen, next_config
 from evoring.proving.faults import Configure, Join, Leave, Partition, PowerLoss, Stop, Terminate
 from evoring.web import metrics
 from tests.peer.test_standing_order import retired_at

@@ -5,9 +5,9 @@ import pytest
 
 from evoring.model import limits
 from evoring.model.errors import Conflict
-from evoring.peer.change.next_config import removing
 from evoring.peer.membership import config as config_module
 from evoring.peer.membership.config import Config
+from evoring.peer.reconfiguration.next_config import removing
 from evoring.proving.faults import Drain, Kill
 from tests.peer.test_configure import follow, sleep
 from tests.peer.test_history_copies import SMALL, disks

@@ -8,13 +8,21 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from evoring.model.record import REF_BYTES
+from evoring.peer.consensus.agreement import Agreement, Proposal
+from evoring.peer.consensus.differences import Difference
+from evoring.peer.consensus.run_state import Best, Floor, RunState
+from evoring.peer.island_replication.manifest import (
+    EMPTY_SLOT,
+    SESSIONS_KEPT,
+    Head,
+    Manifest,
+    Session,
+    Stamp,
+    VersionVector,
+)
+from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum.agreement import Agreement, Proposal
-from evoring.peer.quorum.differences import Difference
-from evoring.peer.quorum.run_state import Best, Floor, RunState
-from evoring.peer.saved.manifest import EMPTY_SLOT, SESSIONS_KEPT, Head, Manifest, Session, Stamp, VersionVector
-from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.search import known
 from evoring.peer.search.idset import GENERATION, IdSet
 from evoring.peer.search.known import KnownIds

@@ -6,7 +6,7 @@ import pytest
 
 from evoring.model.errors import Unsure
 from evoring.model.search import ArchiveSettings
-from evoring.peer.change.next_config import Application
+from evoring.peer.reconfiguration.next_config import Application
 from evoring.proving.faults import Drain, Join, Leave, Recover
 from tests.peer.test_founding import play
 from tests.peer.watched import calm, events

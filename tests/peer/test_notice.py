@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.repair import Repair
-from evoring.peer.change.coordinator import Coordinator
-from evoring.peer.copies.transfer import Transfer
+from evoring.peer.reconfiguration.coordinator import Coordinator
+from evoring.peer.replication.transfer import Transfer
 from evoring.proving.faults import Drain, Join, Kill, Terminate, UnreadableDisk
 from evoring.proving.history import OK, Call
 from evoring.proving.workload import Shape

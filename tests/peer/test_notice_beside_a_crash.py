@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from evoring.peer.change.joining import Joining
+from evoring.peer.reconfiguration.joining import Joining
 from evoring.proving.faults import Kill, Partition, Retire, Terminate
 from evoring.proving.workload import Shape
 from tests.peer.test_notice import notice, outcome

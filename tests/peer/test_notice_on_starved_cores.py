@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from evoring.peer.change.next_config import Seen, next_config
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving
 from evoring.peer.membership.members import Wish
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.reconfiguration.next_config import Seen, next_config
 from evoring.proving.faults import Preempt
 from evoring.proving.history import Call
 from evoring.proving.sim import cpu, disk, network

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import Fork, Run
+from evoring.peer.consensus.owed import Earlier, Imports
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.owed import Earlier, Imports
 from evoring.results.fork.importer import _Importer
 from evoring.results.fork.part import Part
 from evoring.results.seal.merge import Merge

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from evoring.peer.island_replication.manifest import SESSIONS_KEPT
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.saved.manifest import SESSIONS_KEPT
 from evoring.proving.faults import Join, Kill, Partition
 from tests.peer.watched import calm, events, evolving, watch
 

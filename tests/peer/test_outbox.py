@@ -7,7 +7,7 @@ from evoring import Result
 from evoring.model.record import Traits, seal
 from evoring.model.search import ArchiveSettings, Search
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.consensus.run_state import Floor, RunState
 from tests.peer.watched import context
 
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.peer.archive import leaderboard
+from evoring.peer.consensus.recovery import Recovery
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members, MemberState
-from evoring.peer.quorum.recovery import Recovery
 from evoring.peer.rpc import calls
 from evoring.peer.rpc.health import MAX_SLACK_S, Health
 from evoring.peer.waiting import Batcher, in_turn, now

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.record import Bundle
-from evoring.peer.copies.bundles import Got
-from evoring.peer.copies.priority import Priority
+from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.priority import Priority
 from evoring.proving.elastic import generate_elastic
 from evoring.proving.faults import Partition
 from evoring.proving.generate import LAB_CHURN

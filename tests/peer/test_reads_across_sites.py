@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.consensus.best import BestReader
+from evoring.peer.consensus.committee import committee, meets_every_read_quorum, next_committee
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY
-from evoring.peer.quorum.best import BestReader
-from evoring.peer.quorum.committee import committee, meets_every_read_quorum, next_committee
 from evoring.proving.faults import Fault
 from evoring.proving.history import Call
 from evoring.proving.workload import Shape

@@ -3,10 +3,10 @@
 from msgspec.structs import replace
 
 from evoring.model.search import StopRules
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import RunState
 from evoring.proving.faults import PowerLoss
 from tests.peer.watched import calm, evolving, watch
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from evoring.peer.quorum.best import BestReader
+from evoring.peer.consensus.best import BestReader
 from evoring.peer.rpc.hubs import MOST_HUBS_TRIED, SMALL_RING
 from evoring.proving.faults import Kill
 from evoring.proving.scenario import Load

@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.peer.island_replication.admission import Admission
+from evoring.peer.island_replication.replicator import CACHED_INCARNATIONS, Replicator
 from evoring.peer.restart.restore import Restart
-from evoring.peer.saved.admission import Admission
-from evoring.peer.saved.replicator import CACHED_INCARNATIONS, Replicator
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.restarts import FRESH_S, restarts
 from evoring.proving.faults import Kill

@@ -1,6 +1,6 @@
 """A peer that has run out of new structures, in a ring that has too."""
 
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.repeats import STUCK
 from evoring.proving.faults import Kill

@@ -11,10 +11,10 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.model.search import Search
 from evoring.peer.archive.outbox import Outbox
+from evoring.peer.consensus.run_state import RunState
+from evoring.peer.island_replication.manifest import Head, Manifest, Waiting
 from evoring.peer.orders import WITHDRAWN, Failed, Spooled
 from evoring.peer.ports import History
-from evoring.peer.quorum.run_state import RunState
-from evoring.peer.saved.manifest import Head, Manifest, Waiting
 from evoring.peer.search.state import State
 from tests.peer.watched import context
 

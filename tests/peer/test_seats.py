@@ -3,9 +3,9 @@
 from types import SimpleNamespace
 
 from evoring.model import limits
-from evoring.peer.change.founding import Applicant
-from evoring.peer.change.joining import Joining
 from evoring.peer.membership.config import Member
+from evoring.peer.reconfiguration.founding import Applicant
+from evoring.peer.reconfiguration.joining import Joining
 
 FIRST = 1000
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.copies.crossing import Crossing
+from evoring.peer.replication.crossing import Crossing
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.shared_link import narrow_the_link

@@ -3,8 +3,8 @@
 import asyncio
 
 from evoring.model.record import Bundle
-from evoring.peer.copies.bundles import Got
-from evoring.peer.copies.priority import Priority
+from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.priority import Priority
 from evoring.proving.sim import bundles
 from evoring.proving.sim.files import File
 from tests.peer.test_bundles import heavy, rest

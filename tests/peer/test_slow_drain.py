@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.peer.archive.writes import Writer
-from evoring.peer.change.command import Command
-from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.consensus.register import Register
 from evoring.peer.membership.members import Wish
-from evoring.peer.quorum.register import Register
+from evoring.peer.reconfiguration.command import Command
+from evoring.peer.reconfiguration.coordinator import Coordinator
 from evoring.peer.waiting import now
 from evoring.proving.faults import Join, SlowDisk, Terminate
 from evoring.proving.workload import Shape

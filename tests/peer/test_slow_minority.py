@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from evoring.peer.archive.writes import Keep
-from evoring.peer.quorum.best import ReadBest
+from evoring.peer.consensus.best import ReadBest
 from evoring.peer.rpc.calls import Rpc
 from evoring.peer.rpc.health import MAX_SLACK_S, Health
 from evoring.proving.history import Call

@@ -3,8 +3,8 @@
 import asyncio
 
 from evoring.model.search import IslandSettings
-from evoring.peer.copies import transfer
-from evoring.peer.saved.messages import ISLANDS
+from evoring.peer.island_replication.messages import ISLANDS
+from evoring.peer.replication import transfer
 from evoring.proving.faults import Kill
 from evoring.proving.workload import Shape
 from tests.peer.test_lost_work import outcomes

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.search import MemberSettings
-from evoring.peer.change import standing_order
-from evoring.peer.change.coordinator import Coordinator
+from evoring.peer.consensus.register import Register
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.quorum.register import Register
+from evoring.peer.reconfiguration import standing_order
+from evoring.peer.reconfiguration.coordinator import Coordinator
 from evoring.peer.termination.token import TokenRing
 from evoring.proving.faults import ClockJump, Join, Leave, Partition, PowerLoss, Terminate
 from tests.peer.watched import calm, events, evolving, watch

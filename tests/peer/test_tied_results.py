@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 from evoring.model.record import Traits
 from evoring.peer.archive.store import ArchiveStore, Retention, label_of
-from evoring.peer.copies.bundles import Got
+from evoring.peer.replication.bundles import Got
 
 
 def test_a_tied_result_whose_weights_cannot_be_had_does_not_replace_the_entry():

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from evoring.peer import status
 from evoring.peer.archive.intake import Offer
-from evoring.peer.copies.offers import Stored
 from evoring.peer.membership import peerset
+from evoring.peer.replication.offers import Stored
 from evoring.proving.faults import FullDisk, Kill, Partition, SlowDisk, StalledDisk
 from evoring.proving.history import Call
 from tests.peer.test_poor_links import SMALL, acknowledged, with_submits

@@ -1,7 +1,7 @@
 """A start that has lost work tells the history how much, as the count no longer shows it."""
 
-from evoring.peer.copies.credit import BATCH_BYTES, Uplink
 from evoring.peer.ports import History
+from evoring.peer.replication.credit import BATCH_BYTES, Uplink
 from evoring.proving.faults import Kill
 from tests.peer.test_poor_links import SHAPE, SMALL, delay_large_messages
 from tests.peer.watched import calm, evolving, watch

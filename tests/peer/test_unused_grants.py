@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from evoring.peer.change.joining import Joining
+from evoring.peer.reconfiguration.joining import Joining
 from evoring.proving.faults import Join, Kill
 from tests.peer.test_history_copies import SMALL
 from tests.peer.watched import calm, events, watch

@@ -4,8 +4,8 @@ from unittest.mock import MagicMock
 
 import pytest
 
+from evoring.peer.island_replication.manifest import Waiting
 from evoring.peer.orders import Failed
-from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search import failures as module
 from evoring.peer.search.retries import Retries
 

@@ -6,9 +6,9 @@ import pytest
 
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.search import ArchiveSettings, IslandSettings
-from evoring.peer.change import joining
+from evoring.peer.consensus import stored
 from evoring.peer.membership.gossip import SyncTable
-from evoring.peer.quorum import stored
+from evoring.peer.reconfiguration import joining
 from evoring.peer.rpc import calls
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.proving.faults import Join, SlowDisk, Terminate

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from evoring.evaluate.probe import check_identity
+from evoring.evaluate.workers.probe import check_identity
 from evoring.model.errors import InvalidInput
 from evoring.pitch import PitchProblem
 from evoring.pitch.check import check

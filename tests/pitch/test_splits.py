@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli.reading import with_record_of_split
-from evoring.evaluate.probe import check_identity
+from evoring.evaluate.workers.probe import check_identity
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run

@@ -1,6 +1,6 @@
 """What `init` advises a user to declare."""
 
-from evoring.evaluate.snapshot import with_snapshot
+from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.launch.creation import create_run
 from evoring.model.files import load_search
 from evoring.results.reference import with_reference

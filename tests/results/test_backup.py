@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.search import Fork
+from evoring.peer.consensus import stored
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.run_state import RunState
 from evoring.results.backup import taking, writer
 from evoring.results.backup.folder import Backup
 from evoring.results.collect import from_seal

@@ -10,7 +10,7 @@ from evoring import Result
 from evoring.model.record import seal
 from evoring.peer.archive.lookup import Found, Summary
 from evoring.peer.archive.store import label_of
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.fork.intake import Intake
 from evoring.results.fork.part import Item

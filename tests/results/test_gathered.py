@@ -11,9 +11,9 @@ from evoring.cli import run as command
 from evoring.launch.folder import RingFolder
 from evoring.model.search import Contacts
 from evoring.model.views import Listed
+from evoring.peer.consensus import stored
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config, Phase
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.run_state import RunState
 from evoring.results import gathered
 from evoring.results.backup import taking
 from evoring.results.backup.restoring import restore

@@ -11,8 +11,8 @@ from evoring.model import segments
 from evoring.model.errors import Unsure
 from evoring.model.history import Store, catalogue
 from evoring.model.search import Run
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.inventory import Inventory
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.backup import taking
 from evoring.results.backup.writer import writing

@@ -12,9 +12,9 @@ from evoring.model.errors import Unsure
 from evoring.model.search import Fork
 from evoring.model.views import Listed, Top
 from evoring.peer.archive import best_copy
+from evoring.peer.consensus import stored
+from evoring.peer.consensus.run_state import Best, Floor, RunState
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.status import IMPORTING
 from evoring.peer.storage import blobs, leaders, meta
 from evoring.peer.storage.archive import Retention

@@ -7,15 +7,15 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from evoring.evaluate.check import Passes, Standing
-from evoring.evaluate.memory import Memory
+from evoring.evaluate.checks.check import Passes, Standing
+from evoring.evaluate.checks.memory import Memory
 from evoring.evaluate.protocol import Raised, Scored
-from evoring.evaluate.spool import Spool, SpoolWriter
+from evoring.evaluate.workers.spool import Spool, SpoolWriter
 from evoring.launch.folder import RingFolder
 from evoring.model.gaps import Count
 from evoring.optimize.outcome import stored
+from evoring.peer.island_replication.manifest import Head, Session, Stamp, VersionVector
 from evoring.peer.membership.totals import Totals
-from evoring.peer.saved.manifest import Head, Session, Stamp, VersionVector
 from evoring.peer.storage import meta
 from evoring.results.backup.folder import Backup
 from evoring.results.fork.part import MAY_PASS

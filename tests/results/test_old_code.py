@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli import present_code
-from evoring.evaluate import updates
+from evoring.evaluate.project import updates
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
 from evoring.results.backup.folder import Backup

@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.evaluate.snapshot import with_snapshot
+from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.launch.creation import create_run
 from evoring.model.files import load_search
 from evoring.results import reference

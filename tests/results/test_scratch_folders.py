@@ -4,7 +4,7 @@ import asyncio
 import tempfile
 from pathlib import Path
 
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project.workspace import Workspace
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import Evaluate
 from evoring.results.trial import do, one_evaluator

@@ -22,8 +22,8 @@ from evoring.model.search import Fork, Restored, Run
 from evoring.peer.archive import catalogue as keys
 from evoring.peer.archive.keyset import key_of
 from evoring.peer.archive.store import label_of
+from evoring.peer.consensus.run_state import Best, Floor, RunState
 from evoring.peer.inventory import Held, Inventory
-from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.storage import leaders, meta
 from evoring.peer.storage.archive import Retention
 from evoring.results.backup import taking

@@ -22,7 +22,7 @@ from evoring.launch.process import PeerCommand, spawn
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.files import load_run, write_run
 from evoring.model.search import Snapshot
-from evoring.peer.saved.store import read_everything
+from evoring.peer.island_replication.store import read_everything
 from evoring.results.reference import with_reference
 
 PATIENCE_S = 90.0

@@ -12,7 +12,7 @@ from tests.ring.test_bugs import PLANT
 
 HUGE = (10**20, -(10**20), 2**64, 10**400)
 SLOTS = """
-from evoring.evaluate.slot import Slot
+from evoring.evaluate.workers.slot import Slot
 
 slots, make = [], Slot.__init__
 Slot.__init__ = lambda slot, *rest: slots.append(slot) or make(slot, *rest)

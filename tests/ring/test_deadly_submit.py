@@ -3,8 +3,8 @@
 import json
 import urllib.request
 
-from evoring.evaluate.culprits import Attempts
-from evoring.evaluate.memory import recall
+from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.workers.culprits import Attempts
 from tests.ring.harness import PATIENCE_S, until, write_search
 
 DEADLY = """

@@ -11,8 +11,8 @@ from evoring.host.network.terms import differences, terms_of
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
+from evoring.peer.consensus.owed import Imports
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.owed import Imports
 from evoring.results.fork.folders import remember
 from evoring.results.fork.importer import _Importer
 from evoring.results.fork.source import _OldRun

@@ -16,7 +16,7 @@ from evoring.launch.folder import RingFolder
 from evoring.model.candidate import structure_id
 from evoring.model.files import load_run
 from evoring.model.search import Fork
-from evoring.peer.saved.store import read_everything
+from evoring.peer.island_replication.store import read_everything
 from evoring.peer.storage import archive, blobs
 from evoring.results.fork.source import opened
 from tests.disks import from_disks

@@ -6,10 +6,10 @@ from contextlib import closing
 import msgspec
 
 from evoring import Result
-from evoring.evaluate.check import Passes, Standing
-from evoring.evaluate.memory import Memory
+from evoring.evaluate.checks.check import Passes, Standing
+from evoring.evaluate.checks.memory import Memory
 from evoring.evaluate.protocol import Scored
-from evoring.evaluate.spool import Spool, SpoolWriter
+from evoring.evaluate.workers.spool import Spool, SpoolWriter
 from evoring.host.folder import DATABASE, SPOOL
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import structure_id

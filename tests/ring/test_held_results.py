@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 
-from evoring.evaluate import scratch
+from evoring.evaluate.watch import scratch
 from evoring.model.candidate import structure_id
 from evoring.model.errors import Unsure
 from tests.ring.harness import until, write_search

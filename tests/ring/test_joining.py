@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.evaluate import snapshot, updates
+from evoring.evaluate.project import snapshot, updates
 from evoring.launch.fetching import fetch_project
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.files import load_run

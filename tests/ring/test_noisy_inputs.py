@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.cli.init import new_run
-from evoring.evaluate.check import Passes
-from evoring.evaluate.memory import recall
+from evoring.evaluate.checks.check import Passes
+from evoring.evaluate.checks.memory import recall
 from evoring.evaluate.protocol import OUTPUT
 from evoring.model.files import load_search, write_run
 from evoring.results import reference

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from evoring.evaluate.snapshot import STORE
+from evoring.evaluate.project.snapshot import STORE
 from tests.ring.harness import evoring, until, write_search
 
 HERE = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1)

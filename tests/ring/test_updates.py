@@ -6,9 +6,9 @@ from contextlib import ExitStack, closing
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate import updates
-from evoring.evaluate.credentials import Credentials
-from evoring.evaluate.snapshot import STORE, with_snapshot
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.credentials import Credentials
+from evoring.evaluate.project.snapshot import STORE, with_snapshot
 from evoring.launch.addresses import reserve
 from evoring.launch.fetching import fetch_project
 from evoring.model.errors import Unsure

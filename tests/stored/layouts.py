@@ -5,12 +5,12 @@ import msgspec
 from evoring.host.owner import Owner
 from evoring.model.record import Body, Record
 from evoring.peer.archive.catalogue import Verdict
-from evoring.peer.change.joining import Sheltered
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.healing import Healed
+from evoring.peer.island_replication.manifest import Head
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import MemberState
-from evoring.peer.quorum.run_state import RunState
-from evoring.peer.saved.manifest import Head
+from evoring.peer.reconfiguration.joining import Sheltered
 from evoring.peer.storage.archive import Aside
 from evoring.peer.storage.leaders import Part, Proof
 from evoring.peer.termination.progress import ProgressSnapshot

@@ -8,8 +8,8 @@ import msgspec
 from evoring.migrate import imports
 from evoring.migrate.step import Source
 from evoring.model.search import Fork
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import meta, schema
 
 

@@ -20,8 +20,8 @@ from evoring.migrate.database import rescue
 from evoring.migrate.steps import STEPS
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
+from evoring.peer.island_replication.manifest import Head
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped
-from evoring.peer.saved.manifest import Head
 from evoring.peer.search.retries import Retries
 from evoring.peer.storage import archive, blobs, meta, schema
 from tests.ring.harness import contents

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from evoring.host.folder import DATABASE
 from evoring.host.stopped import untouched
 from evoring.model.files import load_run
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.totals import Account, FormerTotals, Totals
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import meta
 
 

@@ -5,7 +5,7 @@ import pytest
 from evoring.host.folder import DATABASE
 from evoring.host.stopped import untouched
 from evoring.model.files import load_run
-from evoring.peer.saved.store import read_everything
+from evoring.peer.island_replication.store import read_everything
 from evoring.peer.storage import archive, blobs
 from tests.stored.conftest import SAMPLES
 

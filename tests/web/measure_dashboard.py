@@ -20,11 +20,11 @@ from msgspec.structs import replace
 
 from evoring.client import dashboard_link
 from evoring.peer import status
+from evoring.peer.island_replication.manifest import Losses
 from evoring.peer.membership.config import Phase
 from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
 from evoring.peer.ports import Ports
-from evoring.peer.saved.manifest import Losses
 from evoring.peer.termination.progress import ProgressSnapshot, Sample
 from evoring.peer.termination.rows import Row
 from tests.ring.harness import Ring, write_search

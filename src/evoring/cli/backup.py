@@ -8,9 +8,9 @@ from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.present_code import OLD_CODE, beside_disks, is_behind_its_disks, is_behind_the_ring
 from evoring.cli.target import ANY, Json, RunFile, Target
-from evoring.evaluate import updates
-from evoring.evaluate.contents import some_of
-from evoring.evaluate.credentials import stored_with_keys
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.contents import some_of
+from evoring.evaluate.project.credentials import stored_with_keys
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
 from evoring.results.backup import restoring, taking
@@ -82,7 +82,7 @@ def backup(
 
 
 def _files_of_the_call(run_file: RunFile, target: Target, data: Disks, source: Sealed | None) -> dict[str, bytes]:
-    from evoring.optimize import keeping  # slow to import
+    from evoring.optimize.resuming import keeping  # slow to import
 
     if isinstance(source, Backup) and target.backup:
         return source.files_of_the_call()

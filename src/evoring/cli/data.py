@@ -8,7 +8,7 @@ from cyclopts import App
 
 from evoring.cli import reading
 from evoring.cli.target import Json
-from evoring.evaluate.child import ONE_THREAD
+from evoring.evaluate.workers.child import ONE_THREAD
 from evoring.model.errors import InvalidInput
 from evoring.model.extras import require_pitch_extra
 from evoring.system.terminal import print_json, say

@@ -164,7 +164,7 @@ def _is_known_to_score_alike(run: Run, old: Run) -> bool:
 
 def _has_same_packages(run: Run, old: Run) -> bool:
     """One that the code imports, and that the old run did not note, may have had any version."""
-    from evoring.evaluate.packages import imports_of, may_import_others, requirements_of
+    from evoring.evaluate.project.packages import imports_of, may_import_others, requirements_of
 
     if not old.reference.installed.items() <= run.reference.installed.items():
         return False

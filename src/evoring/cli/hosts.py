@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from evoring.evaluate.contents import own_cache
+from evoring.evaluate.project.contents import own_cache
 from evoring.host.network.addresses import parse_address
 from evoring.model.errors import InvalidInput
 from evoring.model.files import write_private

@@ -5,9 +5,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from evoring.cli.reading import with_record_of_split
-from evoring.evaluate import snapshot
-from evoring.evaluate.ignores import with_later_ignores
-from evoring.evaluate.updates import latest, operator_key, with_packages
+from evoring.evaluate.project import snapshot
+from evoring.evaluate.project.ignores import with_later_ignores
+from evoring.evaluate.project.updates import latest, operator_key, with_packages
 from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
@@ -52,7 +52,7 @@ def client_file(run_file: Path, /, *, out: Path) -> None:
 
 def new_run(search: Search, peers: int | None, old: Run | None = None, file: Path | None = None) -> Run:
     """`old` is the run that it is a fork of. What the search's `file` leaves open is fitted to large candidates."""
-    from evoring.evaluate.packages import imports_of, installed, requirements_of
+    from evoring.evaluate.project.packages import imports_of, installed, requirements_of
     from evoring.results.reference import with_reference
 
     if old and not file and old.problem.has_project:  # the snapshot is of today's project, and the settings are old

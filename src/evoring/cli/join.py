@@ -14,10 +14,10 @@ from evoring.cli.exiting import USUAL_EXIT, Exiting
 from evoring.cli.launch import Launching, keep_running
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
 from evoring.client import Client
-from evoring.evaluate import updates
-from evoring.evaluate.contents import some_of
-from evoring.evaluate.packages import require_packages
-from evoring.evaluate.workspace import require_variables
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.contents import some_of
+from evoring.evaluate.project.packages import require_packages
+from evoring.evaluate.project.workspace import require_variables
 from evoring.launch.fetching import fetch_project
 from evoring.launch.folder import RingFolder
 from evoring.launch.hosting import JOINING

@@ -15,7 +15,7 @@ from evoring.cli.exiting import STILL_A_MEMBER, USUAL_EXIT, Exiting, Seconds
 from evoring.cli.fork import Old
 from evoring.cli.init import warn_of_edits
 from evoring.cli.words import named
-from evoring.evaluate.hashing import require_hashes
+from evoring.evaluate.checks.hashing import require_hashes
 from evoring.host.resources import allowed_cores
 from evoring.host.zone import zone_label
 from evoring.launch import resume

@@ -58,7 +58,7 @@ def plot(
 
 
 def _pitch_panels(run: Run, weights: bytes, log: Path | None) -> list[figures.Panel]:
-    from evoring.evaluate.probe import check_identity
+    from evoring.evaluate.workers.probe import check_identity
     from evoring.pitch import PitchProblem
     from evoring.pitch.forecast import forecast_log, forecast_test_flight
     from evoring.pitch.net.network import Network

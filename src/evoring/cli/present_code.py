@@ -5,7 +5,7 @@ from pathlib import Path
 
 from evoring.cli.target import Target
 from evoring.client import Client
-from evoring.evaluate import updates
+from evoring.evaluate.project import updates
 from evoring.launch.uptake import Uptake
 from evoring.model.candidate import Candidate
 from evoring.model.errors import InvalidInput, Unsure

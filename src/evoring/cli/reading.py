@@ -13,7 +13,7 @@ import msgspec
 from cyclopts import Parameter
 from msgspec.structs import replace
 
-from evoring.evaluate.child import cannot_load
+from evoring.evaluate.workers.child import cannot_load
 from evoring.model.errors import EvoringError
 from evoring.model.export import read_manifest
 from evoring.model.search import PITCH_READER, ProblemSettings, Run
@@ -76,7 +76,7 @@ def _has_used_logs(problem: ProblemSettings, identity: dict[str, str]) -> bool:
 def repeat_assumptions(problem: ProblemSettings) -> None:
     """Loading the pitch problem prints them, and what the peers print goes to files."""
     if problem.factory == ProblemSettings().factory and problem.options.get("data"):
-        from evoring.evaluate.probe import problem_identity
+        from evoring.evaluate.workers.probe import problem_identity
 
         with suppress(EvoringError):  # the peers will say it
             problem_identity(problem)

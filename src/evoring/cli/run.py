@@ -15,10 +15,10 @@ from evoring.cli.init import new_run, warn_of_edits, write_new_run
 from evoring.cli.launch import Port
 from evoring.cli.reading import repeat_assumptions
 from evoring.client import Client, dashboard_link
-from evoring.evaluate.check import DIFFERS, Passes, Standing
-from evoring.evaluate.hashing import lacks_hashes
-from evoring.evaluate.memory import recall
-from evoring.evaluate.project import HELD
+from evoring.evaluate.checks.check import DIFFERS, Passes, Standing
+from evoring.evaluate.checks.hashing import lacks_hashes
+from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.watch.project import HELD
 from evoring.host.footprint import describe, fitted
 from evoring.launch import resume
 from evoring.launch.addresses import address

@@ -9,7 +9,7 @@ from cyclopts import Parameter, validators
 from msgspec.structs import replace
 
 from evoring.cli.target import Json
-from evoring.evaluate.snapshot import with_snapshot
+from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.launch.share import local_peers

@@ -6,13 +6,13 @@ from pathlib import Path
 
 from evoring.cli.export import collect
 from evoring.cli.target import ANY, USUAL_WAIT_S, RunFile, Target
-from evoring.evaluate import updates
-from evoring.evaluate.contents import differing, some_of
-from evoring.evaluate.edits import may_change_scores, new_imports
-from evoring.evaluate.ignores import with_later_ignores
-from evoring.evaluate.packages import requirements_of, with_packages
-from evoring.evaluate.snapshot import STORE, with_snapshot
-from evoring.evaluate.workspace import products_of
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.contents import differing, some_of
+from evoring.evaluate.project.edits import may_change_scores, new_imports
+from evoring.evaluate.project.ignores import with_later_ignores
+from evoring.evaluate.project.packages import requirements_of, with_packages
+from evoring.evaluate.project.snapshot import STORE, with_snapshot
+from evoring.evaluate.project.workspace import products_of
 from evoring.launch.uptake import Uptake
 from evoring.model.candidate import Candidate
 from evoring.model.errors import EvoringError, InvalidInput, Unsure

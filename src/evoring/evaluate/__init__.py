@@ -1,19 +1,11 @@
 """Runs the user's code in worker processes, so that nothing it does can stall or crash the ring process.
 
-In the ring process: `pool` is the Evaluator port, and `jobs` the queue that its workers share. `slot` keeps one worker
-alive, with what the slots have in `common`. `outcomes` hands its `replies` to the peer, `doubts` settles those that it
-keeps back, and `verdicts` tells a structure's failure from an outage. `child` is the process, which `spawn` gets from
-the fork `server`, itself a fork of the `nursery`. `probe` loads a problem once. `check` tests workers, by `requests`,
-against the run's fitness function, with `samples` and `memory`, and `repeats` puts its evaluations in the history.
-`culprits` holds back submits that crash peers. `clashes` picks the results to repeat if evaluations share a file.
+- `workers`: the processes, on both sides of their `protocol`. `workers.pool` is the Evaluator port.
+- `project`: the snapshot of the user's files, and the folder in which evaluators work.
+- `watch`: what a call of the problem has read and written, and whether it still counts.
+- `checks`: repeats of results, which keep another fitness function out of the run.
+- `trials`: checkpoints and pruning, behind `trial`, which is `evoring.trial()`.
 
-In the worker: `worker_main` loads the problem, or inherits it if `sharing` allows, with its own `generators` and files
-(`inheritance`). `surroundings` undoes what an evaluation has changed, `blame` knows a disk's errors, and `leaks`
-its growth.
-`worker` is the job loop and `channel` its input and output. `problem` calls the user's code, wrapped by
-`seeding` if the run starts from an export, while `inputs` notes what `audit` sees it read.
-That draws on `declared`, `names`, `scripts` and `unread`, and gives `fingerprints`.
-`trial` is `evoring.trial()`, with `checkpoints`, `provenance` and `rungs`. `scratch` notes shared files.
-
-`devices` gives each worker its GPUs. Both sides share `protocol`, `arena`, `parents`, `rows` and `spool`.
+`problem` calls the user's code, wrapped by `seeding` if the run starts from an export. `traits` checks what it returns,
+and `weights` stores what is large. Stored functions and folders' names refer to `trial` by its path, so it cannot move.
 """

@@ -12,7 +12,7 @@ import struct
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.arena import Block
+from evoring.evaluate.workers.arena import Block
 from evoring.model.candidate import Metrics
 from evoring.model.record import Bundle, Record, Subject, Traits
 from evoring.system.framing import LENGTH

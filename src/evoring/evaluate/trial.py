@@ -16,14 +16,14 @@ from pathlib import Path
 from typing import NamedTuple, SupportsFloat
 
 from evoring.evaluate import protocol
-from evoring.evaluate.checkpoints import Checkpoints, remove_tree
-from evoring.evaluate.devices import SLOT
-from evoring.evaluate.folds import Folds
-from evoring.evaluate.inputs import Inputs
-from evoring.evaluate.kin import Kin
 from evoring.evaluate.protocol import TrialFields
-from evoring.evaluate.provenance import Provenance
-from evoring.evaluate.rungs import FOLDER, Rungs
+from evoring.evaluate.trials.checkpoints import Checkpoints, remove_tree
+from evoring.evaluate.trials.folds import Folds
+from evoring.evaluate.trials.kin import Kin
+from evoring.evaluate.trials.provenance import Provenance
+from evoring.evaluate.trials.rungs import FOLDER, Rungs
+from evoring.evaluate.watch.inputs import Inputs
+from evoring.evaluate.workers.devices import SLOT
 from evoring.model.candidate import Pruned
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings

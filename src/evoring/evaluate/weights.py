@@ -14,7 +14,8 @@ from typing import BinaryIO
 
 from msgspec.structs import replace
 
-from evoring.evaluate import audit, protocol
+from evoring.evaluate import protocol
+from evoring.evaluate.watch import audit
 from evoring.model.candidate import Candidate, Result
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Bundle

@@ -3,11 +3,11 @@
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.evaluate.check import Passes
-from evoring.evaluate.contents import digest
-from evoring.evaluate.fingerprints import fingerprint
-from evoring.evaluate.inputs import DECLARED, FOREIGN, NOTHING_FOREIGN
-from evoring.evaluate.memory import recall
+from evoring.evaluate.checks.check import Passes
+from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.project.contents import digest
+from evoring.evaluate.watch.fingerprints import fingerprint
+from evoring.evaluate.watch.inputs import DECLARED, FOREIGN, NOTHING_FOREIGN
 from evoring.host.folder import FUNCTION
 from evoring.model.record import SETUP
 from evoring.model.search import Run

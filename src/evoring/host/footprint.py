@@ -19,8 +19,8 @@ from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import Run, configured
 from evoring.peer.archive.budget import Budget, expected_elites
-from evoring.peer.saved.replica import CACHED_OWNERS
-from evoring.peer.saved.replicator import COPIES
+from evoring.peer.island_replication.replica import CACHED_OWNERS
+from evoring.peer.island_replication.replicator import COPIES
 from evoring.peer.search.islands import LINEAGES
 from evoring.peer.search.known import REMEMBERED
 

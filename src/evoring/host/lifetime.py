@@ -14,12 +14,13 @@ from functools import partial
 from random import Random
 from typing import Any
 
-from evoring.evaluate import rungs, updates
-from evoring.evaluate.check import Check
-from evoring.evaluate.culprits import Attempts, Culprits
-from evoring.evaluate.memory import Memory, recall
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.probe import check_identity
+from evoring.evaluate.checks.check import Check
+from evoring.evaluate.checks.memory import Memory, recall
+from evoring.evaluate.project import updates
+from evoring.evaluate.trials import rungs
+from evoring.evaluate.workers.culprits import Attempts, Culprits
+from evoring.evaluate.workers.pool import WorkerPool
+from evoring.evaluate.workers.probe import check_identity
 from evoring.host import beside, oom
 from evoring.host.bundles.port import FileBundles
 from evoring.host.disk import ThreadedDisk
@@ -43,11 +44,11 @@ from evoring.migrate.documents import advice_for_a_subclass_of_pitch
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Run
 from evoring.peer.api import PeerApi
-from evoring.peer.copies.history import COPIES as HISTORY_COPIES
 from evoring.peer.lifecycle import EVALUATING_SHARE
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
 from evoring.peer.ports import Ports
+from evoring.peer.replication.history import COPIES as HISTORY_COPIES
 from evoring.system.background import watch_threads
 from evoring.system.bundles.format import BUNDLES
 from evoring.web import late

@@ -8,10 +8,10 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from evoring.evaluate import updates
-from evoring.evaluate.contents import some_of, variable_digest
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.contents import some_of, variable_digest
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.host.setup import Setup
 from evoring.model.errors import EvoringError
 from evoring.model.search import Run

@@ -7,10 +7,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from socket import socket
 
-from evoring.evaluate import devices, protocol, updates
-from evoring.evaluate.child import WorkerProcess, start_workers
-from evoring.evaluate.hashing import require_hashes
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate import protocol
+from evoring.evaluate.checks.hashing import require_hashes
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.workers import devices
+from evoring.evaluate.workers.child import WorkerProcess, start_workers
 from evoring.host.folder import LAUNCHER_LOCK, TRIALS, DataFolder
 from evoring.host.network.sockets import Endpoint, listen_on, open_endpoint
 from evoring.model import limits

@@ -14,10 +14,10 @@ from evoring.migrate.database import is_old, rescue, upgrade
 from evoring.migrate.step import Source
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import Fork, Run
+from evoring.peer.consensus import stored
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
 from evoring.peer.ports import DiskError
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.schema import version_of
 

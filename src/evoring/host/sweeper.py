@@ -6,7 +6,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.evaluate import checkpoints
+from evoring.evaluate.trials import checkpoints
 from evoring.peer.peer import Peer
 from evoring.peer.ports import until_tick
 from evoring.peer.waiting import within

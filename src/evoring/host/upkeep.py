@@ -10,7 +10,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 
-from evoring.evaluate.leaks import resident_bytes
+from evoring.evaluate.workers.leaks import resident_bytes
 from evoring.peer.ports import until_tick
 
 EVERY_S = 10.0

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from evoring.client import Client
-from evoring.evaluate import snapshot, updates
+from evoring.evaluate.project import snapshot, updates
 from evoring.model.errors import EvoringError, NotFound, Unsure
 from evoring.model.search import Run
 from evoring.web.link import Request

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from evoring.evaluate.contents import some_of
+from evoring.evaluate.project.contents import some_of
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
@@ -22,7 +22,7 @@ def write_invitation(run: Run, contacts: Contacts, path: Path) -> None:
 
 def for_joiners(run: Run) -> Run:
     """Raises InvalidInput if no machine could join with it."""
-    from evoring.evaluate import updates  # slow to import, and clients load this module
+    from evoring.evaluate.project import updates  # slow to import, and clients load this module
 
     if not run.secret:
         raise InvalidInput("a client's file cannot invite; give the run file that has the `secret`, or a peer's --dir")

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-from evoring.evaluate.devices import environment_of, within_gpus
+from evoring.evaluate.workers.devices import environment_of, within_gpus
 from evoring.host.footprint import check_room
 from evoring.host.resources import allowed_cores
 from evoring.launch.folder import PeerName, RingFolder

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from evoring.migrate.step import Source
 from evoring.model.search import StopRules
+from evoring.peer.consensus import stored
+from evoring.peer.consensus.agreement import Agreement
+from evoring.peer.consensus.run_state import Best, RunState
 from evoring.peer.membership.config import Config, Phase
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.run_state import Best, RunState
 from evoring.peer.storage import meta
 from evoring.peer.storage.archive import Retention
 

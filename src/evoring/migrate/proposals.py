@@ -6,8 +6,8 @@ from typing import Any
 import msgspec
 
 from evoring.migrate.step import Source
+from evoring.peer.consensus.differences import Difference
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum.differences import Difference
 from evoring.peer.storage import meta
 
 _ACCEPTED = 3  # its place in the agreement, which is the first field of the run state

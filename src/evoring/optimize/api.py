@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal, TypedDict, Unpack
 
 import msgspec
 
-from evoring.evaluate.devices import environment_of, within_gpus
+from evoring.evaluate.workers.devices import environment_of, within_gpus
 from evoring.host.resources import allowed_cores
 from evoring.launch.hosting import MOST_PORT, Listening
 from evoring.model.candidate import Result, Structure
@@ -20,13 +20,14 @@ from evoring.model.checks import convert
 from evoring.model.errors import EvoringError, InvalidInput
 from evoring.model.files import FUNCTION_ISLANDS, function_islands
 from evoring.model.search import Count, Direction, IslandSettings, ProblemSettings, Search, Seconds, StopRules
-from evoring.optimize import forking, logs, natives, shipping
-from evoring.optimize.encoding import Encoding
-from evoring.optimize.identities import Identities, namesakes_of
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import Progress, Request, Shipment, aims_of
+from evoring.optimize.resuming import logs, natives
+from evoring.optimize.resuming.identities import Identities, namesakes_of
 from evoring.optimize.running import Running
+from evoring.optimize.shipping import forking, packing
 from evoring.optimize.space import Space
+from evoring.optimize.spaces.encoding import Encoding
 from evoring.optimize.task import Task
 
 if TYPE_CHECKING:
@@ -146,7 +147,7 @@ def maximize(function: Function, space: Space, **options: Unpack[Options]) -> "S
 def _optimize(
     function: Function, space: Space, direction: Literal["minimize", "maximize"], options: Options
 ) -> "SearchResult":
-    shipping.refuse_while_unpacking()
+    packing.refuse_while_unpacking()
     if not callable(function):
         raise InvalidInput(f"{direction} takes a function and then a space, not a {type(function).__name__} first")
     points, defaults = options.pop("points", None), options.pop("defaults", None)  # they may hold any object
@@ -180,7 +181,7 @@ def _optimize(
             workers=options.get("workers") or _default_workers(search),
             reevaluations=options.get("reevaluations", None if search.problem.noisy else 0),
             listening=listening,
-            shipment=shipping.shipment(task, variables, bar.note) if listening.is_open else Shipment(),
+            shipment=packing.shipment(task, variables, bar.note) if listening.is_open else Shipment(),
             **starts,
         )
         environment_of(max(request.workers, request.peers or 1) - 1, search.problem.gpus)  # refuses too few GPUs
@@ -226,7 +227,7 @@ def _starts(
     if points is None and not dir:
         return {}
     with forking.NO_FORK:
-        from evoring.optimize import starts  # slow to import
+        from evoring.optimize.resuming import starts  # slow to import
 
     return {
         "points": starts.points_in(encoding, () if points is None else points, search.stop.evaluations),

@@ -9,15 +9,16 @@ import statistics
 from collections.abc import Callable
 from contextlib import suppress
 
-from evoring.evaluate.check import AFFORDABLE_S, LARGEST_SCALE, VARYING_ADVICE
+from evoring.evaluate.checks.check import AFFORDABLE_S, LARGEST_SCALE, VARYING_ADVICE
 from evoring.host.folder import ids_in
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.files import write_private
 from evoring.model.rows import Evaluation
 from evoring.model.search import Run
-from evoring.optimize import outcome, sameness
+from evoring.optimize import outcome
 from evoring.optimize.reports import Request
+from evoring.optimize.resuming import sameness
 from evoring.results import gathered
 
 AUDITED = "audited"  # holds the number of evaluations at which other machines' results last passed

@@ -4,20 +4,24 @@ import math
 from collections.abc import Sequence
 from random import Random
 
-from evoring.evaluate import generators, weights
+from evoring.evaluate import weights
 from evoring.evaluate.trial import discard_trial, has_a_trial
+from evoring.evaluate.workers import generators
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
-from evoring.optimize import absences, randomness, shipping, task
-from evoring.optimize.additions import Additions
-from evoring.optimize.doubts import Doubts
+from evoring.optimize import task
+from evoring.optimize.methods import randomness
 from evoring.optimize.problem import FunctionProblem
-from evoring.optimize.reads import TRIES, Reads
+from evoring.optimize.resuming import absences
+from evoring.optimize.resuming.additions import Additions
+from evoring.optimize.resuming.reads import TRIES, Reads
+from evoring.optimize.shipping import packing
+from evoring.optimize.shipping.doubts import Doubts
 
 
 class CallersProblem(FunctionProblem):
     def __init__(self) -> None:
-        self._task = given = task.inherited or shipping.unpack()
+        self._task = given = task.inherited or packing.unpack()
         super().__init__(given.function, given.space)
         self.identity = given.identity
         self._doubts = Doubts(given.scratch)

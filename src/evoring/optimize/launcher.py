@@ -20,11 +20,11 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
-from evoring.evaluate.check import ADVICE
-from evoring.evaluate.clashes import CLASH, IF_NOISY, REMEDY
-from evoring.evaluate.contents import file_clock_ns, some_of
-from evoring.evaluate.probe import check_identity
-from evoring.evaluate.snapshot import with_snapshot
+from evoring.evaluate.checks.check import ADVICE
+from evoring.evaluate.checks.clashes import CLASH, IF_NOISY, REMEDY
+from evoring.evaluate.project.contents import file_clock_ns, some_of
+from evoring.evaluate.project.snapshot import with_snapshot
+from evoring.evaluate.workers.probe import check_identity
 from evoring.host.folder import EVENTS, LAUNCHER_LOCK
 from evoring.launch import resume
 from evoring.launch.creation import create_run
@@ -38,21 +38,12 @@ from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
 from evoring.model.vitals import ALL_FAIL
-from evoring.optimize import (
-    additions,
-    audits,
-    giving,
-    inputs,
-    keeping,
-    opening,
-    outcome,
-    randomness,
-    reads,
-    sameness,
-    shipping,
-)
-from evoring.optimize.identities import namesakes_of, voucher_for
+from evoring.optimize import audits, outcome
+from evoring.optimize.methods import randomness
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried, aims_of
+from evoring.optimize.resuming import additions, giving, inputs, keeping, reads, sameness
+from evoring.optimize.resuming.identities import namesakes_of, voucher_for
+from evoring.optimize.shipping import opening, packing
 from evoring.peer.orders import Evaluated, Failed
 from evoring.results import gathered
 from evoring.results.backup.mark import refuse_as_a_ring
@@ -75,8 +66,8 @@ _folders: list[int] = []  # the descriptor of the one that is claimed
 
 
 def main() -> None:
-    if descriptor := os.environ.pop(shipping.DESCRIPTOR, None):
-        os.environ[shipping.VARIABLE] = f"/proc/{os.getpid()}/fd/{descriptor}"
+    if descriptor := os.environ.pop(packing.DESCRIPTOR, None):
+        os.environ[packing.VARIABLE] = f"/proc/{os.getpid()}/fd/{descriptor}"
     try:
         _let_caller_interrupt()
         if line := sys.stdin.buffer.readline():

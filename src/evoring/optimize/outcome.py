@@ -21,11 +21,11 @@ from evoring.model.export import Reevaluated
 from evoring.model.files import write_private
 from evoring.model.rows import Evaluation
 from evoring.model.search import Run, configured
-from evoring.optimize.encoding import Encoding, space_of
-from evoring.optimize.inputs import time_of, with_noted
-from evoring.optimize.prints import Prints
 from evoring.optimize.ranks import completed
-from evoring.optimize.reads import Stamps, as_left
+from evoring.optimize.resuming.inputs import time_of, with_noted
+from evoring.optimize.resuming.prints import Prints
+from evoring.optimize.resuming.reads import Stamps, as_left
+from evoring.optimize.spaces.encoding import Encoding, space_of
 from evoring.results import gathered
 from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of

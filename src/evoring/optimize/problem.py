@@ -12,19 +12,20 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from evoring.evaluate import sharing, trial
-from evoring.evaluate.devices import SLOT
+from evoring.evaluate import trial
 from evoring.evaluate.protocol import TRIALS
+from evoring.evaluate.workers import sharing
+from evoring.evaluate.workers.devices import SLOT
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
-from evoring.optimize.blackboard import Blackboard
-from evoring.optimize.encoding import Encoding
-from evoring.optimize.mutations import Mutations
-from evoring.optimize.portfolio import AXES, Portfolio
+from evoring.optimize.methods.blackboard import Blackboard
+from evoring.optimize.methods.portfolio import AXES, Portfolio
+from evoring.optimize.methods.surrogate import Array
+from evoring.optimize.methods.tradeoffs import TradeOffs, losses_of
 from evoring.optimize.space import Space
-from evoring.optimize.surrogate import Array
-from evoring.optimize.tradeoffs import TradeOffs, losses_of
+from evoring.optimize.spaces.encoding import Encoding
+from evoring.optimize.spaces.mutations import Mutations
 
 EARLY_MEMBERS = 96  # once an island has so many, or an evaluator has bred so many, a search is not a small one
 MODEL_SHARE = 0.7  # of the children that Bayesian optimization could choose, as a model can mislead

@@ -8,7 +8,7 @@ from evoring.launch.hosting import CLOSED, Listening
 from evoring.model.candidate import Metrics
 from evoring.model.record import Traits
 from evoring.model.search import ProblemSettings, Search
-from evoring.optimize.prints import Prints
+from evoring.optimize.resuming.prints import Prints
 
 EXIT_SAVED = 130  # of a launcher that was interrupted, and whose peers have all saved
 

@@ -13,16 +13,17 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.surroundings import Surroundings
+from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.model import errors
 from evoring.model.candidate import Candidate, fitness_of
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private
-from evoring.optimize import additions, forking, shipping
-from evoring.optimize.doubts import LOOK_S, Doubt, Doubts
-from evoring.optimize.encoding import Encoding
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
+from evoring.optimize.resuming import additions
+from evoring.optimize.shipping import forking, packing
+from evoring.optimize.shipping.doubts import LOOK_S, Doubt, Doubts
+from evoring.optimize.spaces.encoding import Encoding
 from evoring.optimize.task import Task
 
 TRIES = 4  # of a failure, which may be one that comes and goes
@@ -101,19 +102,19 @@ class Running:
     def _run_shipped(self, doubt: Doubt) -> bool:
         """False, with nothing done, if the fork was not to blame."""
         with forking.NO_FORK:
-            from evoring.optimize.sameness import could_draw
+            from evoring.optimize.resuming.sameness import could_draw
 
         trouble = f"the function {doubt.kind} {_IN_A_FORK}"
         with tempfile.TemporaryFile() as file:
             try:
-                shipping.pack(self._task, file)
+                packing.pack(self._task, file)
             except Exception as error:  # any object may refuse, with any error
                 if doubt.kind == "crashes":
                     return False
                 raise InvalidInput(f"{trouble}, and cannot be sent to a new process: {error}. {_ADVICE}") from None
-            way = {shipping.DESCRIPTOR: str(file.fileno())}, file.fileno()
-            tried = self._try(doubt, way[0] | {shipping.ON_TRIAL: "1"}, way[1])
-            if shipping.NOT_AS_IMPORTED in tried.error and doubt.kind != "crashes":
+            way = {packing.DESCRIPTOR: str(file.fileno())}, file.fileno()
+            tried = self._try(doubt, way[0] | {packing.ON_TRIAL: "1"}, way[1])
+            if packing.NOT_AS_IMPORTED in tried.error and doubt.kind != "crashes":
                 raise InvalidInput(f"{trouble}, and a new process would run other code: {tried.error}")
             plain = self._call(doubt) if tried.fitnesses and self._plain is None else self._plain
             if plain is None:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from evoring.evaluate.contents import file_clock_ns
+from evoring.evaluate.project.contents import file_clock_ns
 from evoring.optimize.space import Space
 
 

@@ -15,9 +15,9 @@ from evoring.model.candidate import Structure, canonical
 from evoring.model.errors import InvalidInput
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings
-from evoring.optimize.encoding import Encoding
-from evoring.optimize.parts import Items, Number, OneOf, Part, Stepped, Table
 from evoring.optimize.space import Int
+from evoring.optimize.spaces.encoding import Encoding
+from evoring.optimize.spaces.parts import Items, Number, OneOf, Part, Stepped, Table
 
 Parameter = tuple[str, object, Any]  # its name, its value and its distribution
 

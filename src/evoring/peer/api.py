@@ -18,14 +18,14 @@ from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.lookup import Found, Summary
-from evoring.peer.change.command import Command, revision_of
-from evoring.peer.change.founding import USED_UP
-from evoring.peer.change.operator import Operator, RulesPatch
-from evoring.peer.copies import history
 from evoring.peer.inventory import AskCall, AskInventory, AskRecords
 from evoring.peer.loans import Loans
 from evoring.peer.node import Node
 from evoring.peer.peer import Peer
+from evoring.peer.reconfiguration.command import Command, revision_of
+from evoring.peer.reconfiguration.founding import USED_UP
+from evoring.peer.reconfiguration.operator import Operator, RulesPatch
+from evoring.peer.replication import history
 from evoring.peer.search.lineages import LineageBest, led_by
 from evoring.peer.submits import Submit, refuse_if_stopping
 from evoring.peer.termination.progress import ProgressSnapshot

@@ -7,11 +7,11 @@ from typing import Any, TypeVar
 
 from evoring.model.elites import Elites
 from evoring.model.search import Run
-from evoring.peer.copies.bundles import Fetcher
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members
 from evoring.peer.membership.place import Place
 from evoring.peer.ports import TICK_S, Ports, until_tick
+from evoring.peer.replication.bundles import Fetcher
 from evoring.peer.rpc.calls import Rpc
 from evoring.peer.rpc.health import Health
 from evoring.peer.storage.store import Store
@@ -47,13 +47,15 @@ class Context:
         self.place = Place.labelled(ports.zone, network.host, ports.evaluator.slots)
         self.members = Members(config, me, network.address, network.host, ports.rng, max(run.archive.copies, 2))
         self.members.config_listeners.append(self._note_revision)
-        self.revised_at = -math.inf  # when this peer learnt of its revision (`change/command.py`), by `monotonic`
+        self.revised_at = (
+            -math.inf
+        )  # when this peer learnt of its revision (`reconfiguration/command.py`), by `monotonic`
         self._monotonic = ports.monotonic
         self.health = Health()
         self.rpc = Rpc(network, self.members, self.health, self.spawn, ports.rng, ports.monotonic)
         self.bundles = Fetcher(ports.bundles, self.members, self.rpc, self.store, self.tasks, self.session)
         self.ring_time = self.rpc.clock.read
-        self.round_s = 1.0  # between two commits; see `saved/replicator.py`
+        self.round_s = 1.0  # between two commits; see `island_replication/replicator.py`
 
     @property
     def config(self) -> Config:

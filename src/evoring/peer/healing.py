@@ -11,10 +11,10 @@ import sqlite3
 from collections.abc import Callable
 
 from evoring.peer.archive.repair import NEW_ENTRIES_S
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
-from evoring.peer.quorum.register import Register
+from evoring.peer.island_replication.manifest import Losses
 from evoring.peer.rpc.calls import Message
-from evoring.peer.saved.manifest import Losses
 from evoring.peer.storage import meta
 from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.waiting import now, until

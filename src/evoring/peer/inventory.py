@@ -20,16 +20,16 @@ from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.peer import healing
 from evoring.peer.archive import best_copy, catalogue
+from evoring.peer.consensus import stored
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Manifest
+from evoring.peer.island_replication.replicator import Replicator
+from evoring.peer.island_replication.store import read_everything
 from evoring.peer.membership.config import Config
 from evoring.peer.ports import DiskError
-from evoring.peer.quorum import stored
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
-from evoring.peer.saved.manifest import Manifest
-from evoring.peer.saved.replicator import Replicator
-from evoring.peer.saved.store import read_everything
 from evoring.peer.search.state import State
 from evoring.peer.storage import archive, blobs, leaders, meta
 from evoring.peer.storage.archive import Retention

@@ -8,14 +8,14 @@ from msgspec.structs import replace
 
 from evoring.peer.archive.best_copy import keep_the_best
 from evoring.peer.archive.budget import budget_of
-from evoring.peer.change.joining import APPLICANTS_ANSWER, SHELTERED, Admitted
+from evoring.peer.consensus.generations import Offer
+from evoring.peer.consensus.run_state import Floor, RunState
 from evoring.peer.healing import note_healing
+from evoring.peer.island_replication import witness
 from evoring.peer.membership.members import MemberState
 from evoring.peer.node import Node
-from evoring.peer.quorum.generations import Offer
-from evoring.peer.quorum.run_state import Floor, RunState
+from evoring.peer.reconfiguration.joining import APPLICANTS_ANSWER, SHELTERED, Admitted
 from evoring.peer.rpc.calls import ANYONE
-from evoring.peer.saved import witness
 from evoring.peer.storage import leaders, meta
 from evoring.peer.storage.store import until_readable
 from evoring.peer.termination import progress

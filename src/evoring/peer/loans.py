@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from evoring.model.errors import Unsure
 from evoring.model.record import Bundle, Record
 from evoring.peer.context import Context
-from evoring.peer.copies.stock import at_hand
+from evoring.peer.replication.stock import at_hand
 from evoring.peer.waiting import now, within
 
 KEPT_S = 60.0  # after the last request

@@ -6,11 +6,11 @@ from sqlite3 import Connection
 
 from evoring.model.errors import Unsure
 from evoring.model.search import Run
-from evoring.peer.copies.courier import Courier
 from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.membership.config import Phase
 from evoring.peer.node import Node
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped, Ports, Replaced
+from evoring.peer.replication.courier import Courier
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.storage.salvage import salvage
 from evoring.peer.storage.store import Unreadable

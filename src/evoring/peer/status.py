@@ -8,11 +8,11 @@ from evoring.model import views, vitals
 from evoring.model.vitals import NOTHING_NEW
 from evoring.peer import zone_status
 from evoring.peer.archive.budget import budget_of
-from evoring.peer.change.founding import UNCHECKED
+from evoring.peer.consensus.register import ACCEPT_THE_LOSS, BRING_BACK
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.node import Node
-from evoring.peer.quorum.register import ACCEPT_THE_LOSS, BRING_BACK
+from evoring.peer.reconfiguration.founding import UNCHECKED
 from evoring.peer.rpc.calls import ANYONE
 from evoring.peer.termination.finish import EXHAUSTED
 from evoring.peer.termination.progress import ProgressSnapshot

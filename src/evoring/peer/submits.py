@@ -12,11 +12,11 @@ from collections.abc import Callable
 from evoring.model import limits, views
 from evoring.model.errors import Conflict, EvaluationFailed, EvoringError, Unsure
 from evoring.model.record import Record
-from evoring.peer.copies.bundles import Got
-from evoring.peer.copies.priority import Priority
-from evoring.peer.copies.stock import at_hand, fetch_weights
 from evoring.peer.node import Node
 from evoring.peer.orders import WITHDRAWN, Failed
+from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.stock import at_hand, fetch_weights
 from evoring.peer.search.claims import Known, replicas
 from evoring.peer.waiting import within
 

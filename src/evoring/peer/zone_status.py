@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 
 from evoring.model import views
-from evoring.peer.change.lost_zones import fallen
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
+from evoring.peer.reconfiguration.lost_zones import fallen
 
 
 def zones(ctx: Context) -> tuple[views.Zone, ...]:

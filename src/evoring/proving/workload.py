@@ -25,8 +25,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from evoring.evaluate import spool
 from evoring.evaluate.protocol import CHECKING
+from evoring.evaluate.workers import spool
 from evoring.model import limits
 from evoring.model.candidate import Candidate, Result, Structure, structure_id
 from evoring.model.record import Traits

@@ -20,7 +20,7 @@ from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.model.views import Described, Listed, Top
-from evoring.peer.saved.manifest import Head
+from evoring.peer.island_replication.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
 from evoring.results.seal.seal import NOT_IMPORTED, Seal, Sealed

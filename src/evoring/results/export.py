@@ -16,9 +16,9 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate import updates
-from evoring.evaluate.child import LOAD_TIMEOUT_S, ONE_THREAD
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.workspace import Workspace
+from evoring.evaluate.workers.child import LOAD_TIMEOUT_S, ONE_THREAD
 from evoring.model.candidate import Candidate, require_weights
 from evoring.model.errors import EvoringError, InvalidInput, NotFound
 from evoring.model.export import (

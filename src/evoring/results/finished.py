@@ -15,8 +15,8 @@ from evoring.model.elites import Order, order_of
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
+from evoring.peer.consensus.run_state import Best
 from evoring.peer.membership.config import Phase
-from evoring.peer.quorum.run_state import Best
 from evoring.peer.search.lineages import LineageBest, led_by
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention

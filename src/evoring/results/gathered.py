@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.client import Client
-from evoring.evaluate import updates
+from evoring.evaluate.project import updates
 from evoring.host.folder import DATABASE, id_in
 from evoring.host.stopped import agreed_on
 from evoring.launch.folder import RingFolder
@@ -27,7 +27,7 @@ from evoring.model.history import History
 from evoring.model.search import Run
 from evoring.model.syncing import sync
 from evoring.peer.archive.keyset import key_of
-from evoring.peer.quorum.run_state import Best
+from evoring.peer.consensus.run_state import Best
 from evoring.results import held
 from evoring.results.backup.folder import SEALS, Backup
 from evoring.results.backup.mark import RESTORED

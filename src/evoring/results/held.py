@@ -11,8 +11,8 @@ from evoring.model.elites import Order, order_of
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.storage import archive
 from evoring.results.collect import Collected, saved_records
 from evoring.results.seal.seal import Sealed

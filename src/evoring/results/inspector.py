@@ -19,13 +19,13 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.inputs import Inputs
-from evoring.evaluate.probe import check_identity
 from evoring.evaluate.problem import describe, identity_of, load
-from evoring.evaluate.project import HELD, Kind
 from evoring.evaluate.seeding import without_seeds
-from evoring.evaluate.surroundings import Surroundings
-from evoring.evaluate.writers import Writers, appending_to_logs
+from evoring.evaluate.watch.inputs import Inputs
+from evoring.evaluate.watch.project import HELD, Kind
+from evoring.evaluate.workers.probe import check_identity
+from evoring.evaluate.workers.surroundings import Surroundings
+from evoring.evaluate.workers.writers import Writers, appending_to_logs
 from evoring.model.candidate import Candidate, canonical, fitness_of
 from evoring.model.errors import InvalidInput
 from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest

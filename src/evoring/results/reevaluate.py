@@ -14,18 +14,18 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate import updates
-from evoring.evaluate.check import LARGEST_SCALE, Passes, Repeat, Subject, other_traits
-from evoring.evaluate.child import start_workers
-from evoring.evaluate.devices import environment_of, within_gpus
-from evoring.evaluate.hashing import advice_for, hash_for, require_hashes, which_files
-from evoring.evaluate.memory import recall
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.probe import check_identity
+from evoring.evaluate.checks.check import LARGEST_SCALE, Passes, Repeat, Subject, other_traits
+from evoring.evaluate.checks.hashing import advice_for, hash_for, require_hashes, which_files
+from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.samples import BEST
+from evoring.evaluate.project import updates
+from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Values
-from evoring.evaluate.samples import BEST
 from evoring.evaluate.seeding import without_seeds
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.workers.child import start_workers
+from evoring.evaluate.workers.devices import environment_of, within_gpus
+from evoring.evaluate.workers.pool import WorkerPool
+from evoring.evaluate.workers.probe import check_identity
 from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Candidate, Result, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound

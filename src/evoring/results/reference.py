@@ -9,13 +9,13 @@ from contextlib import closing, suppress
 
 from msgspec.structs import replace
 
-from evoring.evaluate.check import TRIES, VARYING_ADVICE
-from evoring.evaluate.figures import VIOLATION, unrepeated, without_violation
-from evoring.evaluate.pool import WorkerPool
-from evoring.evaluate.project import HELD
+from evoring.evaluate.checks.check import TRIES, VARYING_ADVICE
+from evoring.evaluate.checks.figures import VIOLATION, unrepeated, without_violation
+from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import Hash
-from evoring.evaluate.tree import changed_between
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.watch.project import HELD
+from evoring.evaluate.watch.tree import changed_between
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record

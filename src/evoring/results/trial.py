@@ -14,14 +14,14 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.child import WorkerProcess
-from evoring.evaluate.contents import some_of
-from evoring.evaluate.names import HIDDEN
-from evoring.evaluate.packages import requirements_of
-from evoring.evaluate.pool import WorkerPool
+from evoring.evaluate.project.contents import some_of
+from evoring.evaluate.project.packages import requirements_of
+from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import DATA, OUTPUT, SCRATCH, UNSURE, Hash, Hashed
-from evoring.evaluate.tree import changed_between
-from evoring.evaluate.workspace import Workspace
+from evoring.evaluate.watch.names import HIDDEN
+from evoring.evaluate.watch.tree import changed_between
+from evoring.evaluate.workers.child import WorkerProcess
+from evoring.evaluate.workers.pool import WorkerPool
 from evoring.host.resources import peak_memory
 from evoring.model.record import Record
 from evoring.model.search import ProblemSettings, Reference, Run

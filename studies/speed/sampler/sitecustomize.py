@@ -48,6 +48,12 @@ class Sampler:
         self._cpu_s, self._is_busy = time.thread_time(), False
 
 
-if role := "peer" if "peer" in sys.orig_argv else "worker" if "evoring.evaluate.worker_main" in sys.orig_argv else "":
+if (
+    role := "peer"
+    if "peer" in sys.orig_argv
+    else "worker"
+    if "evoring.evaluate.workers.worker_main" in sys.orig_argv
+    else ""
+):
     Sampler(f"{os.environ['SAMPLES']}/{role}-{os.getpid()}")
     os.register_at_fork(after_in_child=lambda: Sampler(f"{os.environ['SAMPLES']}/{role}-{os.getpid()}"))

@@ -30,7 +30,7 @@ def deltas() -> None:
     from msgspec.structs import replace
 
     from evoring.model.record import Record
-    from evoring.peer.saved import replicator
+    from evoring.peer.island_replication import replicator
 
     whole = replicator._delta
 

@@ -3,8 +3,8 @@
 import pytest
 
 from evoring.model.search import IslandSettings
+from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.placement import ring_order
-from evoring.peer.saved.store import SavedStateStore
 from evoring.proving import history as h
 from evoring.proving.faults import Kill
 from evoring.proving.sim.disk import Medium

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from evoring.peer.copies.bundles import Fetcher
+from evoring.peer.replication.bundles import Fetcher
 from evoring.proving.faults import Join, Stop
 from tests.peer.test_bundles import heavy
 from tests.peer.watched import watch

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from evoring.evaluate import problem
-from evoring.evaluate.check import Check, Standing
+from evoring.evaluate.checks.check import Check, Standing
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
 from evoring.peer.api import PeerApi
 from evoring.peer.archive import listing, poll
@@ -17,10 +17,14 @@ from evoring.peer.archive.promotion import Promoter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.archive.writes import Writer
-from evoring.peer.change import lost_zones
-from evoring.peer.change.joining import Joining
-from evoring.peer.change.operator import Operator
-from evoring.peer.change.wishes import Wishes
+from evoring.peer.consensus import reconfigure
+from evoring.peer.consensus.agreement import Agreement
+from evoring.peer.consensus.best import BestReader
+from evoring.peer.consensus.recovery import Recovery
+from evoring.peer.consensus.register import QuorumRound, Register, Votes
+from evoring.peer.consensus.run_state import RunState
+from evoring.peer.island_replication.replica import SavedStateReplica
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.lifecycle import Lifecycle
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.config import Config, Phase
@@ -28,16 +32,12 @@ from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.membership.members import Members, Wish
 from evoring.peer.membership.totals import FormerTotals
 from evoring.peer.peer import Peer
-from evoring.peer.quorum import reconfigure
-from evoring.peer.quorum.agreement import Agreement
-from evoring.peer.quorum.best import BestReader
-from evoring.peer.quorum.recovery import Recovery
-from evoring.peer.quorum.register import QuorumRound, Register, Votes
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.reconfiguration import lost_zones
+from evoring.peer.reconfiguration.joining import Joining
+from evoring.peer.reconfiguration.operator import Operator
+from evoring.peer.reconfiguration.wishes import Wishes
 from evoring.peer.restart.report import Reporter
 from evoring.peer.restart.restore import Restart
-from evoring.peer.saved.replica import SavedStateReplica
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.outcomes import Outcomes
 from evoring.peer.search.state import State

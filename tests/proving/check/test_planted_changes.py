@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.archive.repair import Repair
-from evoring.peer.change import next_config, wishes
-from evoring.peer.change.founding import AskFounder, Founding
-from evoring.peer.change.standing_order import StandingOrder
+from evoring.peer.consensus import generations, register
+from evoring.peer.consensus.owed import Imports
+from evoring.peer.consensus.register import Register
 from evoring.peer.lifecycle import Lifecycle
-from evoring.peer.quorum import generations, register
-from evoring.peer.quorum.owed import Imports
-from evoring.peer.quorum.register import Register
+from evoring.peer.reconfiguration import next_config, wishes
+from evoring.peer.reconfiguration.founding import AskFounder, Founding
+from evoring.peer.reconfiguration.standing_order import StandingOrder
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.termination.stall import Stall
 from evoring.proving.faults import BadNetwork, Drain, Join

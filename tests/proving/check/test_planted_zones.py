@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from evoring.model.search import StopRules
 from evoring.peer.archive.outbox import Outbox
-from evoring.peer.change import lost_zones, standing_order
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.members import Members
-from evoring.peer.saved.replicator import Replicator
+from evoring.peer.reconfiguration import lost_zones, standing_order
 from evoring.proving.check import zones
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.quorum import may_have_lost_all_copies

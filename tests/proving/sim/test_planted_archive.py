@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from evoring.peer.archive.store import ArchiveStore
-from evoring.peer.copies.stock import Stock
 from evoring.peer.node import Node
+from evoring.peer.replication.stock import Stock
 from evoring.proving.generate import generate
 from evoring.proving.sim import simulate
 from evoring.proving.sim.bundles import Bundles

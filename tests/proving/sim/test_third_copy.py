@@ -2,9 +2,9 @@
 
 import msgspec
 
+from evoring.peer.island_replication.messages import Whole
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.rpc.calls import Envelope
-from evoring.peer.saved.messages import Whole
 from evoring.proving.history import Event
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate

@@ -19,7 +19,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from evoring.evaluate.drafts import CheckedBundles
+from evoring.evaluate.checks.drafts import CheckedBundles
 from evoring.host.bundles.shelf import Shelf, is_sound
 from evoring.host.bundles.transfer import Carrier, Doubt, Download, Interrupted
 from evoring.host.network.transport import SocketNetwork

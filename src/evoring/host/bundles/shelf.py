@@ -17,7 +17,7 @@ from pathlib import Path
 from evoring.host.absence import exists
 from evoring.model.record import Bundle
 from evoring.model.syncing import sync
-from evoring.peer.copies.bundles import SYNCS
+from evoring.peer.replication.bundles import SYNCS
 from evoring.system.bundles import format
 from evoring.system.bundles.format import (
     DRAFT,

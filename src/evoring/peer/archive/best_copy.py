@@ -8,10 +8,10 @@ from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.peer.archive.lookup import Lookup
 from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
-from evoring.peer.copies.priority import Priority
-from evoring.peer.copies.stock import at_hand
-from evoring.peer.quorum.register import Register
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.stock import at_hand
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import until_readable
 

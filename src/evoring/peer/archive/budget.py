@@ -13,9 +13,9 @@ from collections.abc import Sequence
 
 from evoring.model import limits
 from evoring.model.search import ArchiveSettings, Run
+from evoring.peer.consensus.run_state import Floor
 from evoring.peer.context import Context
 from evoring.peer.membership.config import EVER_WIDEST_SHARES, Span
-from evoring.peer.quorum.run_state import Floor
 from evoring.peer.storage.leaders import Label
 
 LEAST_CHARGE_BYTES = 4096  # so that the budget also bounds the index of tiny candidates

@@ -22,10 +22,10 @@ from evoring.peer.archive.index import Index, Proof
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.poll import LeaderPoll, Outcome
 from evoring.peer.archive.store import Label
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import RunState
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather

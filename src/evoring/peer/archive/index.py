@@ -14,9 +14,9 @@ from collections.abc import Callable, Iterable
 
 from evoring.peer.archive.budget import expected_elites
 from evoring.peer.archive.store import Label, Rank, Segment, bucket_of
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import Best, Floor, RunState
 from evoring.peer.context import Context
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.rpc.scatter_gather import ScatterGather
 from evoring.peer.storage import leaders

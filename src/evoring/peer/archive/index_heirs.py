@@ -7,10 +7,10 @@ from collections.abc import Collection
 
 from evoring.peer.archive.index import Index
 from evoring.peer.context import Context
-from evoring.peer.copies.keeper import Keeper
-from evoring.peer.copies.offers import Answer, Offers, Stored
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.replication.keeper import Keeper
+from evoring.peer.replication.offers import Answer, Offers, Stored
 from evoring.peer.rpc.calls import Request
 
 HEIRS = 3

@@ -18,12 +18,12 @@ from evoring.model.record import Record
 from evoring.peer.archive.link import SEND_S
 from evoring.peer.archive.store import BUCKETS, LEAVES, SCRUB_BATCH, ArchiveStore, HeldSegment, Label, label_of
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import FETCHES, SMALL_BYTES
-from evoring.peer.copies.lending import Borrow, Return
-from evoring.peer.copies.offers import ASK_S, TRIES, Answer, Offers, Stored
-from evoring.peer.copies.records import intact_records
-from evoring.peer.copies.transfer import Blob, Pull, Received, Transfer
 from evoring.peer.membership.config import Span, Version
+from evoring.peer.replication.bundles import FETCHES, SMALL_BYTES
+from evoring.peer.replication.lending import Borrow, Return
+from evoring.peer.replication.offers import ASK_S, TRIES, Answer, Offers, Stored
+from evoring.peer.replication.records import intact_records
+from evoring.peer.replication.transfer import Blob, Pull, Received, Transfer
 from evoring.peer.rpc.calls import Message, Request, Stranger
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import now

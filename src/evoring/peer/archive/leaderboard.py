@@ -16,10 +16,10 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.poll import HIGHEST, LeaderPoll, Outcome
 from evoring.peer.archive.store import Label, Rank
+from evoring.peer.consensus.best import BestReader
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.ports import BEAT_S, TICK_S
-from evoring.peer.quorum.best import BestReader
-from evoring.peer.quorum.register import Register
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import now, until, within

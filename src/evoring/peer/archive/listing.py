@@ -13,9 +13,9 @@ from evoring.model import elites
 from evoring.model.candidate import ID_BYTES
 from evoring.model.errors import Unsure
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
+from evoring.peer.consensus.register import BRING_BACK, Register
 from evoring.peer.context import Context
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.register import BRING_BACK, Register
 from evoring.peer.rpc.scatter_gather import WAVES_S, Query, ScatterGather
 from evoring.peer.storage.archive import Retention
 

@@ -18,12 +18,12 @@ from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record, Traits
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.store import ArchiveStore, Label, label_of
+from evoring.peer.consensus.register import BRING_BACK, Register
 from evoring.peer.context import Context
-from evoring.peer.copies.credit import Priority
-from evoring.peer.copies.records import as_blob, pull_one
-from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.register import BRING_BACK, Register
+from evoring.peer.replication.credit import Priority
+from evoring.peer.replication.records import as_blob, pull_one
+from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.rpc.scatter_gather import DIRECT_PEERS, Query
 from evoring.peer.rpc.shared_polls import SharedPolls

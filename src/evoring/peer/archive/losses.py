@@ -23,11 +23,11 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.keyset import Fingerprint, fingerprint, key_of
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.store import ArchiveStore, Label, label_of
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Span, Version
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Message
 from evoring.peer.rpc.scatter_gather import Query, ScatterGather
 from evoring.peer.waiting import now

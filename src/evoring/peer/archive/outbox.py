@@ -22,9 +22,9 @@ from evoring.model.record import Record
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import Label, Rank, label_of
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import Floor
 from evoring.peer.context import Context
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import Floor
 from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import AutoResetEvent, now
 

@@ -29,11 +29,11 @@ from evoring.peer.archive.index import Index, Leaders
 from evoring.peer.archive.listing import Entry, merged
 from evoring.peer.archive.outbox import OVERDUE_S, Outbox
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import Best, Floor, RunState
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import Best, Floor, RunState
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.hubs import Hub, ask_hub

@@ -14,9 +14,9 @@ from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore, Label, Segment
 from evoring.peer.archive.writes import Writer
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership.config import Span
-from evoring.peer.quorum.register import Register
 from evoring.peer.storage.archive import Retention
 from evoring.peer.waiting import AutoResetEvent, now
 

@@ -22,19 +22,19 @@ from typing import NamedTuple
 from evoring.peer.archive.intake import ENTRIES, SMALL_BUNDLES, Intake, Offer
 from evoring.peer.archive.store import ArchiveStore, Label, Rank
 from evoring.peer.archive.writes import Writer
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import SMALL_BYTES
-from evoring.peer.copies.credit import Priority
-from evoring.peer.copies.keeper import Confirmation, Keeper
-from evoring.peer.copies.offers import SLOW_JOB_S, Offers, Stored
-from evoring.peer.copies.records import as_blob
-from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Span
 from evoring.peer.membership.config import Version as ConfigVersion
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.register import Register
+from evoring.peer.replication.bundles import SMALL_BYTES
+from evoring.peer.replication.credit import Priority
+from evoring.peer.replication.keeper import Confirmation, Keeper
+from evoring.peer.replication.offers import SLOW_JOB_S, Offers, Stored
+from evoring.peer.replication.records import as_blob
+from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import Unreadable
 from evoring.peer.waiting import now

@@ -24,13 +24,13 @@ from evoring.model import elites
 from evoring.model.record import Bundle, Record
 from evoring.peer.archive.budget import charge
 from evoring.peer.archive.keyset import key_of
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import Floor
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import Got
-from evoring.peer.copies.priority import Priority
-from evoring.peer.copies.stock import likely_sources
 from evoring.peer.membership.config import Span
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import Floor
+from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.stock import likely_sources
 from evoring.peer.storage import archive, schema
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Label as Label

@@ -30,14 +30,14 @@ from evoring.model.record import Record
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.link import Link
 from evoring.peer.archive.store import ArchiveStore, Label, label_of
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import Best, RunState
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import Got
-from evoring.peer.copies.credit import Priority
-from evoring.peer.copies.records import first_that_fit, pull_one
-from evoring.peer.copies.transfer import Blob, Transfer, Wanted
 from evoring.peer.membership.holders import Rule
-from evoring.peer.quorum.register import Register
-from evoring.peer.quorum.run_state import Best, RunState
+from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.credit import Priority
+from evoring.peer.replication.records import first_that_fit, pull_one
+from evoring.peer.replication.transfer import Blob, Transfer, Wanted
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.store import LONGEST_PATIENCE_S, Unreadable

@@ -2,7 +2,7 @@
 
 A config never changes. Each names the one before it, and is derived from it by one of the methods here.
 
-Of two configs of one generation, the later epoch wins. `quorum.generations` says what happens between generations.
+Of two configs of one generation, the later epoch wins. `consensus.generations` says what happens between generations.
 """
 
 import bisect
@@ -73,7 +73,7 @@ class Newcomer(NamedTuple):
 
 
 class LostZone(msgspec.Struct, array_like=True, frozen=True):
-    """Most of it has been retired. The counts are from just before; see `change.lost_zones`."""
+    """Most of it has been retired. The counts are from just before; see `reconfiguration.lost_zones`."""
 
     name: str
     members: int
@@ -99,14 +99,14 @@ class Config(msgspec.Struct, array_like=True, frozen=True, dict=True):
     removed_in: int = 0  # no longer used
     founded_on_islands: bool = False  # some founders had those of an earlier ring, so all look for their own
     former: FormerTotals = FormerTotals()
-    commands: int = 0  # of operators, so far; see `change.command`
+    commands: int = 0  # of operators, so far; see `reconfiguration.command`
     command_ids: tuple[int, ...] = ()  # of the latest
     finished_after_s: float = 0.0  # the running time at the latest finish; see `termination.clock`
     retired_earlier: bytes = b""  # at most a bit for each id, as a long run may retire hundreds of thousands
     skips: int = 0  # no longer used
     generation: int = 0  # each `recover` draws another at random
     origins: tuple[tuple[int, int], ...] = ()  # the latest generations that led here, each with its last epoch that did
-    committee: bytes = b""  # empty if it follows from the ids of the voters; see `quorum.committee`
+    committee: bytes = b""  # empty if it follows from the ids of the voters; see `consensus.committee`
     previous_committee: bytes = b""
     lost_zone: LostZone | None = None
     worn: tuple[tuple[str, int], ...] = ()  # by zone: how many members were retired, and have not been replaced there

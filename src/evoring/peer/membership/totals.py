@@ -32,7 +32,7 @@ class Totals(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class Part(msgspec.Struct, array_like=True, frozen=True, order=True, gc=False):
-    """The work of one session, or of all those beyond a watermark. See `saved/manifest.py`."""
+    """The work of one session, or of all those beyond a watermark. See `island_replication/manifest.py`."""
 
     began: int = 0
     incarnation: int = 0

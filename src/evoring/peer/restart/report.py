@@ -16,12 +16,12 @@ import msgspec
 
 from evoring.model.views import Outcome, RestartReport
 from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Losses, Session, Stamp, Watermark
+from evoring.peer.island_replication.replicator import COPIES
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.restart.survey import Copy, Heard, Surveyed, latest
 from evoring.peer.rpc.calls import ANYONE
-from evoring.peer.saved.manifest import Losses, Session, Stamp, Watermark
-from evoring.peer.saved.replicator import COPIES
 from evoring.peer.search.state import State
 from evoring.peer.waiting import now
 

@@ -15,21 +15,21 @@ from typing import Literal
 
 from evoring.model.candidate import ID_BYTES
 from evoring.model.record import Record
+from evoring.peer.consensus.recovery import Recovery
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import Got
-from evoring.peer.copies.priority import Priority
-from evoring.peer.copies.records import intact_records
-from evoring.peer.copies.transfer import Blob, Transfer
+from evoring.peer.island_replication import witness
+from evoring.peer.island_replication.manifest import Manifest, SavedState, Session
+from evoring.peer.island_replication.messages import ISLANDS, GetManifest
+from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.failure_detector import FailureDetector
 from evoring.peer.ports import DiskError, Evaluator
-from evoring.peer.quorum.recovery import Recovery
-from evoring.peer.quorum.register import Register
+from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.records import intact_records
+from evoring.peer.replication.transfer import Blob, Transfer
 from evoring.peer.restart.report import Evidence, Reporter
 from evoring.peer.restart.survey import Surveyor
-from evoring.peer.saved import witness
-from evoring.peer.saved.manifest import Manifest, SavedState, Session
-from evoring.peer.saved.messages import ISLANDS, GetManifest
-from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.search.state import State
 from evoring.peer.storage.store import Unreadable, until_readable
 from evoring.peer.waiting import now

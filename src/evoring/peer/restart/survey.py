@@ -3,12 +3,12 @@
 from collections.abc import Callable
 
 from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Losses, Session, Stamp
+from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership import peerset
 from evoring.peer.rpc.calls import Message, Request
 from evoring.peer.rpc.hubs import Hub, ask_hub
 from evoring.peer.rpc.scatter_gather import Query, Replies, ScatterGather
-from evoring.peer.saved.manifest import Losses, Session, Stamp
-from evoring.peer.saved.store import SavedStateStore
 from evoring.peer.waiting import Batcher, now
 
 SETTLED_S = 10.0  # until then, the others may only be starting too

@@ -157,7 +157,7 @@ class Rpc:
         self.proposed_generation: int | None = None  # of the next config, if this peer has accepted one
         self.other_generations: dict[int, str] = {}  # that are yet to be met, each with an address in it
         self.heard_another_generation = AutoResetEvent()
-        self.given_up: set[Version] = set()  # configs that must become another generation; see `quorum.generations`
+        self.given_up: set[Version] = set()  # configs that must become another generation; see `consensus.generations`
         self.without_majority: set[int] = set()  # generations that had none when they were last met
         self.last_caller: str | None = None  # a member of a started ring
         self.is_reserved: Callable[[], bool] = bool  # whether the link is full, and this peer's results need it
@@ -398,7 +398,7 @@ class Rpc:
         return is_earlier or envelope.generation == self.proposed_generation
 
     def _spans_generations(self, envelope: Envelope, call: _Call | None, address: str | None) -> bool:
-        """Notes the sender's generation, so that `quorum.generations` meets it. Only that meeting gets through."""
+        """Notes the sender's generation, so that `consensus.generations` meets it. Only that meeting gets through."""
         if address:
             self.other_generations.setdefault(envelope.generation, address)
             self.heard_another_generation.set()

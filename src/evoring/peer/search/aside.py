@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from evoring.model.record import Record
-from evoring.peer.saved.manifest import SetAside
+from evoring.peer.island_replication.manifest import SetAside
 from evoring.peer.search.merit import merit_of
 from evoring.peer.storage.leaders import Label
 

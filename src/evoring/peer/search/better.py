@@ -17,7 +17,7 @@ from evoring.peer.archive.index import Index
 from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.archive.writes import Writer
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import Got
+from evoring.peer.replication.bundles import Got
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.search.earlier import FetchKept
 from evoring.peer.search.islands import Islands

@@ -14,9 +14,9 @@ from typing import cast
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.orders import COMPLAINT, Bred, Evaluate, Evaluated, Failed, Held, Job, Output
 from evoring.peer.ports import Evaluator
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeding import Breeding
 from evoring.peer.search.child import Child
 from evoring.peer.search.claimant import Claimant

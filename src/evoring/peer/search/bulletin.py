@@ -20,9 +20,9 @@ from typing import NamedTuple
 
 from evoring.model.record import Record
 from evoring.peer.context import Context
-from evoring.peer.copies.credit import Uplink
 from evoring.peer.membership.placement import ISLAND_COPIES
 from evoring.peer.ports import MergeRungs, RungLine
+from evoring.peer.replication.credit import Uplink
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.search.islands import OPEN
 from evoring.peer.search.state import State

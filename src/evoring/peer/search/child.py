@@ -2,8 +2,8 @@
 
 import msgspec
 
+from evoring.peer.island_replication.manifest import Waiting
 from evoring.peer.orders import Parents
-from evoring.peer.saved.manifest import Waiting
 
 
 class Child(msgspec.Struct, eq=False, gc=False):

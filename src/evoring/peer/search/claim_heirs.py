@@ -7,11 +7,11 @@ import math
 from collections.abc import Collection
 
 from evoring.peer.context import Context
-from evoring.peer.copies.keeper import Keeper
-from evoring.peer.copies.offers import Answer, Offers, Stored
 from evoring.peer.membership.config import KEYS, Span
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.peerset import NOBODY, PeerSet
+from evoring.peer.replication.keeper import Keeper
+from evoring.peer.replication.offers import Answer, Offers, Stored
 from evoring.peer.rpc.calls import Request
 from evoring.peer.search.claims import REPLICAS, Claims
 

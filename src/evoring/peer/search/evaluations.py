@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 
 from evoring.peer.context import Context
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.orders import Evaluate
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.child import Child
 from evoring.peer.search.state import State
 

@@ -21,9 +21,9 @@ from collections.abc import Awaitable, Callable, Collection
 from msgspec.structs import replace
 
 from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Waiting
 from evoring.peer.orders import COMPLAINT, WITHDRAWN, Failed
 from evoring.peer.ports import PeerStopped
-from evoring.peer.saved.manifest import Waiting
 from evoring.peer.search.retries import UNCOUNTED, Retries
 from evoring.peer.waiting import AutoResetEvent, now
 

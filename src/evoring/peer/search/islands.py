@@ -25,8 +25,8 @@ from msgspec.structs import replace
 
 from evoring.model.record import Record
 from evoring.model.search import FOUNDERS, IslandSettings
+from evoring.peer.island_replication.manifest import EMPTY_SLOT, IslandStats
 from evoring.peer.orders import Parents
-from evoring.peer.saved.manifest import EMPTY_SLOT, IslandStats
 from evoring.peer.search.merit import INFEASIBLE, merit_of
 
 OPEN = 0

@@ -5,11 +5,11 @@ import enum
 from collections.abc import Callable
 
 from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Waiting
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.ports import Evaluator
 from evoring.peer.rpc.calls import Request
-from evoring.peer.saved.manifest import Waiting
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.child import Child
 from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures

@@ -13,7 +13,7 @@ from collections.abc import Iterable
 
 from evoring.model.candidate import ID_BYTES
 from evoring.peer.context import Context
-from evoring.peer.saved.replicator import Replicator
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.search.claims import SYNC_S, Known, replicas
 from evoring.peer.search.packed import by_segment, pack, unpack
 from evoring.peer.search.state import State

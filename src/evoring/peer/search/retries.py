@@ -11,7 +11,7 @@ import msgspec
 
 from evoring.model.candidate import ID_BYTES, Result
 from evoring.model.record import Record, seal
-from evoring.peer.saved.manifest import Waiting
+from evoring.peer.island_replication.manifest import Waiting
 
 PACK_BYTES = 32_000
 KEPT_BYTES = 1_000_000

@@ -14,8 +14,7 @@ from evoring.model.record import Bundle, Record
 from evoring.peer.archive.budget import budget_of
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.context import Context
-from evoring.peer.orders import Failed, Parents, Spooled
-from evoring.peer.saved.manifest import (
+from evoring.peer.island_replication.manifest import (
     Head,
     IslandStats,
     Losses,
@@ -28,6 +27,7 @@ from evoring.peer.saved.manifest import (
     Waiting,
     Watermark,
 )
+from evoring.peer.orders import Failed, Parents, Spooled
 from evoring.peer.search.aside import Aside
 from evoring.peer.search.child import Child
 from evoring.peer.search.idset import IdSet

@@ -6,8 +6,8 @@ So each start is blamed on the child that was next in line, until that has an ou
 import asyncio
 
 from evoring.peer.context import Context
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.orders import Failed
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.child import Child
 from evoring.peer.search.claimant import Claimant
 from evoring.peer.search.failures import Failures

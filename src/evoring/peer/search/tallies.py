@@ -9,9 +9,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from evoring.peer.island_replication.manifest import Head, VersionVector
 from evoring.peer.membership.totals import Account, Part, Totals
 from evoring.peer.orders import Failed
-from evoring.peer.saved.manifest import Head, VersionVector
 
 Tally = tuple[int, ...]  # failed, infeasible and pruned evaluations
 NONE: Tally = (0, 0, 0)

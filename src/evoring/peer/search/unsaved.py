@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from evoring.model.gaps import Count
+from evoring.peer.island_replication.manifest import Head
 from evoring.peer.orders import WITHDRAWN, Failed, Spooled
-from evoring.peer.saved.manifest import Head
 from evoring.peer.search.tallies import with_failures
 
 

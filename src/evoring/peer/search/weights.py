@@ -16,12 +16,12 @@ from msgspec.structs import replace
 
 from evoring.model.record import Bundle, Record
 from evoring.peer.context import Context
-from evoring.peer.copies.bundles import Got
-from evoring.peer.copies.deadlines import DiskHangs
-from evoring.peer.copies.priority import Priority
-from evoring.peer.copies.stock import likely_sources
 from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluated, Failed, Held, Job, Output, Parents
 from evoring.peer.ports import DiskError, Evaluator
+from evoring.peer.replication.bundles import Got
+from evoring.peer.replication.deadlines import DiskHangs
+from evoring.peer.replication.priority import Priority
+from evoring.peer.replication.stock import likely_sources
 from evoring.peer.search.pace import AHEAD_JOBS
 from evoring.peer.search.state import State
 from evoring.peer.waiting import now

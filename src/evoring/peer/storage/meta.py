@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-MARK = "mark"  # see `quorum.stored`
+MARK = "mark"  # see `consensus.stored`
 NO_MARK = ""
 
 

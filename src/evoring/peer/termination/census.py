@@ -20,11 +20,11 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from evoring.model.errors import Unsure
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.membership.totals import Account, Totals
-from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Message, Reply, Request
 from evoring.peer.rpc.heartbeat import Heartbeat
 from evoring.peer.rpc.hubs import Hub, ask_hub

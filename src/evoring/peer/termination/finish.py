@@ -17,14 +17,14 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.model.search import StopRules
+from evoring.peer.consensus.reconfigure import Reconfigurer
+from evoring.peer.consensus.register import Committed, Register
+from evoring.peer.consensus.run_state import NO_ORDER, RunState
 from evoring.peer.context import Context
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
-from evoring.peer.quorum.reconfigure import Reconfigurer
-from evoring.peer.quorum.register import Committed, Register
-from evoring.peer.quorum.run_state import NO_ORDER, RunState
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State

@@ -19,13 +19,13 @@ from evoring.model.views import Cause
 from evoring.model.vitals import Build
 from evoring.peer.archive.catalogue import Catalogue, CatalogueNews
 from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Session
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.membership.totals import Account, Totals
 from evoring.peer.restart.survey import Heard
 from evoring.peer.rpc.calls import Message
-from evoring.peer.saved.manifest import Session
 from evoring.peer.termination.clock import RunClock
 from evoring.peer.termination.groups import groups_of, index_of
 from evoring.peer.termination.rows import Row

@@ -10,11 +10,11 @@ from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room
 from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
-from evoring.peer.copies.history import HistoryCopies
-from evoring.peer.quorum.register import Register
+from evoring.peer.island_replication.replicator import Replicator
+from evoring.peer.replication.history import HistoryCopies
 from evoring.peer.restart.report import Reporter
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.known import KnownIds
 from evoring.peer.search.state import State

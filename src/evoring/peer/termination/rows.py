@@ -5,9 +5,9 @@ import typing
 from evoring.model.views import InFlight, Outcome
 from evoring.model.vitals import Vitals
 from evoring.peer.archive.losses import Cells
+from evoring.peer.island_replication.manifest import Losses
 from evoring.peer.membership.totals import Totals
 from evoring.peer.rpc.calls import Message
-from evoring.peer.saved.manifest import Losses
 
 OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
 LOST = OUTCOMES.index("lost")

@@ -21,10 +21,10 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership.peerset import NOBODY
 from evoring.peer.ports import BEAT_S, TICK_S
-from evoring.peer.quorum.register import Register
 from evoring.peer.rpc.calls import Request
 from evoring.peer.rpc.heartbeat import Heartbeat, Identity, Mark
 from evoring.peer.termination.clock import RunClock

@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from evoring.model import views
+from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
+from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.register import Register
-from evoring.peer.saved.replicator import Replicator
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.state import State

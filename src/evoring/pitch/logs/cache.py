@@ -23,7 +23,7 @@ from typing import IO
 import msgspec
 import numpy as np
 
-from evoring.evaluate.child import ONE_THREAD
+from evoring.evaluate.workers.child import ONE_THREAD
 from evoring.host.resources import allowed_cores
 from evoring.model.errors import InvalidInput
 from evoring.model.extras import require_pitch_extra

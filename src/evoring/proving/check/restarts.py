@@ -9,8 +9,8 @@ from itertools import accumulate, pairwise
 from math import inf
 from typing import NamedTuple
 
-from evoring.peer.saved.manifest import SESSIONS_KEPT
-from evoring.peer.saved.replicator import LONGEST_WAIT_S
+from evoring.peer.island_replication.manifest import SESSIONS_KEPT
+from evoring.peer.island_replication.replicator import LONGEST_WAIT_S
 from evoring.proving.check.conditions import CANNOT_SAVE
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.island_holders import STATE_COPIES, island_holders

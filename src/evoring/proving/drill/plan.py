@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.inputs import BUILT_IN_HASH
+from evoring.evaluate.watch.inputs import BUILT_IN_HASH
 from evoring.host.resources import allowed_cores
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput

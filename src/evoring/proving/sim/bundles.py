@@ -12,9 +12,9 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from evoring.model.candidate import Result
 from evoring.model.record import Bundle, Record, seal
 from evoring.peer import ports
+from evoring.peer.island_replication.store import read_everything
 from evoring.peer.orders import Job, Output
 from evoring.peer.ports import DiskError
-from evoring.peer.saved.store import read_everything
 from evoring.peer.storage import archive, blobs, meta
 from evoring.proving.faults import SlowDisk, StalledDisk, UnreadableDisk, disk_error
 from evoring.proving.sim.disk import Health, Medium

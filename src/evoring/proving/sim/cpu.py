@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from evoring.evaluate.worker_main import NICENESS
+from evoring.evaluate.workers.worker_main import NICENESS
 from evoring.proving.sim.loop import Event, Loop
 
 WAKE_S = 100e-6

@@ -13,8 +13,8 @@ from typing import Any, Protocol, cast
 import msgspec
 
 from evoring.evaluate import problem as user_code
-from evoring.evaluate.check import Check, Repeat
-from evoring.evaluate.jobs import part
+from evoring.evaluate.checks.check import Check, Repeat
+from evoring.evaluate.checks.samples import Sample
 from evoring.evaluate.protocol import (
     BREEDS,
     EVALUATIONS,
@@ -25,8 +25,8 @@ from evoring.evaluate.protocol import (
     Hash,
     Hashed,
 )
-from evoring.evaluate.samples import Sample
-from evoring.evaluate.spool import KEEP_S
+from evoring.evaluate.workers.jobs import part
+from evoring.evaluate.workers.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, fitness_of, structure_id
 from evoring.model.record import SETUP, Record, Traits
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference

@@ -8,16 +8,16 @@ from typing import Any, Protocol
 
 import msgspec
 
-from evoring.evaluate.check import Check, Passes
-from evoring.evaluate.samples import Samples
+from evoring.evaluate.checks.check import Check, Passes
+from evoring.evaluate.checks.samples import Samples
 from evoring.model.errors import EvoringError
 from evoring.model.record import Record
 from evoring.peer.api import PeerApi
 from evoring.peer.archive.store import ArchiveStore
-from evoring.peer.copies.stock import at_hand
 from evoring.peer.membership.members import Members
 from evoring.peer.peer import Peer
 from evoring.peer.ports import PeerStopped, Ports
+from evoring.peer.replication.stock import at_hand
 from evoring.peer.search.pooled import PooledIslands
 from evoring.proving import history
 from evoring.proving.sim.bundles import Bundles, holders_of

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from evoring.evaluate import samples
+from evoring.evaluate.checks import samples
 from evoring.peer.membership.config import Config
 from evoring.peer.rpc.calls import Envelope, Request, reply_decoder, request_decoder
 from evoring.proving import history

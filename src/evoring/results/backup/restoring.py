@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import astuple, replace
 
-from evoring.evaluate.snapshot import STORE, store
+from evoring.evaluate.project.snapshot import STORE, store
 from evoring.host.beside import OF_A_CALL
 from evoring.host.folder import FUNCTION, GIVEN
 from evoring.launch.creation import create_run

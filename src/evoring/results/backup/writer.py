@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate import snapshot
+from evoring.evaluate.project import snapshot
 from evoring.model import segments
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private, write_run

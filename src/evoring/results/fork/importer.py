@@ -1,6 +1,6 @@
 """Decides which parts of the old run a peer imports, and when they may be deleted.
 
-The ring knows which parts it owes (`peer/quorum/owed.py`), and a hub shares them out (`sharing.py`). A peer imports all
+The ring knows which parts it owes (`peer/consensus/owed.py`), and a hub shares them out (`sharing.py`). A peer imports all
 that a part's seal lists, the copies of other peers' islands included. Importing a result twice changes nothing. So it
 does not matter which folders are stale, damaged or missing, or in which order they are read.
 """
@@ -12,10 +12,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import ExitStack, asynccontextmanager, suppress
 
 from evoring.migrate.documents import names_what_it_imports
+from evoring.peer.consensus.owed import Imports
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.node import Node
-from evoring.peer.quorum.owed import Imports
 from evoring.peer.waiting import now, within
 from evoring.results.fork.intake import Intake
 from evoring.results.fork.part import MAY_PASS, Part, Source

@@ -17,15 +17,15 @@ from evoring.model.history import size_of
 from evoring.model.record import Record
 from evoring.peer.archive.budget import LEADERS_SHARE, budget_of
 from evoring.peer.archive.store import label_of
-from evoring.peer.copies.history import COPIES
-from evoring.peer.copies.stock import at_hand
+from evoring.peer.consensus.owed import Imports
+from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.node import Node
 from evoring.peer.orders import WITHDRAWN, Failed
 from evoring.peer.ports import DiskError
-from evoring.peer.quorum.owed import Imports
-from evoring.peer.quorum.run_state import RunState
+from evoring.peer.replication.history import COPIES
+from evoring.peer.replication.stock import at_hand
 from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST, Coverage, Label, Lack, Rank

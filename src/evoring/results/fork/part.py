@@ -15,9 +15,9 @@ from evoring.model.elites import repeat_of
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Fork
+from evoring.peer.consensus.owed import Earlier, Imports
+from evoring.peer.island_replication.manifest import Stamp, Trace
 from evoring.peer.membership import peerset
-from evoring.peer.quorum.owed import Earlier, Imports
-from evoring.peer.saved.manifest import Stamp, Trace
 from evoring.peer.storage.archive import Retention
 from evoring.results.seal.merge import Merge
 from evoring.results.seal.seal import Seal, Sealed

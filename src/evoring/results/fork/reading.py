@@ -16,7 +16,7 @@ from evoring.model.elites import original_of
 from evoring.model.errors import InvalidInput
 from evoring.model.history import WITH_ROWS, catalogue, inherited
 from evoring.model.record import Record
-from evoring.peer.quorum.owed import Imports
+from evoring.peer.consensus.owed import Imports
 from evoring.peer.storage.leaders import Lack
 from evoring.results.fork.intake import Intake
 from evoring.results.fork.part import MAY_PASS, Item, Part, Source

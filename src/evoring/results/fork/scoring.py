@@ -17,7 +17,7 @@ from contextlib import AsyncExitStack, suppress
 
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
-from evoring.peer.copies.stock import at_hand
+from evoring.peer.replication.stock import at_hand
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
 from evoring.peer.storage import meta
 from evoring.peer.waiting import within

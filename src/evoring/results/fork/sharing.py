@@ -12,9 +12,9 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from evoring.model.views import Obstacle
+from evoring.peer.consensus.owed import Earlier
 from evoring.peer.membership import peerset
 from evoring.peer.membership.peerset import PeerSet
-from evoring.peer.quorum.owed import Earlier
 from evoring.peer.rpc.calls import Message, Request
 from evoring.results.fork.intake import Intake
 

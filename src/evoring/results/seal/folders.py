@@ -20,9 +20,9 @@ from evoring.model.history import Store, catalogue, size_of
 from evoring.model.record import Record
 from evoring.model.search import Run
 from evoring.peer import inventory
+from evoring.peer.island_replication.manifest import Head
 from evoring.peer.orders import Spooled
 from evoring.peer.ports import DiskDamaged
-from evoring.peer.saved.manifest import Head
 from evoring.peer.search.unsaved import count_of, counting, made_since
 from evoring.peer.storage import meta, schema
 from evoring.peer.storage.errors import translate

@@ -17,13 +17,13 @@ from evoring.model.search import Run, configured
 from evoring.peer.archive.catalogue import Verdict
 from evoring.peer.archive.keyset import key_of
 from evoring.peer.archive.store import Label, Rank
+from evoring.peer.consensus.owed import Imports
+from evoring.peer.consensus.run_state import Floor, RunState
 from evoring.peer.inventory import Inventory
+from evoring.peer.island_replication.manifest import EMPTY_SLOT, Manifest, Session, SetAside, Stamp, Trace
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import KEYS, Config, Phase, Version
 from evoring.peer.orders import Spooled
-from evoring.peer.quorum.owed import Imports
-from evoring.peer.quorum.run_state import Floor, RunState
-from evoring.peer.saved.manifest import EMPTY_SLOT, Manifest, Session, SetAside, Stamp, Trace
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.seal.seal import Board, Islands, Listed, Seal, elites_among

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from evoring.model.causes import latest
 from evoring.model.gaps import Count
 from evoring.model.views import Sample
+from evoring.peer.island_replication.manifest import Head
 from evoring.peer.membership.config import Config
 from evoring.peer.membership.totals import Account, Totals
-from evoring.peer.saved.manifest import Head
 from evoring.peer.search.tallies import account_in
 from evoring.peer.termination import progress
 from evoring.results.seal.seal import Progress

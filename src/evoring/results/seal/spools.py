@@ -3,11 +3,11 @@
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from evoring.evaluate.check import Passes, Standing
-from evoring.evaluate.memory import recall_or_raise
+from evoring.evaluate.checks.check import Passes, Standing
+from evoring.evaluate.checks.memory import recall_or_raise
 from evoring.evaluate.protocol import Raised, Scored
-from evoring.evaluate.replies import spooled
-from evoring.evaluate.spool import Spool, Stalled
+from evoring.evaluate.workers.replies import spooled
+from evoring.evaluate.workers.spool import Spool, Stalled
 from evoring.host.folder import SPOOL
 from evoring.model.errors import Unsure, cannot_read
 from evoring.model.record import Record

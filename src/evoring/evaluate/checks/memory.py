@@ -1,0 +1,78 @@
+"""The files in which a data folder remembers its evaluators' checks and crashes. Losing one costs only more of them."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import os
+import queue
+import threading
+import zlib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from evoring.evaluate.checks.check import Passes
+from evoring.evaluate.checks.samples import Samples
+from evoring.evaluate.workers.culprits import Attempts
+
+T = TypeVar("T", Passes, Samples, Attempts)
+CLOSE_S = 1.0
+WRITE_S = 5.0
+_NAMES = {Passes: "check.passes", Samples: "check.samples", Attempts: "submits"}
+
+
+def recall(folder: Path, kind: type[T]) -> T:
+    with contextlib.suppress(OSError):
+        return recall_or_raise(folder, kind)
+    return kind()
+
+
+def recall_or_raise(folder: Path, kind: type[T]) -> T:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
+        content = (folder / _NAMES[kind]).read_bytes()
+        if content[:4] == zlib.crc32(content[4:]).to_bytes(4):
+            return msgspec.msgpack.decode(content[4:], type=kind)
+    return kind()
+
+
+class Memory:
+    """Writes on a thread of its own, as the disk may hang."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._latest: dict[str, Passes | Samples | Attempts] = {}
+        self._wake: queue.SimpleQueue[concurrent.futures.Future[None] | bool] = queue.SimpleQueue()
+        self._awaited: concurrent.futures.Future[None] | None = None
+        self._thread = threading.Thread(target=self._write_all, daemon=True, name="checks")
+        self._thread.start()
+
+    def read(self) -> tuple[Passes, Samples]:
+        return recall(self._folder, Passes), recall(self._folder, Samples)
+
+    def keep(self, value: Passes | Samples | Attempts) -> None:
+        self._latest[_NAMES[type(value)]] = value
+        self._wake.put(True)
+
+    async def written(self) -> None:
+        """All that was given to `keep`, unsynced. A disk that hangs is waited for only once."""
+        if self._awaited is None or self._awaited.done():
+            self._awaited = concurrent.futures.Future()
+            self._wake.put(self._awaited)
+            await asyncio.wait([asyncio.wrap_future(self._awaited)], timeout=WRITE_S)
+
+    def close(self) -> None:
+        self._wake.put(False)
+        self._thread.join(CLOSE_S)
+
+    def _write_all(self) -> None:
+        while call := self._wake.get():
+            while self._latest:
+                name, value = self._latest.popitem()
+                content, draft = msgspec.msgpack.encode(value), self._folder / f"{name}.draft"
+                with contextlib.suppress(OSError):
+                    draft.touch(0o600)
+                    draft.write_bytes(zlib.crc32(content).to_bytes(4) + content)
+                    os.replace(draft, self._folder / name)
+            if isinstance(call, concurrent.futures.Future):
+                call.set_result(None)

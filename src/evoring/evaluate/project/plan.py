@@ -1,0 +1,36 @@
+"""What a worker knows of the run's snapshot. It reads that from a nameless file, which its `Workspace` holds open."""
+
+import os
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+import msgspec
+
+from evoring.evaluate.project.contents import Digests
+
+VARIABLE = "EVORING_WORKSPACE"  # the path of that file
+ADDED = ".evoring-"  # so begin the names of a snapshot's files that are not the project's
+
+
+class Plan(msgspec.Struct, frozen=True):
+    """Paths are bytes, since they need not be valid Unicode."""
+
+    snapshot: str = ""
+    inputs: Digests = {}  # the declared ones
+    project: bytes = b""  # the real path of the folder in which the problem works. Empty: it has no snapshot of one
+    store: bytes = b""  # the folder of the snapshot's copies
+    ledger: bytes = b""
+    files: Digests = {}  # the snapshot's entries, without folders
+    left_out: tuple[str, ...] = ()  # names and patterns
+    lasting_ledger: bytes = b""  # for what must outlast the cache
+
+    def leaves_out(self, name: str) -> bool:
+        if name == ".":
+            return False
+        spellings = (each for path in (Path(name), *Path(name).parents[:-1]) for each in (str(path), path.name))
+        return any(each == pattern or fnmatchcase(each, pattern) for each in spellings for pattern in self.left_out)
+
+
+def given_plan() -> Plan:
+    path = os.environ.get(VARIABLE)
+    return msgspec.msgpack.decode(Path(path).read_bytes(), type=Plan) if path else Plan()

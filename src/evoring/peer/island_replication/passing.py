@@ -1,0 +1,74 @@
+"""Keeps copies of island states whose owners cannot: they are down, or the copies are on a peer that goes (P2)."""
+
+from collections.abc import Callable, Collection
+
+from evoring.peer.context import Context
+from evoring.peer.island_replication.manifest import Manifest, Session
+from evoring.peer.island_replication.messages import Whole
+from evoring.peer.island_replication.precedence import copies_to_leave, urgent_holders
+from evoring.peer.island_replication.replicator import COPIES
+from evoring.peer.membership.holders import Rule
+from evoring.peer.membership.members import Wish
+from evoring.peer.membership.peerset import PeerSet
+from evoring.peer.replication.keeper import Keeper
+from evoring.peer.replication.offers import Offers
+
+Copy = tuple[int, Session]  # an owner, and a version of its state
+
+
+class PassedOn(Keeper[Copy, None]):
+    """Each version is a set of its own, which never changes."""
+
+    look_every_s = 1.0
+
+    def __init__(self, ctx: Context, offers: Offers, states: Callable[[], dict[Copy, Manifest]]) -> None:
+        super().__init__(ctx, offers)
+        self._states = states
+
+    def _sets(self) -> Collection[Copy]:
+        return self._states()
+
+    def _rule(self, key: Copy) -> Rule:
+        return self._ctx.members.islands_rule(key[0])
+
+    def _version(self, key: Copy) -> None:
+        return None
+
+    def _enough(self, key: Copy, heirs: PeerSet) -> int:
+        members = self._ctx.members
+        has_notice = members.mine.wish in (Wish.LEAVE, Wish.RESIGN)  # a drain has the time for every holder
+        keeps_its_own = has_notice and members.is_alive(key[0]) and members.stays(key[0])
+        return min(copies_to_leave(members, COPIES) - keeps_its_own, len(heirs) - (key[0] in heirs))
+
+    def _is_handed_over(self, key: Copy, enough: int) -> bool:
+        members, others = self._ctx.members, self._others(key)
+        current = [peer for peer in others if self._is_current(key, peer)]
+        owner = [key[0]] * (members.is_alive(key[0]) and members.stays(key[0]))
+        willing = {*owner, *others} - self._unable(key)
+        return len(current) >= enough and members.span_two_zones([*owner, *current], willing)
+
+    def _others(self, key: Copy) -> list[int]:
+        """A leaver also counts on the earlier holders that stay, so that no change of members undoes its work."""
+        members, holders = self._ctx.members, super()._others(key)
+        if members.stays(members.me) or (manifest := self._states().get(key)) is None:
+            return holders
+        begun = sorted(peer for copy, peer in (*self._confirmed, *self._offering) if copy == key)
+        earlier = (peer for peer in (*manifest.head.stamp.holders, *begun) if members.is_alive(peer))
+        return list(dict.fromkeys([*holders, *filter(members.stays, earlier)]))
+
+    def _offer(self, key: Copy, version: None, peer: int) -> Whole:
+        return Whole(key[0], self._states()[key], peer in self._urgent(key))
+
+    def _urgent(self, key: Copy) -> list[int]:
+        unable = self._unable(key)
+        having = {key[0], *self._states()[key].head.stamp.holders} - unable
+        return urgent_holders(self._ctx.members, having, [each for each in self.holders(key) if each not in unable])
+
+    def _is_due(self, key: Copy, peer: int) -> bool:
+        """A leaver keeps its link for the urgent copies. The owners can make the others meanwhile."""
+        if not super()._is_due(key, peer):
+            return False
+        had_it = peer in self._states()[key].head.stamp.holders
+        if self._ctx.members.stays(self._ctx.me) or had_it or peer in self._urgent(key):
+            return True
+        return all(self._is_current(other, each) for other in self._sets() for each in self._urgent(other))
