@@ -220,3 +220,10 @@ def test_the_quick_tests_exist_and_leave_out_no_folder():
         assert f"def {name}(" in (tests / path).read_text() if name else (tests / path).exists(), (path, name)
     covered = {(tests / path).parent if path.endswith(".py") else tests / path for path, _ in listed}
     assert {path.parent for path in tests.rglob("test_*.py")} - covered == {tests / "known_issues"}
+
+
+def test_no_test_file_is_imported():
+    paths = [path for path in Path(__file__).parent.rglob("*.py") if "format-" not in str(path)]
+    imported = {(path.name, name) for path in paths for name in imports(ast.parse(path.read_text()))}
+    assert ("conftest.py", "tests.network") in imported
+    assert [each for each in imported if re.match(r"tests\.(.*\.)?test_", each[1])] == []

@@ -13,7 +13,7 @@ from evoring.model.files import write_run
 from evoring.model.search import Contacts, Search
 from tests.ring.harness import argv
 from tests.web.fakes import FakeApi, serving
-from tests.web.test_dashboard_finish import Finishing
+from tests.web.fixtures.dashboard_finish import Finishing
 
 
 @pytest.fixture

@@ -2,8 +2,8 @@
 
 import shutil
 
+from tests.host.fixtures.disk import a_disk, after_a_kill, create, put
 from tests.host.support import on_uvloop
-from tests.host.test_disk import a_disk, after_a_kill, create, put
 
 
 @on_uvloop

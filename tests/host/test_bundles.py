@@ -1,7 +1,6 @@
 """The real Bundles port, on sockets and files."""
 
 import asyncio
-import contextlib
 import errno
 import os
 import random
@@ -11,44 +10,18 @@ import threading
 import pytest
 
 from evoring.host.bundles import shelf, transfer
-from evoring.host.bundles.port import FileBundles
 from evoring.peer.ports import DiskError
 from evoring.system.bundles import format
 from evoring.system.bundles.format import CHUNK_BYTES, DRAFT, PARTIAL, path_of
 from evoring.system.bundles.packing import pack_weights, read_weights
+from tests.host.fixtures.bundles import WEIGHTS, flip, kept, store
+from tests.host.fixtures.large_payloads import lose, node_without_tcp
 from tests.host.support import on_uvloop, until
-from tests.host.test_large_payloads import lose, node_without_tcp
-from tests.host.test_network import node
-
-WEIGHTS = random.Random(0).randbytes(3 * CHUNK_BYTES + 17)
-
-
-@contextlib.asynccontextmanager
-async def store(folder, make=node):
-    folder.mkdir(exist_ok=True)
-    async with make() as network:
-        port = FileBundles(folder / "bundles", network)
-        port.network, port.address, port.lost = network, network.address, []
-        port.attach(port.lost.append)
-        await port.open()
-        yield port
-
-
-async def kept(port, weights=WEIGHTS):
-    bundle = pack_weights(port.folder, weights)
-    assert await port.adopt(bundle)
-    return bundle
 
 
 def content(port, bundle):
     with path_of(port.folder, bundle.name).open("rb") as file:
         return read_weights(file, bundle)
-
-
-def flip(path, at=2 * CHUNK_BYTES + 1000):
-    data = bytearray(path.read_bytes())
-    data[at] ^= 1
-    path.write_bytes(data)
 
 
 def ignore(count):

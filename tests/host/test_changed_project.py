@@ -9,16 +9,16 @@ from msgspec.structs import replace
 
 from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.workspace import Workspace
-from evoring.evaluate.watch.openings import Openings
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
+from tests.host.fixtures.changed_project import LIBC, NO_FANOTIFY, require_fanotify, user
+from tests.host.fixtures.evaluator import evaluate as evaluate_all
+from tests.host.fixtures.fork_server import FAIL, scores
+from tests.host.fixtures.other_data import a_machine, put
+from tests.host.fixtures.snapshot import a_noisy_run
+from tests.host.fixtures.who_used_a_file import WAIT, during
+from tests.host.fixtures.working_folder import BLIND, a_pool, before_any_python, home, is_held_for, outcome
 from tests.host.support import a_run, on_uvloop
-from tests.host.test_evaluator import evaluate as evaluate_all
-from tests.host.test_fork_server import FAIL, scores
-from tests.host.test_other_data import a_machine, put
-from tests.host.test_snapshot import a_noisy_run
-from tests.host.test_who_used_a_file import WAIT, during
-from tests.host.test_working_folder import BLIND, a_pool, before_any_python, home, is_held_for, outcome
 
 __all__ = ["home"]
 
@@ -31,22 +31,10 @@ CHANGES = {
     ),
     "model.py": (f"{RUN}([__import__('sys').executable, 'train.py'])", "sed -i s/1/1000/ model.py"),
 }
-LIBC = "global c; c = __import__('ctypes').CDLL(None)"
-NO_FANOTIFY = "import evoring.evaluate.watch.openings as o; o._libc.fanotify_init = lambda *_: -1"
 REMOTE = (
     "import evoring.evaluate.watch.turns as t, evoring.evaluate.watch.inotify as w; "
     "t.is_on_a_network = lambda _: True; w.REMOVED = w.CREATED = 0"
 )
-
-
-def require_fanotify(home):
-    (openings := Openings()).add(str(home))
-    if openings.may_have_missed("a"):
-        pytest.skip("this machine has no fanotify")
-
-
-def user(home, command):
-    subprocess.run(command, shell=True, cwd=home, check=True)
 
 
 @pytest.mark.parametrize("name", CHANGES)

@@ -1,93 +1,25 @@
 """Code and data that change under an evaluation, or between its checkpoint and its resumption."""
 
-import contextlib
-import itertools
 import os
 import signal
 import time
-from types import SimpleNamespace
 
 import pytest
 
-from evoring.evaluate.checks.check import Check, Passes
-from evoring.evaluate.checks.samples import Samples
-from evoring.evaluate.project.workspace import Workspace
-from evoring.evaluate.workers.child import WorkerProcess
-from evoring.evaluate.workers.pool import WorkerPool
-from evoring.model.search import ProblemSettings, Reference
 from evoring.peer.orders import COMPLAINT, WITHDRAWN, Evaluated, Failed
-from tests.host.support import a_run, on_uvloop, until
-from tests.host.test_evaluator import collect
-from tests.host.test_trial import job
+from tests.host.fixtures.changing_inputs import (
+    PROBLEM,
+    a_pool,
+    hold,
+    home,  # noqa: F401
+    put,
+    through,
+)
+from tests.host.fixtures.evaluator import collect
+from tests.host.fixtures.trial import job
+from tests.host.support import on_uvloop
 
-SECONDS = itertools.count(1)
-PROBLEM = """
-import os, time
-from pathlib import Path
-import evoring
-
-class Sum:
-    random = breed = print
-
-    def evaluate(self, job, parents):
-        trial = evoring.trial()
-        saved = trial.dir / "state"
-        done, total = map(int, saved.read_text().split()) if saved.exists() else (0, 0)
-        for step in range(done + 1, 4):
-            total += int(Path("data", "value").read_text()) * 1
-            saved.write_text(f"{step} {total}")
-            if job.get("restless"):
-                os.system(f"echo 1 > data/value; touch -d @{time.time()} data/value")
-            if total < 0:
-                raise getattr(evoring, job.get("raises", ""), ValueError)("no")
-            while job.get("waits") and os.path.exists(f"hold-{step}"):
-                os.makedirs(f"at-{step}", exist_ok=True)
-                time.sleep(0.01)
-        return evoring.Result(total, metrics={"resumed": done})
-"""
-
-
-@pytest.fixture
-def home(tmp_path):
-    (tmp_path / "data").mkdir()
-    (tmp_path / "sum.py").write_text(PROBLEM)
-    put(tmp_path, 1)
-    return tmp_path
-
-
-def put(home, value):
-    (home / "draft").write_text(str(value))
-    os.utime(home / "draft", (1e9, 1e9 + next(SECONDS)))
-    (home / "draft").rename(home / "data" / "value")
-
-
-@contextlib.contextmanager
-def a_pool(home, is_checked=False, pinned=None):
-    """`pinned` is a run with a snapshot."""
-    settings = pinned.problem if pinned else ProblemSettings(factory="sum:Sum", directory=str(home))
-    workspace = Workspace(pinned or a_run())
-    run = a_run(problem=settings, reference=Reference(structure="{}", fitness=3.0))
-    network = SimpleNamespace(address="here", host="here", send=None, attach=lambda *_: None)
-    check = Check(run, network, [], lambda *_, **__: None, (Passes(), Samples()), lambda _: None, False)
-    process = WorkerProcess(settings, workspace.environment | {"EVORING_TRIALS": str(home / "trials")})
-    identity = process.wait_until_loaded()
-    with contextlib.closing(WorkerPool([process], identity, home / "spool", check if is_checked else None)) as pool:
-        yield pool
-    workspace.close()
-
-
-async def through(home, *values):
-    """The evaluation has read the first value; it reads each further one in a step of its own, and waits."""
-    for step, value in enumerate(values, 1):
-        await until((home / f"at-{step}").exists)
-        put(home, value)
-        (home / f"hold-{step}").unlink()
-    await until((home / f"at-{len(values) + 1}").exists)
-
-
-def hold(home):
-    for step in (1, 2, 3):
-        (home / f"hold-{step}").touch()
+# ruff: noqa: F811
 
 
 @on_uvloop

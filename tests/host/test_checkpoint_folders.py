@@ -1,14 +1,16 @@
 """Folders of checkpoints that a dead node had locked, or that an evaluation made read-only."""
 
 import os
-import shutil
 import subprocess
 import sys
 
 import pytest
 
 from evoring.evaluate.trials.checkpoints import Checkpoints
+from tests.host.fixtures.checkpoint_folders import ordinary  # noqa: F401
 from tests.ring.harness import argv, write_search
+
+# ruff: noqa: F811
 
 READ_ONLY = """
 import pathlib
@@ -36,16 +38,6 @@ def test_a_training_resumes_from_the_copy_in_which_it_went_on(tmp_path):
         each.close(keep=True)
     (resumed := Checkpoints(tmp_path / "ab")).close(keep=True)
     assert resumed.step == 108
-
-
-@pytest.fixture
-def ordinary():
-    """The start of a command that is bound by the modes of files."""
-    rights = "-dac_override,-dac_read_search"
-    ordinary = ["setpriv", f"--bounding-set={rights}", f"--inh-caps={rights}"] * (os.geteuid() == 0)
-    if ordinary and not (shutil.which("setpriv") and subprocess.run([*ordinary, "true"]).returncode == 0):
-        pytest.skip("root cannot give up its rights here")
-    return ordinary
 
 
 def test_read_only_folders_are_removed_and_those_behind_links_are_left_alone(tmp_path, ordinary):

@@ -2,9 +2,9 @@
 
 import pytest
 
+from tests.host.fixtures.other_data import a_machine, a_noisy_run, put
+from tests.host.fixtures.outputs_beside_data import COUNTED, COUNTER
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import a_machine, a_noisy_run, put
-from tests.host.test_outputs_beside_data import COUNTED, COUNTER
 
 GLOB = 'sum(float(Path(each).read_text()) for each in glob.glob("data/{}_*.csv"))'
 TWO_GLOBS = f"{GLOB.format('val')} + {GLOB.format('train')}"

@@ -14,10 +14,10 @@ from evoring.evaluate.workers.child import WorkerProcess
 from evoring.evaluate.workers.culprits import Attempts, Culprits
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.search import ProblemSettings
-from tests.host import test_trial
+from tests.host.fixtures import trial as trial_fixtures
+from tests.host.fixtures.evaluator import job
+from tests.host.fixtures.process import OnePeer
 from tests.host.support import on_uvloop, until, wait_for
-from tests.host.test_evaluator import job
-from tests.host.test_process import OnePeer
 
 KILLING = """
 import os, signal
@@ -118,7 +118,7 @@ async def crash_at(step, news, home):
     culprits.hear(news)
     process = WorkerProcess(ProblemSettings("sum:Sum", directory=str(home)), {TRIALS: str(home / "trials")})
     with closing(WorkerPool([process], process.wait_until_loaded(), home / "spool", None, culprits)) as pool:
-        pool.submit([replace(test_trial.job(), urgent=True)])
+        pool.submit([replace(trial_fixtures.job(), urgent=True)])
         await until(pool.in_flight)
         await until(lambda: len(kept) > 2)  # the news, the attempt and its step
         return Culprits(kept[-1], print, print).news()

@@ -3,7 +3,6 @@ import contextlib
 import errno
 import os
 import random
-import resource
 import shutil
 import sqlite3
 import threading
@@ -12,48 +11,10 @@ import pytest
 
 from evoring.host import database as database_module
 from evoring.host.database import Database
-from evoring.host.disk import ThreadedDisk
 from evoring.host.witness import Note, Witness
 from evoring.peer.ports import DiskDamaged, DiskError
+from tests.host.fixtures.disk import a_disk, after_a_kill, create, files_limited_to, put, rows, salvage
 from tests.host.support import on_uvloop, until
-
-
-def create(connection):
-    connection.execute("CREATE TABLE IF NOT EXISTS t (n INTEGER PRIMARY KEY, body BLOB)")
-
-
-def put(n, size=10):
-    return lambda connection: connection.execute("INSERT INTO t VALUES (?, randomblob(?))", (n, size)).lastrowid
-
-
-def rows(connection):
-    return [n for n, _ in connection.execute("SELECT n, body FROM t ORDER BY n")]
-
-
-def after_a_kill(folder):
-    """What a process would find if this one were killed now."""
-    copy = shutil.copytree(folder, folder.with_name(folder.name + "-copy"), dirs_exist_ok=True)
-    with contextlib.closing(sqlite3.connect(copy / "peer.db")) as connection:
-        return rows(connection)
-
-
-@contextlib.asynccontextmanager
-async def a_disk(folder, **options):
-    disk = ThreadedDisk(folder / "peer.db", **options)
-    try:
-        yield disk
-    finally:
-        await disk.close()
-
-
-@contextlib.contextmanager
-def files_limited_to(size_bytes):
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (size_bytes, limits[1]))
-    try:
-        yield
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 @on_uvloop
@@ -143,14 +104,6 @@ async def test_a_disk_that_is_full_from_the_start_works_once_there_is_room(tmp_p
         assert [type(outcome) for outcome in outcomes] == [DiskError, DiskError]
         await asyncio.gather(disk.write(create), disk.write(put(2)))
         assert await disk.read(rows) == [2]
-
-
-def salvage(old, new):
-    create(new)
-    put(1000)(new)
-    with contextlib.suppress(sqlite3.Error, UnicodeDecodeError):
-        for n in rows(old):
-            put(n)(new)
 
 
 DAMAGE = {

@@ -15,9 +15,9 @@ from evoring.host.database import Hooks
 from evoring.peer.ports import DiskError
 from evoring.peer.storage.store import Store
 from evoring.proving.sim.disk import Disk, Health, Medium
+from tests.host.fixtures.disk import a_disk, create, put, rows, salvage
 from tests.host.support import on_uvloop
-from tests.host.test_disk import a_disk, create, put, rows, salvage
-from tests.proving.sim.test_ports import World
+from tests.proving.sim.fixtures.ports import World
 
 
 def on_the_real_disk(script, folder):

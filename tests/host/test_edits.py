@@ -5,8 +5,8 @@ import pytest
 from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.edits import may_change_scores
 from evoring.evaluate.protocol import Values
-from tests.host.test_other_data import put
-from tests.host.test_snapshot_selection import run_of
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.snapshot_selection import run_of
 
 HILL = """
 import random

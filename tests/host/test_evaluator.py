@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 from evoring import Result
-from evoring.evaluate.protocol import DATA, Hash
+from evoring.evaluate.protocol import Hash
 from evoring.evaluate.watch.fingerprints import changed
 from evoring.evaluate.workers import pool as pool_module
 from evoring.evaluate.workers import slot
@@ -26,43 +26,9 @@ from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.record import seal
 from evoring.model.search import ProblemSettings
-from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed
+from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluated, Failed
+from tests.host.fixtures.evaluator import PID, a_pool, collect, evaluate, job, parent
 from tests.host.support import HERE, is_alive, on_uvloop, settings, until, wait_for
-
-PID = "Result(os.getpid())"
-
-
-@contextlib.contextmanager
-def a_pool(tmp_path, workers=1, **options):
-    environment = {"EVORING_PEER": "-1", DATA: str(tmp_path)}
-    processes = [WorkerProcess(settings(**options), environment) for _ in range(workers)]
-    identities = [process.wait_until_loaded() for process in processes]
-    with contextlib.closing(WorkerPool(processes, identities[0], tmp_path / "spool")) as pool:
-        yield pool
-
-
-def job(number, code, parents=(), urgent=False):
-    return Evaluate.one(number, structure_id(code), msgspec.json.encode(code), tuple(parents), urgent, peer=7)
-
-
-def parent(n, size=1000):
-    return seal(structure_id(n), b'{"n":%d}' % n, (), Result(n, bytes([n % 256]) * size))
-
-
-async def collect(pool, count):
-    outputs = []
-    async with asyncio.timeout(60):
-        while len(outputs) < count:
-            outputs += await pool.outputs()
-    assert len(outputs) == count
-    return outputs
-
-
-async def evaluate(pool, *codes):
-    pool.submit([job(number, code) for number, code in enumerate(codes)])
-    outputs = await collect(pool, len(codes))
-    assert sorted(output.job for output in outputs) == list(range(len(codes)))
-    return sorted(outputs, key=lambda output: output.job)
 
 
 @on_uvloop
@@ -407,7 +373,7 @@ def test_too_little_room_for_a_workers_shared_memory_is_a_refusal_like_any_other
 
 DOOMED = """
 import asyncio, pathlib, sys
-from tests.host.test_evaluator import a_pool, job
+from tests.host.fixtures.evaluator import a_pool, job
 async def main(folder):
     with a_pool(folder) as pool:
         pool.submit([*(job(n, f"Result({n})") for n in range(5)), job(5, f"spin_with_child('{folder}/pids')")])

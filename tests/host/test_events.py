@@ -8,7 +8,7 @@ from contextlib import closing
 from evoring.host import events
 from evoring.host.disk import ThreadedDisk
 from evoring.host.events import EventFile
-from tests.host.test_disk import files_limited_to
+from tests.host.fixtures.disk import files_limited_to
 from tests.ring.harness import until
 
 

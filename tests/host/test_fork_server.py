@@ -1,61 +1,23 @@
 """Each worker loads the problem afresh, and an evaluation leaves nothing in it for the next."""
 
-import contextlib
 import os
 import signal
-import textwrap
 
 import pytest
 
 from evoring.cli.init import new_run
-from evoring.evaluate.workers.child import start_workers
-from evoring.evaluate.workers.pool import WorkerPool
 from evoring.evaluate.workers.spool import Spool
 from evoring.host.footprint import memory_need
 from evoring.launch.creation import create_run
 from evoring.model.search import ProblemSettings, Search
 from evoring.results.reference import with_reference
+from tests.host.fixtures.evaluator import PID, collect, evaluate, job
+from tests.host.fixtures.fork_server import FAIL, a_pool, scores
 from tests.host.support import is_alive, on_uvloop, until
-from tests.host.test_evaluator import PID, collect, evaluate, job
-
-PROBLEM = """
-import concurrent.futures, fcntl, logging, mmap, os, random, socket, sqlite3, subprocess, tempfile, time, uuid
-import evoring
-from evoring import Infeasible, Result
-
-def daemon():
-    return int(subprocess.check_output("setsid env -i sleep 60 >/dev/null 2>&1 & echo $!", shell=True))
-
-class Made:
-    random = breed = print
-
-    def __init__(self):
-        with open(os.environ["LOADS"], "a") as loads:
-            loads.write("x")
-{}
-
-    def evaluate(self, structure, parents):
-        return eval(structure, globals(), {{"self": self}})
-"""
-FAIL = "1 / 0"
-
-
-@contextlib.contextmanager
-def a_pool(home, constructor="", environments=({},), **settings):
-    (home / "made.py").write_text(PROBLEM.format(textwrap.indent(constructor, " " * 8)))
-    own = [{"LOADS": str(home / "loads"), "EVORING_SLOT": str(slot), **each} for slot, each in enumerate(environments)]
-    with contextlib.ExitStack() as held:
-        workers = start_workers(ProblemSettings("made:Made", directory=str(home), **settings), own, held)
-        identities = [each.wait_until_loaded() for each in workers]
-        yield held.enter_context(contextlib.closing(WorkerPool(workers, identities[0], home / "spool")))
 
 
 def loads(home):
     return len((home / "loads").read_text())
-
-
-async def scores(pool, *codes):
-    return [each.record.fitness for each in await evaluate(pool, *codes) if hasattr(each, "record")]
 
 
 @pytest.mark.parametrize(

@@ -6,8 +6,8 @@ import sys
 from types import SimpleNamespace
 
 from evoring.host import upkeep
+from tests.host.fixtures.process import OnePeer
 from tests.host.support import wait_for
-from tests.host.test_process import OnePeer
 
 # `evoring peer`, in which SIGUSR1 has the database rebuilt. As after a new id, another node then takes over.
 WATCHED = """

@@ -9,53 +9,23 @@ import time
 
 import pytest
 
-from evoring.host.history import batching, writer
+from evoring.host.history import writer
 from evoring.host.history.folder import find, sizes
 from evoring.host.history.log import HistoryLog
 from evoring.host.history.tables import CAUSES, OTHER_CAUSES
 from evoring.model import causes
-from evoring.model.candidate import Origin, Result
 from evoring.model.errors import Unsure
-from evoring.model.gaps import Count
-from evoring.model.history import History, Store
-from evoring.model.record import seal
 from evoring.model.views import Cause
 from evoring.model.vitals import Build, Gauge, Vitals, outliers
-from evoring.peer.orders import Evaluate, Evaluated, Failed
+from evoring.peer.orders import Failed
+from tests.host.fixtures.history import (
+    add,
+    read,
+    session,
+    single_rows,  # noqa: F401
+)
 
-STRUCTURE = b'{"x":18446744073709551617}'
-
-
-def add(log, numbers, peer=0):
-    for number in numbers:
-        id = random.Random(number).randbytes(16)
-        record = seal(id, STRUCTURE, (), Result(number, b"weights!" * 99, {"size": 2.0}), Origin(peer, 5.0, "abc"))
-        output = Evaluated(number, [record.fitness], [5.0], [0.25], {0: {"size": 2.0}}, {0: record})
-        log.add(Evaluate.one(number, id, STRUCTURE, (record,), peer=peer), output, number)
-
-
-@pytest.fixture
-def single_rows(monkeypatch):
-    """Each block has one row."""
-    monkeypatch.setattr(batching, "BLOCK_BYTES", 1)
-
-
-def session(folder, work, limit_bytes=1e9):
-    async def run():
-        log = HistoryLog(folder, limit_bytes)
-        try:
-            if awaitable := work(log):
-                return await awaitable
-        finally:
-            log.close()
-
-    return asyncio.run(run())
-
-
-def read(folders, counts, total=None):
-    stores = [Store(str(f), lambda f=f: sizes(f), lambda name, f=f: find(f, name)[name]) for f in folders]
-    history = History(stores, {peer: Count(each) for peer, each in counts.items()}, total or sum(counts.values()))
-    return list(history), history
+# ruff: noqa: F811
 
 
 def test_rows_come_back_in_order_across_restarts_and_without_weights(tmp_path):

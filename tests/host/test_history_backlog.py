@@ -10,7 +10,7 @@ from evoring.host.history.files import Files
 from evoring.model import segments
 from evoring.model.history import FAILURES, SEGMENT, table_size
 from evoring.peer.orders import Failed
-from tests.host.test_history import add, read, session
+from tests.host.fixtures.history import add, read, session
 
 
 def test_a_healthy_disk_takes_every_row_however_many_come_between_two_timed_writes(tmp_path, monkeypatch):

@@ -15,7 +15,7 @@ from evoring.model.record import seal
 from evoring.model.rows import Block, Evaluation, Stretch
 from evoring.model.vitals import Build, Gauge
 from evoring.peer.orders import Evaluate, Evaluated, Failed
-from tests.host.test_history import add, read, session, single_rows  # noqa: F401
+from tests.host.fixtures.history import add, read, session, single_rows  # noqa: F401
 
 
 def parent(number, lineage):

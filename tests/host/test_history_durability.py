@@ -11,10 +11,10 @@ from evoring.host.history.log import HistoryLog
 from evoring.peer.replication.history import HistoryCopies
 from evoring.peer.replication.offers import Stored
 from evoring.peer.replication.transfer import Wanted
+from tests.host.fixtures.bundles import flip
+from tests.host.fixtures.history import add, read, session, single_rows  # noqa: F401
+from tests.host.fixtures.unreadable_bundles import failing
 from tests.host.support import until
-from tests.host.test_bundles import flip
-from tests.host.test_history import add, read, session, single_rows  # noqa: F401
-from tests.host.test_unreadable_bundles import failing
 
 
 def test_rows_and_their_files_name_are_synced_though_no_more_come(tmp_path, monkeypatch):

@@ -9,7 +9,7 @@ from evoring.model.candidate import Origin, Result
 from evoring.model.gaps import Count
 from evoring.model.record import Subject, Traits, seal
 from evoring.peer.orders import Evaluate, Evaluated
-from tests.host.test_history import read, session
+from tests.host.fixtures.history import read, session
 
 SESSION = 7
 

@@ -1,6 +1,6 @@
 """Two processes of one peer number their rows on from the same count, which jumps when one takes over the other's."""
 
-from tests.host.test_history import add, read, session
+from tests.host.fixtures.history import add, read, session
 
 
 def test_rolled_back_rows_do_not_pass_for_all_that_were_handed_over(tmp_path):

@@ -4,7 +4,7 @@ import gzip
 
 from evoring.host.history.files import SEGMENT_BYTES
 from evoring.host.history.folder import find, sizes
-from tests.host.test_history import session
+from tests.host.fixtures.history import session
 
 NAME = "0-1.jsonl.gz"
 

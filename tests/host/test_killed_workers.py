@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from evoring.peer.orders import COMPLAINT, Evaluated
+from tests.host.fixtures.changing_inputs import a_pool
+from tests.host.fixtures.trial import job
 from tests.host.support import on_uvloop
-from tests.host.test_changing_inputs import a_pool
-from tests.host.test_trial import job
 
 PROBLEM = """
 import os, signal

@@ -1,45 +1,17 @@
 """A large payload that is accepted arrives whole and once, whatever becomes of its connection and its packets."""
 
 import asyncio
-import contextlib
 import os
 import random
-import socket
 
 import pytest
 
 from evoring.host.network import connections, packer, receiver, sender
 from evoring.host.network.pieces import FRAME_BYTES, PIECE_BYTES
-from evoring.host.network.sockets import Endpoint, open_endpoint
-from evoring.host.network.transport import open_network
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, QUEUE_BYTES
-from tests.host.support import a_run, on_uvloop, until
-from tests.host.test_network import LARGE, deaf_peer, free_address, node  # noqa: F401
-
-
-def lose(network, share, rng):
-    """Gives the sizes of the datagrams that it sends."""
-    transmit, sizes = network._transmit, []
-
-    def transmit_some(datagram, target):
-        sizes.append(len(datagram))
-        if rng.random() >= share:
-            transmit(datagram, target)
-
-    network._transmit = transmit_some
-    return sizes
-
-
-@contextlib.asynccontextmanager
-async def node_without_tcp():
-    """The kernel drops each SYN to its port, as nobody accepts from a queue that is full."""
-    with contextlib.closing(open_endpoint("127.0.0.1:0")) as real, socket.create_server(("127.0.0.1", 0)) as other:
-        real.listener.listen(0)
-        with socket.create_connection(real.advertised):
-            async with open_network(a_run(), Endpoint(real.datagrams, other, real.advertised, ())) as network:
-                network.got = []
-                network.attach(network.got.append, lambda address: None)
-                yield network
+from tests.host.fixtures.large_payloads import lose, node_without_tcp
+from tests.host.fixtures.network import LARGE, deaf_peer, free_address, node  # noqa: F401
+from tests.host.support import on_uvloop, until
 
 
 @pytest.mark.parametrize("loss", [0, 0.2, 0.4])

@@ -8,17 +8,19 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from evoring import Result
 from evoring.evaluate.checks.check import Check, Passes
 from evoring.evaluate.checks.samples import Samples
 from evoring.evaluate.protocol import DATA
 from evoring.evaluate.workers.child import WorkerProcess
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.limits import INLINE_BYTES
+from evoring.model.record import seal
 from evoring.peer.orders import WITHDRAWN, Breed
 from evoring.system.bundles.format import DRAFT, PINNED, path_of
+from tests.host.fixtures.bundles import flip, store
+from tests.host.fixtures.evaluator import a_pool, collect, job, parent
 from tests.host.support import a_run, on_uvloop, settings, until
-from tests.host.test_bundles import flip, store
-from tests.host.test_evaluator import Result, a_pool, collect, job, parent, seal
 
 LARGE = f"Result(1, b'w' * {INLINE_BYTES + 1})"
 FOLDER = "(d := __import__('evoring').trial().dir) and (d / 'model').write_text('trained') and Result(1, files=d)"

@@ -11,10 +11,10 @@ from random import Random
 
 import pytest
 
+from tests.host.fixtures.evaluator import evaluate
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.working_folder import a_pool
 from tests.host.support import on_uvloop
-from tests.host.test_evaluator import evaluate
-from tests.host.test_other_data import put
-from tests.host.test_working_folder import a_pool
 
 DECLARED = {"inputs": ("../data", "images"), "outputs": ("out/", "results.csv", "lock", "results.db", "../calls")}
 FILES = {

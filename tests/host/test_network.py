@@ -12,39 +12,20 @@ from evoring.host.network.envelope import Kind, StreamCipher
 from evoring.host.network.handshake import Refused
 from evoring.host.network.pieces import FRAME_BYTES, Pieces, encode
 from evoring.host.network.sockets import check_reach, open_endpoint
-from evoring.host.network.transport import open_network
-from evoring.launch.addresses import reserve
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
 from evoring.model.search import IslandSettings, ProblemSettings
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES, QUEUE_BYTES
 from evoring.system.framing import LENGTH
-from tests.host.support import a_run, on_uvloop, until
+from tests.host.fixtures.network import (
+    LARGE,
+    deaf_peer,
+    free_address,  # noqa: F401
+    node,
+)
+from tests.host.support import on_uvloop, until
 
-LARGE = bytes(5000)
-
-
-@contextlib.asynccontextmanager
-async def node(listen="127.0.0.1:0", join=(), advertise=None, machine=None, **changes):
-    async with open_network(a_run(**changes), open_endpoint(listen, advertise, join), machine) as network:
-        network.got, network.hang_ups = [], []
-        network.attach(network.got.append, network.hang_ups.append)
-        yield network
-
-
-@pytest.fixture
-def free_address():
-    with contextlib.ExitStack() as held:
-        yield f"127.0.0.1:{reserve('127.0.0.1', 0, held)}"
-
-
-@contextlib.contextmanager
-def deaf_peer():
-    """Bound sockets that the test reads by itself, if at all."""
-    with contextlib.closing(open_endpoint("127.0.0.1:0")) as endpoint:
-        endpoint.datagrams.setblocking(False)
-        endpoint.listener.setblocking(False)
-        yield endpoint
+# ruff: noqa: F811
 
 
 async def readable(sock, read):

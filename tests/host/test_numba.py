@@ -1,8 +1,8 @@
 """numba hashes the real file of a module, to stamp its cache. It is no dependency, so the test reads as it does."""
 
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.working_folder import a_pool, home, outcome
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import put
-from tests.host.test_working_folder import a_pool, home, outcome
 
 __all__ = ["home"]
 

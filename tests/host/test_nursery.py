@@ -6,9 +6,9 @@ import signal
 import pytest
 
 from evoring.proving.drill.procfs import Family
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.working_folder import a_pool, home
 from tests.host.support import is_alive, on_uvloop, until
-from tests.host.test_fork_server import scores
-from tests.host.test_working_folder import a_pool, home
 
 __all__ = ["home"]
 

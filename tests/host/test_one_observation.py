@@ -10,13 +10,14 @@ import pytest
 
 from evoring.evaluate.watch.ledger import TURNS
 from evoring.evaluate.workers.child import start_workers
+from tests.host.fixtures.changed_project import LIBC, require_fanotify, user
+from tests.host.fixtures.evaluator import evaluate
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.one_observation import PIPE, with_a_user
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.who_used_a_file import WAIT, during
+from tests.host.fixtures.working_folder import a_pool, home, is_held_for, outcome
 from tests.host.support import on_uvloop, until
-from tests.host.test_changed_project import LIBC, require_fanotify, user
-from tests.host.test_evaluator import evaluate
-from tests.host.test_fork_server import scores
-from tests.host.test_other_data import put
-from tests.host.test_who_used_a_file import WAIT, during
-from tests.host.test_working_folder import a_pool, home, is_held_for, outcome
 
 __all__ = ["home"]
 
@@ -28,29 +29,10 @@ while True:
     with server.accept()[0] as client:
         client.send(open("a", "rb").read())
 """
-PIPE = """
-import os
-os.mkfifo("../answer"), os.mkfifo("../door")
-while True:
-    open("../door").read(), open("../answer", "w").write(open("a").read())
-"""
 CLIENTS = {
     "ctypes": (SERVER, r"c.connect(d := c.socket(1, 1, 0), b'\1\0../door', 9), t := os.read(d, 9), os.close(d), t"),
     "pipe": (PIPE, "open('../door', 'w').close(), open('../answer').read()"),
 }
-ASK = "open('out/ask', 'w').close(), [time.sleep(0.01) for _ in iter(Path('out/ask').exists, False)]"
-
-
-async def with_a_user(pool, home, code, command):
-    """The user gives the command during each try of this evaluation."""
-    result, ask = asyncio.create_task(evaluate(pool, f"{ASK}, {code}")), home / "out/ask"
-    while not result.done():
-        if ask.exists():
-            subprocess.run(command, shell=True, cwd=home, check=True)
-            ask.unlink()
-        await asyncio.sleep(0.01)
-    (output,) = result.result()
-    return output.record.fitness if hasattr(output, "record") else output.error
 
 
 @pytest.mark.parametrize("client", CLIENTS)
@@ -242,7 +224,7 @@ async def test_a_grown_log_may_be_looked_at_during_a_load_but_is_no_data(home, m
         return start_workers(*arguments)
 
     put(home / "train.log", "old\n")
-    monkeypatch.setattr("tests.host.test_working_folder.start_workers", resume)
+    monkeypatch.setattr("tests.host.fixtures.working_folder.start_workers", resume)
     with a_pool(home, "logging.basicConfig(filename='train.log'); shell('tail t*g')") as pool:
         assert await outcome(pool, "1") == 1
         assert is_held_for("train.log", await outcome(pool, f"len({read})"))

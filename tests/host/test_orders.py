@@ -1,7 +1,6 @@
 """Orders of many children, on real workers: each job has one outcome, whatever happens between two of them."""
 
 import asyncio
-import math
 import os
 import random
 import signal
@@ -22,14 +21,10 @@ from evoring.evaluate.workers import rows, slot
 from evoring.evaluate.workers.spool import Spool
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
-from evoring.peer.orders import WITHDRAWN, Breed, Evaluate, Failed
+from evoring.peer.orders import WITHDRAWN, Breed, Failed
+from tests.host.fixtures.evaluator import PID, a_pool, job, parent
+from tests.host.fixtures.orders import logged, order
 from tests.host.support import HERE, on_uvloop, until, wait_for
-from tests.host.test_evaluator import PID, a_pool, job, parent
-
-
-def order(first, codes, bar=-math.inf, floor=math.inf, parents=None):
-    ids, structures = list(map(structure_id, codes)), list(map(msgspec.json.encode, codes))
-    return Evaluate(first, ids, structures, parents or [()] * len(codes), [bar] * len(codes), floor)
 
 
 async def outcomes(pool, count):
@@ -43,10 +38,6 @@ async def outcomes(pool, count):
                 assert found.keys().isdisjoint(jobs), "a second outcome"
                 found.update(zip(jobs, values, strict=True))
     return found
-
-
-def logged(tmp_path, number, then=None):
-    return f"print({number}, file=open('{tmp_path}/log', 'a'), flush=True) or {then or f'Result({number})'}"
 
 
 def times_run(tmp_path):
@@ -261,7 +252,7 @@ async def test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight(tmp_pat
 
 DOOMED = """
 import asyncio, pathlib, sys
-from tests.host.test_orders import a_pool, logged, order
+from tests.host.fixtures.orders import a_pool, logged, order
 async def main(folder):
     with a_pool(folder, workers=2) as pool:
         for first in range(1, 10**9, 1000):

@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
+from tests.host.fixtures.changed_project import LIBC, NO_FANOTIFY, user
+from tests.host.fixtures.evaluator import collect, job
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.one_observation import with_a_user
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.who_used_a_file import WAIT, during
+from tests.host.fixtures.working_folder import a_pool, before_any_python, home, is_held_for, outcome
 from tests.host.support import on_uvloop
-from tests.host.test_changed_project import LIBC, NO_FANOTIFY, user
-from tests.host.test_evaluator import collect
-from tests.host.test_fork_server import scores
-from tests.host.test_one_observation import with_a_user
-from tests.host.test_other_data import put
-from tests.host.test_who_used_a_file import WAIT, during, job
-from tests.host.test_working_folder import a_pool, before_any_python, home, is_held_for, outcome
 
 __all__ = ["home"]
 

@@ -1,93 +1,15 @@
 """A noisy run is held to the undeclared data that Python reads, wherever that lies and whenever it changes."""
 
-import asyncio
-import contextlib
-import itertools
-import os
 import shutil
 import tempfile
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate.checks.check import Check, Passes
-from evoring.evaluate.checks.samples import Samples
-from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.watch.names import is_checkpoint
-from evoring.evaluate.watch.project import HELD
-from evoring.evaluate.workers.child import WorkerProcess
-from evoring.evaluate.workers.pool import WorkerPool
-from evoring.launch.creation import create_run
-from evoring.model.files import load_search
-from evoring.peer.orders import Evaluated
-from evoring.results.reference import with_reference
+from tests.host.fixtures.other_data import PROBLEM, SUM, a_machine, a_noisy_run, put
 from tests.host.support import on_uvloop
-from tests.host.test_trial import job
-from tests.ring.harness import write_search
-
-SECONDS = itertools.count(1)
-PROBLEM = """\
-import glob, mmap, os
-from pathlib import Path
-import evoring
-
-class Hill:
-    breed = print
-
-    def __init__(self):
-        {loading}
-
-    def random(self, rng):
-        return dict(x=rng.random())
-
-    def evaluate(self, structure, parents):
-        return evoring.Result(float({value}))
-"""
-SUM = 'sum(float(each.read_text()) for each in Path("{}").glob("*.csv"))'
-
-
-def put(path, text):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("r+" if path.exists() else "w") as file:
-        file.write(text)
-    os.utime(path, (1e9, 1e9 + next(SECONDS)))
-
-
-async def a_noisy_run(home, value, loading="pass"):
-    """It has no snapshot, so all its files are undeclared."""
-    search = write_search(home, problem="noisy = true")
-    (home / "hill.py").write_text(PROBLEM.format(value=value, loading=loading))
-    return await asyncio.to_thread(with_reference, create_run(load_search(search), None, {}))
-
-
-@contextlib.contextmanager
-def a_machine(run, home, after_loading=lambda: None):
-    """Gives a function that evaluates one structure: its fitness, or the refusal."""
-    network = SimpleNamespace(address="here", host="here", send=None, attach=lambda *_: None)
-    check = Check(run, network, [], lambda *_, **__: None, (Passes(), Samples()), lambda _: None, False)
-    workspace = Workspace(run, home.parent)
-    process = WorkerProcess(run.problem, workspace.environment)
-    identity = process.wait_until_loaded()
-    after_loading()
-
-    async def evaluate(**structure):
-        pool.submit([job(**structure)])
-        async with asyncio.timeout(60):
-            while not check.refusal:
-                for each in await pool.outputs():
-                    if isinstance(each, Evaluated):
-                        return each.record.fitness
-                    if HELD in getattr(each, "error", ""):
-                        return each.error
-        return check.refusal
-
-    with (
-        contextlib.closing(workspace),
-        contextlib.closing(WorkerPool([process], identity, home / "spool", check)) as pool,
-    ):
-        yield evaluate
 
 
 @on_uvloop

@@ -10,10 +10,10 @@ from evoring.evaluate.workers import blame, verdicts
 from evoring.evaluate.workers.slot import Slot
 from evoring.evaluate.workers.spool import Spool
 from evoring.peer.orders import COMPLAINT, Evaluated
-from tests.host import test_evaluator
+from tests.host.fixtures import evaluator as evaluator_fixtures
+from tests.host.fixtures.changing_inputs import a_pool
+from tests.host.fixtures.trial import job
 from tests.host.support import on_uvloop, until
-from tests.host.test_changing_inputs import a_pool
-from tests.host.test_trial import job
 
 PROBLEM = """
 import os, time
@@ -112,8 +112,8 @@ async def test_a_machine_whose_check_fails_ten_times_by_chance_is_hardly_delayed
 @pytest.mark.parametrize("code", [FILLS, "raise RuntimeError('write failed: Disk quota exceeded')"])
 @on_uvloop
 async def test_another_volume_that_is_full_fails_no_structure(tmp_path, code):
-    with test_evaluator.a_pool(tmp_path) as pool:
-        tries = await test_evaluator.evaluate(pool, *[f"exec({code!r})"] * 3)
+    with evaluator_fixtures.a_pool(tmp_path) as pool:
+        tries = await evaluator_fixtures.evaluate(pool, *[f"exec({code!r})"] * 3)
     assert not any(each.began for each in tries) and all(each.may_be_at_fault for each in tries)
 
 

@@ -5,15 +5,13 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from tests.host import test_trial
+from tests.host.fixtures import trial as trial_fixtures
+from tests.host.fixtures.changing_inputs import PROBLEM
+from tests.host.fixtures.other_data import a_machine, a_noisy_run, put
+from tests.host.fixtures.outputs_beside_data import CASES, COUNTED, COUNTER
+from tests.host.fixtures.wrong_data import READS, cut_short, home, resumed  # noqa: F401
 from tests.host.support import on_uvloop
-from tests.host.test_changing_inputs import PROBLEM
-from tests.host.test_other_data import a_machine, a_noisy_run, put
-from tests.host.test_wrong_data import READS, cut_short, home, resumed  # noqa: F401
 
-CASES = 'sum(float(Path(each).read_text()) for each in glob.glob("cases/case_*.txt"))'
-COUNTED = "next(self.calls)"
-COUNTER = "self.calls = iter(range(999))"
 CAT = 'os.popen("cat " + "a").read()'
 
 
@@ -124,10 +122,10 @@ async def test_pruning_reads_many_files_only_once(tmp_path, monkeypatch):
     (tmp_path / "data").mkdir()
     for number in range(4100):
         (tmp_path / "data" / f"{number}.csv").write_text("1")
-    monkeypatch.setattr(test_trial, "PROBLEM", READS_COUNTED)
-    with test_trial.a_pool(tmp_path, prune=True, prune_after=1) as pool:
-        await test_trial.outcome(pool, skill=1)
-        assert (await test_trial.outcome(pool, skill=2)).record.fitness == 0
+    monkeypatch.setattr(trial_fixtures, "PROBLEM", READS_COUNTED)
+    with trial_fixtures.a_pool(tmp_path, prune=True, prune_after=1) as pool:
+        await trial_fixtures.outcome(pool, skill=1)
+        assert (await trial_fixtures.outcome(pool, skill=2)).record.fitness == 0
 
 
 @on_uvloop

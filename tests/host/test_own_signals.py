@@ -7,7 +7,9 @@ from evoring.evaluate.workers.child import WorkerProcess
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import Evaluated
-from tests.host.test_trial import collect, job, on_uvloop
+from tests.host.fixtures.evaluator import collect
+from tests.host.fixtures.trial import job
+from tests.host.support import on_uvloop
 
 PROBLEM = """
 import subprocess

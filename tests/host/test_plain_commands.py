@@ -13,8 +13,8 @@ import pytest
 
 from evoring.client import Client
 from evoring.model.errors import Outdated
+from tests.host.fixtures.process import OnePeer
 from tests.host.support import wait_for
-from tests.host.test_process import OnePeer
 from tests.web.fakes import FakeApi, make_run, read_answer, serving
 
 LATER_S = 0.1  # more than the kernel's times may be off

@@ -1,63 +1,17 @@
 """`evoring peer` as a process. Whole rings, and the usual mistakes, are tested in tests/ring."""
 
 import contextlib
-import json
 import os
-import shutil
 import signal
 import sqlite3
 import subprocess
-import sys
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
-from evoring.launch.addresses import reserve
-from evoring.launch.creation import create_run
-from evoring.model.files import write_run
-from evoring.model.search import IslandSettings, Search, StopRules
-from tests.host.support import is_alive, settings, wait_for
-
-
-class OnePeer:
-    def __init__(self, folder, held, stop=None):
-        self.data, self.log, self.held = folder / "data", folder / "evaluations", held
-        shutil.copy(Path(__file__).with_name("problems.py"), folder)  # a start is recorded in the problem's folder
-        problem = replace(settings("Count", log=str(self.log)), directory=str(folder))
-        search = Search(problem=problem, islands=IslandSettings(population=5), stop=stop or StopRules())
-        self.run = create_run(search, 1, {"version": "1"})
-        write_run(self.run, run_file := folder / "run.toml")
-        listen, self.http = (f"127.0.0.1:{reserve('127.0.0.1', 0, held)}" for _ in range(2))
-        self.command = [sys.executable, "-m", "evoring", "peer", run_file, "--data", self.data]
-        self.command += ["--listen", listen, "--http", self.http]
-
-    def launch(self, *options, id=0, prefix=()):
-        command = [*prefix, *self.command, "--id", str(id), *options]
-        process = self.held.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
-        self.held.callback(process.kill)
-        return process
-
-    def ask(self, path, method="GET"):
-        headers = {"Authorization": f"Bearer {self.run.api_token}"}
-        request = urllib.request.Request(f"http://{self.http}/v1/{path}", method=method, headers=headers)
-        try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30) as answer:
-                return json.loads(answer.read() or "{}") or True
-        except (urllib.error.URLError, ConnectionError):
-            return None
-
-    def start(self):
-        wait_for(lambda: self.ask("start", "POST"))
-
-    def evaluations(self):
-        return [line.split() for line in self.log.read_text().splitlines()] if self.log.exists() else []
-
-    def events(self, name, path=None):
-        lines = (path or self.data / "events.jsonl").read_text().splitlines()
-        return [event for event in map(json.loads, lines) if event["event"] == name]
+from evoring.model.search import StopRules
+from tests.host.fixtures.process import OnePeer
+from tests.host.support import is_alive, wait_for
 
 
 def told(process):

@@ -9,8 +9,8 @@ import pytest
 from evoring.evaluate.protocol import Hash
 from evoring.model.errors import Unsure
 from evoring.peer.orders import Failed
+from tests.host.fixtures.evaluator import PID, a_pool, evaluate
 from tests.host.support import on_uvloop
-from tests.host.test_evaluator import PID, a_pool, evaluate
 
 PATIENCE_S = 60
 

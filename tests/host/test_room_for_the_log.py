@@ -8,7 +8,7 @@ import shutil
 import pytest
 
 from evoring.host.database import Database
-from tests.host.test_disk import create, put, rows
+from tests.host.fixtures.disk import create, put, rows
 
 
 @contextlib.contextmanager

@@ -4,7 +4,7 @@ import pytest
 
 from evoring.host.history.files import Files
 from evoring.host.history.folder import find
-from tests.host.test_history import add, read, session
+from tests.host.fixtures.history import add, read, session
 
 
 def test_a_lost_segment_that_directly_follows_rotated_ones_is_not_called_rotated(tmp_path):

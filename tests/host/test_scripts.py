@@ -2,11 +2,11 @@
 
 import pytest
 
+from tests.host.fixtures.changing_inputs import PROBLEM, a_pool
+from tests.host.fixtures.other_data import SUM, a_machine, a_noisy_run, put
+from tests.host.fixtures.trial import job
+from tests.host.fixtures.wrong_data import READS, home, resumed  # noqa: F401
 from tests.host.support import on_uvloop, until
-from tests.host.test_changing_inputs import PROBLEM, a_pool
-from tests.host.test_other_data import SUM, a_machine, a_noisy_run, put
-from tests.host.test_trial import job
-from tests.host.test_wrong_data import READS, home, resumed  # noqa: F401
 
 TRAIN = 'os.popen(os.sys.executable + " -B " + "train.py").read()'
 

@@ -11,7 +11,9 @@ from evoring.evaluate.workers.child import WorkerProcess
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import WITHDRAWN
-from tests.host.test_trial import collect, job, on_uvloop, until
+from tests.host.fixtures.evaluator import collect
+from tests.host.fixtures.trial import job
+from tests.host.support import on_uvloop, until
 
 PROBLEM = """
 import os, signal, subprocess

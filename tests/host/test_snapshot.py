@@ -8,38 +8,29 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from evoring.cli.init import new_run, write_new_run
 from evoring.evaluate.project import snapshot, updates, workspace
 from evoring.evaluate.project.ignores import with_later_ignores
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, write_run
+from tests.host.fixtures.other_data import a_machine, put
+from tests.host.fixtures.outputs_beside_data import CASES
+from tests.host.fixtures.snapshot import (
+    CAT,
+    a_noisy_run,
+    home,  # noqa: F401
+)
 from tests.host.support import a_run, on_uvloop
-from tests.host.test_other_data import PROBLEM, a_machine, put
-from tests.host.test_outputs_beside_data import CASES
 from tests.ring.harness import write_search
 
-CAT = 'os.popen("sh run.sh").read()'
+# ruff: noqa: F811
+
 MAPS = 'self.data = mmap.mmap(os.open("a", os.O_RDONLY), 0, access=mmap.ACCESS_READ)'
-
-
-@pytest.fixture
-def home(tmp_path):
-    for name, text in {"a": "1", "run.sh": "cat a", "cases/case_1.txt": "1", "cases/notes.txt": "5"}.items():
-        put(tmp_path / "project" / name, text)
-    return tmp_path / "project"
 
 
 def taken(home, problem=""):
     search = load_search(write_search(home, problem=problem))
     (home / "hill.py").write_text("")
     return snapshot.with_snapshot(a_run(problem=search.problem))
-
-
-async def a_noisy_run(home, value, loading="pass", problem="", outputs=()):
-    search = write_search(home, problem=f"noisy = true\n{problem}", outputs=outputs)
-    (home / "hill.py").write_text(PROBLEM.format(value=value, loading=loading))
-    write_new_run(await asyncio.to_thread(new_run, load_search(search), None), home.parent / "run.toml")
-    return load_run(home.parent / "run.toml")
 
 
 def test_a_snapshot_holds_no_secret_and_nothing_of_a_run(home, monkeypatch):

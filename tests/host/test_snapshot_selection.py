@@ -13,31 +13,24 @@ from msgspec.structs import replace
 from evoring.cli.init import write_new_run
 from evoring.evaluate.project import snapshot, updates
 from evoring.evaluate.project.workspace import Workspace
-from evoring.launch.creation import create_run
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import load_run, write_run
-from evoring.model.search import ProblemSettings, Search
 from evoring.optimize.shipping import opening
 from evoring.web.access import viewing_key
+from tests.host.fixtures.other_data import a_machine, put
+from tests.host.fixtures.snapshot import a_noisy_run
+from tests.host.fixtures.snapshot_selection import (
+    home,  # noqa: F401
+    run_of,
+)
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import a_machine, put
-from tests.host.test_snapshot import a_noisy_run
+
+# ruff: noqa: F811
 
 HEAD = "-----BEGIN " + "PRIVATE KEY-----"
 KEY = f"{HEAD}\n{'A' * 64}\n-----END PRIVATE KEY-----\n"
 CERTIFICATES = f"-----BEGIN CERTIFICATE-----\n{'A' * 64}\n-----END CERTIFICATE-----\n" * 200
-
-
-@pytest.fixture
-def home(tmp_path, monkeypatch):
-    monkeypatch.setenv("HOME", str(tmp_path))
-    put(tmp_path / "pro[j]ect" / "hill.py", "")
-    return tmp_path / "pro[j]ect"
-
-
-def run_of(home, **settings):
-    return create_run(Search(problem=ProblemSettings(factory="hill:Hill", directory=str(home), **settings)), 1, {})
 
 
 def held(run, **options):

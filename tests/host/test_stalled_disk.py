@@ -26,10 +26,10 @@ from evoring.model.segments import frames_in
 from evoring.peer.orders import Evaluated
 from evoring.peer.ports import DiskError
 from evoring.system import relay
+from tests.host.fixtures.disk import a_disk, create, put, rows
+from tests.host.fixtures.evaluator import a_pool, evaluate
+from tests.host.fixtures.process import OnePeer
 from tests.host.support import on_uvloop, until, wait_for
-from tests.host.test_disk import a_disk, create, put, rows
-from tests.host.test_evaluator import a_pool, evaluate
-from tests.host.test_process import OnePeer
 
 FILLING = """
 class Count(Count):

@@ -4,7 +4,6 @@ import contextlib
 import os
 import time
 
-import msgspec
 import pytest
 
 import evoring
@@ -12,63 +11,11 @@ from evoring.evaluate.trials import checkpoints
 from evoring.evaluate.trials.checkpoints import Checkpoints
 from evoring.evaluate.trials.rungs import WINDOW, Rungs
 from evoring.evaluate.workers import devices
-from evoring.evaluate.workers.child import WorkerProcess
-from evoring.evaluate.workers.pool import WorkerPool
-from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
-from evoring.model.search import ProblemSettings
-from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated
+from evoring.peer.orders import WITHDRAWN, Evaluated
+from tests.host.fixtures.evaluator import collect
+from tests.host.fixtures.trial import a_pool, job, outcome
 from tests.host.support import on_uvloop, until
-from tests.host.test_evaluator import collect
-
-PROBLEM = """
-import os, time
-import evoring
-
-class Steps:
-    random = breed = print
-
-    def evaluate(self, job, parents):
-        trial, began = evoring.trial(), 0
-        if job.get("saves") and (trial.dir / "step").exists():
-            began = int((trial.dir / "step").read_text())
-        for value in job.get("earlier_folds", ()):
-            for step in range(1, job["steps"] + 1):
-                trial.report(step, value)
-        try:
-            for step in range(began + 1, job["steps"] + 1):
-                time.sleep(job.get("step_s", 0) + 60 * (step == job.get("hangs_at")))
-                if job.get("saves"):
-                    (trial.dir / "step").write_text(str(step))
-                if job.get("raises") and trial.stopping:
-                    raise RuntimeError("a loader has died")
-                trial.report(step, float(job.get("value", 0)))
-        except evoring.Pruned:
-            if not job.get("catches"):
-                raise
-        gpus = os.getenv("CUDA_VISIBLE_DEVICES")
-        metrics = {"began": began, "slot": trial.slot, "gpus": gpus}
-        return evoring.Result(1.0, metrics=metrics, violation=job.get("violation", 0))
-"""
-
-
-@contextlib.contextmanager
-def a_pool(tmp_path, slot=0, **given):
-    (tmp_path / "steps.py").write_text(PROBLEM)
-    settings = ProblemSettings(factory="steps:Steps", directory=str(tmp_path), **given)
-    environment = {"EVORING_TRIALS": str(tmp_path / "trials"), **devices.environment_of(slot, settings.gpus)}
-    process = WorkerProcess(settings, environment)
-    with contextlib.closing(WorkerPool([process], process.wait_until_loaded(), tmp_path / "spool")) as pool:
-        yield pool
-
-
-def job(number=1, urgent=False, **structure):
-    return Evaluate.one(number, structure_id(structure), msgspec.json.encode(structure), (), urgent)
-
-
-async def outcome(pool, **given):
-    pool.submit([job(**given)])
-    return (await collect(pool, 1))[0]
 
 
 @on_uvloop

@@ -2,8 +2,8 @@
 
 import pytest
 
+from tests.host.fixtures.fork_server import a_pool, scores
 from tests.host.support import on_uvloop
-from tests.host.test_fork_server import a_pool, scores
 
 FOLDS = """
 import multiprocessing, threading

@@ -10,8 +10,8 @@ from evoring.host.database import Database
 from evoring.host.folder import DataFolder
 from evoring.model.errors import EvoringError
 from evoring.peer.ports import DiskDamaged, DiskError
-from tests.host.test_disk import after_a_kill, create, put, rows, salvage
-from tests.host.test_process import OnePeer
+from tests.host.fixtures.disk import after_a_kill, create, put, rows, salvage
+from tests.host.fixtures.process import OnePeer
 from tests.ring.harness import events, evoring, refusal, until, write_search
 
 

@@ -11,15 +11,9 @@ from evoring.host.bundles import shelf
 from evoring.peer.ports import DiskError
 from evoring.system.bundles.format import DRAFT, path_of
 from evoring.system.bundles.packing import pack_weights
+from tests.host.fixtures.bundles import WEIGHTS, flip, kept, store
+from tests.host.fixtures.unreadable_bundles import failing
 from tests.host.support import on_uvloop, until
-from tests.host.test_bundles import WEIGHTS, flip, kept, store
-
-
-def failing(number):
-    def fail(*_, **__):
-        raise OSError(number, os.strerror(number))
-
-    return fail
 
 
 @pytest.mark.parametrize("number", [errno.EIO, errno.EMFILE, errno.ESTALE, errno.EACCES])

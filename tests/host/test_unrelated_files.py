@@ -4,10 +4,10 @@ import os
 
 import pytest
 
+from tests.host.fixtures.changing_inputs import PROBLEM, a_pool, hold, put, through
+from tests.host.fixtures.evaluator import collect
+from tests.host.fixtures.trial import job
 from tests.host.support import on_uvloop
-from tests.host.test_changing_inputs import PROBLEM, a_pool, hold, put, through
-from tests.host.test_evaluator import collect
-from tests.host.test_trial import job
 
 LINES = {
     "the script's log": 'os.system("sh train.sh")',

@@ -21,9 +21,9 @@ from evoring.model.errors import Unsure
 from evoring.model.search import ProblemSettings
 from evoring.results.reevaluate import reevaluate
 from evoring.results.trial import do, one_evaluator
+from tests.host.fixtures.snapshot import a_noisy_run
+from tests.host.fixtures.trial import job
 from tests.host.support import on_uvloop, until
-from tests.host.test_snapshot import a_noisy_run
-from tests.host.test_trial import job
 
 
 def update(run, home, old, new):

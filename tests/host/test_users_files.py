@@ -5,9 +5,9 @@ import sys
 
 import pytest
 
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.snapshot import a_noisy_run
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import put
-from tests.host.test_snapshot import a_noisy_run
 
 
 @pytest.mark.parametrize("command", ["rm -r cases; ln -s {} cases", "ln -f {}/train/a cases/train/a"])

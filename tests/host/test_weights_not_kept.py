@@ -7,8 +7,8 @@ import pytest
 
 from evoring.client import Client
 from evoring.model.candidate import WEIGHTS_NOT_KEPT
+from tests.host.fixtures.process import OnePeer
 from tests.host.support import wait_for
-from tests.host.test_process import OnePeer
 
 MARKING = f"""
 from evoring import Result

@@ -10,9 +10,9 @@ from evoring.cli.init import new_run, write_new_run
 from evoring.evaluate.project import updates
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search
+from tests.host.fixtures.other_data import a_machine, put
+from tests.host.fixtures.snapshot import a_noisy_run, home
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import a_machine, put
-from tests.host.test_snapshot import a_noisy_run, home
 
 __all__ = ["home"]
 

@@ -9,24 +9,16 @@ import pytest
 
 from evoring.evaluate.project.workspace import products_of
 from evoring.evaluate.watch.project import HELD
+from tests.host.fixtures.evaluator import collect, job
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.other_data import a_machine, put
+from tests.host.fixtures.snapshot import a_noisy_run
+from tests.host.fixtures.who_used_a_file import WAIT, during
+from tests.host.fixtures.working_folder import a_pool, before_any_python, home, is_held_for, outcome
 from tests.host.support import on_uvloop, until
-from tests.host.test_evaluator import collect, job
-from tests.host.test_fork_server import scores
-from tests.host.test_other_data import a_machine, put
-from tests.host.test_snapshot import a_noisy_run
-from tests.host.test_working_folder import a_pool, before_any_python, home, is_held_for, outcome
 
 __all__ = ["home"]
-
-WAIT = "open('out/calls', 'a').write('x'), [time.sleep(0.01) for _ in iter(Path('out/go').exists, True)]"
 FRESH = "(d := __import__('tempfile').mkdtemp(dir='..'))"
-
-
-async def during(pool, home, code, command):
-    result = asyncio.create_task(outcome(pool, code))
-    await until((home / "out/calls").exists)
-    subprocess.run(f"{command}; touch out/go", shell=True, cwd=home, check=True)
-    return await result
 
 
 @on_uvloop

@@ -11,10 +11,10 @@ from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.workspace import COPIES, Workspace
 from evoring.model.files import with_directory
 from evoring.results.trial import do, one_evaluator
+from tests.host.fixtures.other_data import a_machine, put
+from tests.host.fixtures.snapshot import CAT, a_noisy_run, home
+from tests.host.fixtures.trial import job
 from tests.host.support import on_uvloop
-from tests.host.test_other_data import a_machine, put
-from tests.host.test_snapshot import CAT, a_noisy_run, home
-from tests.host.test_trial import job
 
 __all__ = ["home"]
 

@@ -11,74 +11,24 @@ import tempfile
 import pytest
 
 from evoring.evaluate.project import snapshot
-from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.watch.project import HELD
-from evoring.evaluate.workers.child import start_workers
-from evoring.evaluate.workers.pool import WorkerPool
 from evoring.model.errors import InvalidInput
-from evoring.model.search import ProblemSettings
-from tests.host.support import a_run, on_uvloop, until
-from tests.host.test_evaluator import evaluate
-from tests.host.test_fork_server import FAIL, scores
-from tests.host.test_other_data import put
+from tests.host.fixtures.evaluator import evaluate
+from tests.host.fixtures.fork_server import FAIL, scores
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.working_folder import (
+    BLIND,
+    a_pool,
+    before_any_python,
+    home,  # noqa: F401
+    is_held_for,
+    outcome,
+)
+from tests.host.support import on_uvloop, until
 
-PROBLEM = """
-import logging.handlers, os, time
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from evoring import Result
+# ruff: noqa: F811
 
-HERE = Path(__file__).resolve().parent
-
-def shell(command):
-    return os.popen(command).read()
-
-class Made:
-    random = breed = print
-
-    def __init__(self):
-        {}
-
-    def evaluate(self, structure, parents):
-        return Result(float(eval(f"[{{structure}}][-1]", globals(), {{"self": self}})))
-"""
-
-
-@pytest.fixture
-def home(tmp_path):
-    put(tmp_path / "project" / "a", "1")
-    return tmp_path / "project"
-
-
-@contextlib.contextmanager
-def a_pool(home, constructor="pass", slots=1, **declared):
-    (home / "made.py").write_text(PROBLEM.format(constructor))
-    run = snapshot.with_snapshot(a_run(problem=ProblemSettings("made:Made", directory=str(home), **declared)))
-    with contextlib.ExitStack() as held:
-        workspace = held.enter_context(contextlib.closing(Workspace(run, home.parent)))
-        workers = start_workers(run.problem, [workspace.environment] * slots, held)
-        identities = [each.wait_until_loaded() for each in workers]
-        yield held.enter_context(contextlib.closing(WorkerPool(workers, identities[0], home.parent / "spool")))
-
-
-async def outcome(pool, code):
-    """A score, or the error with which the job is put off."""
-    (output,) = await evaluate(pool, code)
-    assert hasattr(output, "record") or not output.began, output
-    return output.record.fitness if hasattr(output, "record") else output.error
-
-
-def is_held_for(name, found):
-    return str(found).startswith(f"{HELD}the problem reads {name},")
-
-
-BLIND = "import evoring.evaluate.watch.inotify as w; w._libc.inotify_init1 = lambda flags: -1"
 NATIVE = "(c := __import__('ctypes').CDLL(None)).read(d := c.open(b'a', 0), b := bytes(2), 1) and c.close(d) or b[:1]"
-
-
-def before_any_python(home, monkeypatch, code):
-    put(home.parent / "site/sitecustomize.py", code)
-    monkeypatch.setenv("PYTHONPATH", str(home.parent / "site"), prepend=os.pathsep)
 
 
 @pytest.mark.parametrize("read", ["(HERE / 'a').read_text()", "shell(f'cat {HERE}/a')", "shell('cat ../project/a')"])

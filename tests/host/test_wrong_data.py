@@ -7,60 +7,31 @@ import pytest
 from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.model.search import ProblemSettings
 from evoring.peer.orders import Evaluated
-from tests.host import test_trial
-from tests.host.support import a_run, on_uvloop, until
-from tests.host.test_changing_inputs import PROBLEM, a_pool, hold, put, through
-from tests.host.test_evaluator import collect
-from tests.host.test_trial import job
+from tests.host.fixtures import trial as trial_fixtures
+from tests.host.fixtures.changing_inputs import PROBLEM, a_pool, put, through
+from tests.host.fixtures.evaluator import collect
+from tests.host.fixtures.trial import job
+from tests.host.fixtures.wrong_data import (
+    READS,
+    REPORTING,
+    cut_short,
+    home,  # noqa: F401
+    last_with_own_files,
+    resumed,
+)
+from tests.host.support import a_run, on_uvloop
 
-REPORTING = """
-from pathlib import Path
-import evoring
-
-class Steps:
-    random = breed = print
-
-    def evaluate(self, job, parents):
-        value = float(Path("data", "value").read_text()) * job["skill"]
-        for step in range(1, 10):
-            evoring.trial().report(step, value)
-        return evoring.Result(value)
-"""
-READS = 'Path("data", "value").read_text()'
-
-
-@pytest.fixture
-def home(tmp_path):
-    (tmp_path / "data").mkdir()
-    put(tmp_path, 1)
-    hold(tmp_path)
-    return tmp_path
-
-
-async def resumed(home, pinned=None):
-    for step in (1, 2, 3):
-        (home / f"hold-{step}").unlink(missing_ok=True)
-    with a_pool(home, pinned=pinned) as pool:
-        pool.submit([job(waits=True)])
-        (output,) = await collect(pool, 1)
-    return output.record.fitness, output.record.open().metrics["resumed"]
-
-
-async def cut_short(home):
-    with a_pool(home) as pool:
-        pool.submit([job(waits=True)])
-        await until((home / "at-1").exists)
-    (home / "at-1").rmdir()
+# ruff: noqa: F811
 
 
 @on_uvloop
 @pytest.mark.parametrize("earlier", [100, 3])
 async def test_reports_prune_only_those_with_the_same_data(home, monkeypatch, earlier):
-    monkeypatch.setattr(test_trial, "PROBLEM", REPORTING)
+    monkeypatch.setattr(trial_fixtures, "PROBLEM", REPORTING)
     for value, skill in ((earlier, 3), (3, 2)):
         put(home, value)
-        with test_trial.a_pool(home, prune=True, prune_after=1) as pool:
-            last = await test_trial.outcome(pool, skill=skill)
+        with trial_fixtures.a_pool(home, prune=True, prune_after=1) as pool:
+            last = await trial_fixtures.outcome(pool, skill=skill)
     assert isinstance(last, Evaluated) == (earlier != 3)
 
 
@@ -189,18 +160,6 @@ async def test_a_file_to_which_a_command_sends_its_output_costs_no_checkpoints(h
     (home / "last.txt").write_text("none")
     await cut_short(home)
     assert await resumed(home) == (3, 1)
-
-
-async def last_with_own_files(home, monkeypatch, problem, *cases):
-    """A new evaluator for each case, which is the data's value, a skill, and a file that only this one reads."""
-    monkeypatch.setattr(test_trial, "PROBLEM", problem.replace("value = ", 'Path(job["own"]).read_text(); value = '))
-    for value, skill, own in cases:
-        (home / own).write_text(own)
-        put(home, value)
-        with test_trial.a_pool(home, prune=True, prune_after=1) as pool:
-            last = await test_trial.outcome(pool, skill=skill, own=own)
-    assert isinstance(last, Evaluated) or "pruned" in last.error, last
-    return last
 
 
 @on_uvloop

@@ -4,10 +4,10 @@ import pytest
 
 from evoring.proving.faults import Drain, Kill
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_copies_beside_leavers import with_submits
-from tests.peer.test_history_copies import SMALL
-from tests.peer.test_notice import notice
-from tests.peer.test_poor_links import acknowledged
+from tests.peer.fixtures.copies_beside_leavers import with_submits
+from tests.peer.fixtures.history_copies import SMALL
+from tests.peer.fixtures.notice import notice
+from tests.peer.fixtures.poor_links import acknowledged
 from tests.peer.watched import calm, events, evolving, watch
 
 

@@ -7,8 +7,8 @@ from contextlib import closing, suppress
 from dataclasses import replace
 
 from evoring.client import Client
+from tests.host.fixtures.process import OnePeer
 from tests.host.support import wait_for
-from tests.host.test_process import OnePeer
 from tests.known_issues.verdict import demand, known
 from tests.ring.harness import evoring, until, write_search
 

@@ -7,11 +7,11 @@ from evoring.model.record import seal
 from evoring.peer.archive.store import Retention
 from evoring.peer.search.islands import Islands
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_census import ask
-from tests.peer.test_configure import follow
-from tests.peer.test_lost_entries import an_entry, holders_of, ring, said, wipe
-from tests.peer.test_many_slow_syncs import repaired_in_30_s
-from tests.peer.test_submits import Inheriting, poor
+from tests.peer.fixtures.census import ask
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.lost_entries import an_entry, holders_of, ring, said, wipe
+from tests.peer.fixtures.many_slow_syncs import repaired_in_30_s
+from tests.peer.fixtures.submits import Inheriting, poor
 from tests.peer.watched import evolving
 
 

@@ -1,12 +1,12 @@
 """An evaluation that is cut short by a look at an output."""
 
 from tests.host import support
+from tests.host.fixtures.changed_project import user
+from tests.host.fixtures.evaluator import collect, job
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.who_used_a_file import WAIT
+from tests.host.fixtures.working_folder import a_pool, home, outcome
 from tests.host.support import on_uvloop
-from tests.host.test_changed_project import user
-from tests.host.test_evaluator import collect
-from tests.host.test_fork_server import scores
-from tests.host.test_ordinary_work import WAIT, job, outcome
-from tests.host.test_working_folder import a_pool, home
 from tests.known_issues.verdict import demand, known
 
 __all__ = ["home"]

@@ -11,7 +11,7 @@ from evoring.web.access import viewing_key
 from tests.known_issues.verdict import demand, known
 from tests.web.browser import needs_chromium
 from tests.web.fakes import make_run
-from tests.web.test_relayed_dashboard import live, relay  # noqa: F401
+from tests.web.fixtures.relayed_dashboard import live, relay  # noqa: F401
 
 
 @needs_chromium

@@ -4,8 +4,8 @@ import json
 import urllib.request
 
 from tests.known_issues.verdict import demand, known
+from tests.ring.fixtures.deadly_submit import DEADLY
 from tests.ring.harness import PATIENCE_S, until, write_search
-from tests.ring.test_deadly_submit import DEADLY
 
 
 @known("the others hear of a crash only once its peer has started again, and give a structure up only after six")

@@ -14,9 +14,9 @@ from evoring.proving.faults import Join, Kill, PowerLoss, StalledDisk
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_founding import play
-from tests.peer.test_lost_disks import ring
-from tests.peer.test_lost_work import SMALL
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.lost_disks import ring
+from tests.peer.fixtures.lost_work import SMALL
 from tests.peer.watched import calm, events, watch
 from tests.stored.write import data_folders
 

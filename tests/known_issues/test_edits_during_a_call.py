@@ -6,9 +6,10 @@ import sqlite3
 from contextlib import closing
 
 import evoring
+from tests.known_issues.fixtures.edits_during_a_call import calls
 from tests.known_issues.verdict import demand, known
-from tests.optimize.test_edits_during_a_call import EDIT, gains_around
-from tests.optimize.test_unseen_files import pytestmark, shell  # noqa: F401
+from tests.optimize.fixtures.edits_during_a_call import EDIT, gains_around
+from tests.optimize.fixtures.unseen_files import pytestmark, shell  # noqa: F401
 
 
 @known("a program that has made a file may write it again, and inotify does not say who did")
@@ -32,13 +33,6 @@ def test_an_edit_of_a_database_is_a_change_although_the_function_runs_a_program(
     shell("touch -d yesterday data.db")
     edit = "sqlite3.connect('data.db').executescript('update settings set gain = 2')"
     demand(gains_around(read_gain, edit, 5) != {1, 2}, "the scores have mixed")
-
-
-def calls():
-    """Counts this one too. The first is the caller's own."""
-    with open("calls", "a") as file:
-        file.write("x")
-        return file.tell()
 
 
 @known("the child may have made the change")

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from evoring.proving.faults import FullDisk, Stop
 from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_poor_links import SMALL
+from tests.peer.fixtures.poor_links import SMALL
 from tests.peer.watched import calm, events
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from evoring.proving.faults import Join
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_evaluator_check import contributed, evaluations
+from tests.peer.fixtures.evaluator_check import contributed, evaluations
 
 
 @known("a noisy run, or a slow one before its first result, compares only files")

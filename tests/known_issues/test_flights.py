@@ -3,9 +3,9 @@
 import numpy as np
 
 from tests.known_issues.verdict import demand, known
-from tests.pitch.test_misreadings import cut, flight
-from tests.pitch.test_splits import LENGTHS, begin, interpolated, split, write
-from tests.pitch.test_unstated import doubted, without_a_clock
+from tests.pitch.fixtures.misreadings import cut, flight
+from tests.pitch.fixtures.splits import LENGTHS, begin, interpolated, split, write
+from tests.pitch.fixtures.unstated import doubted, without_a_clock
 
 
 @known("a smoothed part has neither the landmarks nor the bends of its flight")

@@ -1,8 +1,8 @@
 """What working in the project's own folder does not prevent."""
 
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.working_folder import a_pool, home
 from tests.host.support import on_uvloop
-from tests.host.test_fork_server import scores
-from tests.host.test_working_folder import a_pool, home
 from tests.known_issues.verdict import demand, known
 
 __all__ = ["home"]

@@ -12,8 +12,8 @@ from evoring.results.fork.importer import _Importer
 from evoring.results.fork.source import _OldRun
 from tests.known_issues.verdict import demand, known
 from tests.peer.watched import calm, watch
+from tests.ring.fixtures.late_gathering import HERE
 from tests.ring.harness import evoring, until, write_search
-from tests.ring.test_fork_of_a_gathered_ring import HERE
 
 
 @known("nothing tells a read that hangs from that of a large folder")

@@ -1,7 +1,7 @@
 """See journal/bugs/drain-leaves-copies-behind.md."""
 
 from tests.known_issues.verdict import demand_no_breach, known
-from tests.peer.test_copies_during_a_drain import drained
+from tests.peer.fixtures.copies_during_a_drain import drained
 
 
 @known("the three peers that stay need over a minute to fetch all the weights")

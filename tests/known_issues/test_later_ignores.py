@@ -8,7 +8,7 @@ from evoring.launch.fetching import fetch_project
 from evoring.model.errors import Unsure
 from evoring.model.files import load_run, with_directory
 from tests.known_issues.verdict import demand, known
-from tests.ring.test_fitness import edit, search_of
+from tests.ring.fixtures.fitness import edit, search_of
 
 
 @known("peers follow the run file, and know of no search file")

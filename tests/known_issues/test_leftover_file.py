@@ -1,7 +1,7 @@
 """An evaluation leaves a file in the project, which changes the scores of later ones."""
 
 from tests.known_issues.verdict import demand, known
-from tests.ring.test_snapshots import rescored_wrongly
+from tests.ring.fixtures.snapshots import rescored_wrongly
 
 
 @known("evaluations run in the project's own folder, from which nothing is removed")

@@ -3,8 +3,8 @@
 from evoring.proving.faults import SlowDisk, Stop
 from evoring.proving.workload import Shape
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_stalled_deliveries import ARCHIVE
-from tests.peer.test_true_reasons import SMALL, Steps
+from tests.peer.fixtures.stalled_deliveries import ARCHIVE
+from tests.peer.fixtures.true_reasons import SMALL, Steps
 from tests.peer.watched import calm, events, watch
 
 

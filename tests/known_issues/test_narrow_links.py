@@ -1,7 +1,7 @@
 """A peer goes on for over a second before it knows that a link has narrowed."""
 
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_shared_link import ages_and_evaluations
+from tests.peer.fixtures.shared_link import ages_and_evaluations
 
 
 @known("results and migrants come at the old pace until the congestion shows")

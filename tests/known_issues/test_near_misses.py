@@ -1,9 +1,9 @@
 """Limits of ordinary tests that only some seeds meet, or none. No promise depends on them."""
 
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_narrow_uplinks import BUSY, with_a_second_for_each_result
-from tests.peer.test_zone_placement import holders_changed_by_a_join
-from tests.proving.check.test_outage import missed_targets
+from tests.peer.fixtures.narrow_uplinks import BUSY, with_a_second_for_each_result
+from tests.peer.fixtures.zone_placement import holders_changed_by_a_join
+from tests.proving.check.fixtures.outage import missed_targets
 
 SEEDS = range(24)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from evoring.launch.folder import RingFolder
 from evoring.optimize.outcome import saved_function
 from tests.known_issues.verdict import demand, known
-from tests.optimize.test_lazy_modules import SCRIPT
+from tests.optimize.fixtures.lazy_modules import SCRIPT
 from tests.ring.harness import PATIENCE_S, until
 
 CACHING = """

@@ -2,7 +2,7 @@
 
 from evoring.proving.history import Exit
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_notice_on_starved_cores import GRACE_S, STARVED, wave
+from tests.peer.fixtures.notice_on_starved_cores import GRACE_S, STARVED, wave
 
 
 @known("the leavers exit before the epoch that takes their votes is complete")

@@ -3,12 +3,12 @@
 import pytest
 
 from evoring.evaluate.watch.ledger import TURNS
+from tests.host.fixtures.one_observation import with_a_user
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.working_folder import a_pool, home, is_held_for, outcome
 from tests.host.support import on_uvloop
-from tests.host.test_one_observation import with_a_user
-from tests.host.test_other_data import put
-from tests.host.test_working_folder import a_pool, home, is_held_for, outcome
 from tests.known_issues.verdict import demand, known
-from tests.optimize.test_unseen_files import shell
+from tests.optimize.fixtures.unseen_files import shell
 
 __all__ = ["home"]
 

@@ -5,13 +5,13 @@ import sys
 
 import pytest
 
+from tests.host.fixtures.changed_project import LIBC, require_fanotify
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.one_observation import PIPE
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.who_used_a_file import WAIT, during
+from tests.host.fixtures.working_folder import a_pool, before_any_python, home, outcome  # noqa: F401
 from tests.host.support import on_uvloop, until
-from tests.host.test_changed_project import LIBC, require_fanotify
-from tests.host.test_fork_server import scores
-from tests.host.test_one_observation import PIPE
-from tests.host.test_other_data import put
-from tests.host.test_who_used_a_file import WAIT, during
-from tests.host.test_working_folder import a_pool, before_any_python, home, outcome  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
 

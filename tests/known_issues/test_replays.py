@@ -4,8 +4,8 @@ import asyncio
 import socket
 
 from evoring.host.network.addresses import parse_address
+from tests.host.fixtures.network import free_address, node  # noqa: F401
 from tests.host.support import on_uvloop, until
-from tests.host.test_network import free_address, node  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
 

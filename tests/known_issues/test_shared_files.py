@@ -7,13 +7,13 @@ import pytest
 
 from evoring import Float, minimize
 from evoring.evaluate.watch import scratch
+from tests.host.fixtures.fork_server import scores
+from tests.host.fixtures.other_data import put
+from tests.host.fixtures.working_folder import a_pool, home, outcome
 from tests.host.support import on_uvloop, until
-from tests.host.test_fork_server import scores
-from tests.host.test_other_data import put
-from tests.host.test_working_folder import a_pool, home, outcome
 from tests.known_issues.verdict import demand, known
-from tests.optimize.test_noisy_scratch_file import loss
-from tests.optimize.test_unseen_files import NOISY, pytestmark
+from tests.optimize.fixtures.noisy_scratch_file import loss
+from tests.optimize.fixtures.unseen_files import NOISY, pytestmark
 
 __all__ = ["home", "pytestmark"]
 

@@ -3,8 +3,8 @@
 from evoring.peer.island_replication.manifest import SESSIONS_KEPT
 from evoring.proving.faults import Kill, Partition, Terminate
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_census import made
-from tests.peer.test_history_copies import last_nodes
+from tests.peer.fixtures.census import made
+from tests.peer.fixtures.history_copies import last_nodes
 from tests.peer.watched import calm
 
 

@@ -2,7 +2,7 @@
 
 from evoring.proving.faults import SlowDisk, Stop
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
 

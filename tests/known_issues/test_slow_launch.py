@@ -1,7 +1,7 @@
 """See journal/bugs/restart-waits-for-the-other-side.md."""
 
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_slow_launch import idle_s
+from tests.peer.fixtures.slow_launch import idle_s
 
 
 @known("a peer that hears nobody cannot tell a cut from holders that launch slowly too")

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from evoring import Result
 from evoring.proving.faults import Join
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_check_blind_spots import STEEP, Steep
-from tests.peer.test_evaluator_check import Flat, Inherits
+from tests.peer.fixtures.check_blind_spots import STEEP, Steep
+from tests.peer.fixtures.evaluator_check import Flat, Inherits
 
 
 def edited_at(newcomer):

@@ -1,10 +1,10 @@
 """Data that is neither in a snapshot nor declared."""
 
+from tests.host.fixtures.changing_inputs import PROBLEM
+from tests.host.fixtures.other_data import a_machine, a_noisy_run, put
+from tests.host.fixtures.outputs_beside_data import CASES
+from tests.host.fixtures.wrong_data import READS, REPORTING, cut_short, home, last_with_own_files, resumed  # noqa: F401
 from tests.host.support import on_uvloop
-from tests.host.test_changing_inputs import PROBLEM
-from tests.host.test_other_data import a_machine, a_noisy_run, put
-from tests.host.test_outputs_beside_data import CASES
-from tests.host.test_wrong_data import READS, REPORTING, cut_short, home, last_with_own_files, resumed  # noqa: F401
 from tests.known_issues.verdict import demand, known
 
 

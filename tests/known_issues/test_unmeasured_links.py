@@ -4,11 +4,11 @@ import asyncio
 
 from evoring.proving.sim.network import Socket
 from tests.known_issues.verdict import demand, known
-from tests.peer.test_census import ask
-from tests.peer.test_configure import follow
-from tests.peer.test_narrow_uplinks import narrow
-from tests.peer.test_repairable_acknowledgements import seconds_acknowledged_on_a_narrow_link
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting
+from tests.peer.fixtures.census import ask
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.narrow_uplinks import narrow
+from tests.peer.fixtures.repairable_acknowledgements import seconds_acknowledged_on_a_narrow_link
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting
 from tests.peer.watched import calm
 
 

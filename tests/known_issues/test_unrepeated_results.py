@@ -1,7 +1,7 @@
 """A result that has shared a file is evaluated again before it counts."""
 
 from tests.known_issues.verdict import demand, known
-from tests.ring.test_held_results import errors_after_a_kill
+from tests.ring.fixtures.held_results import errors_after_a_kill
 
 
 @known("the next process would take it from the spool without a repeat")

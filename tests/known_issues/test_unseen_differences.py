@@ -2,11 +2,11 @@
 
 import os
 
-from tests.host.test_working_folder import a_pool, home, outcome  # noqa: F401
+from tests.host.fixtures.working_folder import a_pool, home, outcome  # noqa: F401
 from tests.known_issues.verdict import demand, known
+from tests.ring.fixtures.fitness import PROBLEM, edit, search_of
+from tests.ring.fixtures.other_traits import AIMS, EVALUATE
 from tests.ring.harness import until
-from tests.ring.test_fitness import PROBLEM, edit, search_of
-from tests.ring.test_other_traits import AIMS, EVALUATE
 
 
 @known("it cannot be told from a measured time on a faster machine")

@@ -8,7 +8,7 @@ from contextlib import suppress
 from evoring.model.errors import InvalidInput
 from evoring.optimize.resuming.fingerprint import Fingerprint
 from tests.known_issues.verdict import demand, known
-from tests.optimize.test_unseen_files import gains, pytestmark  # noqa: F401
+from tests.optimize.fixtures.unseen_files import gains, pytestmark  # noqa: F401
 
 
 @known("only a few settings of libraries are in a hash")

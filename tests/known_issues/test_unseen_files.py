@@ -7,11 +7,11 @@ from pathlib import Path
 
 from evoring.evaluate.watch import openings
 from evoring.model.errors import InvalidInput
-from tests.known_issues.test_edits_during_a_call import calls
+from tests.known_issues.fixtures.edits_during_a_call import calls
 from tests.known_issues.verdict import demand, known
-from tests.optimize.test_code_of_programs import EDIT, by_its_own_path
-from tests.optimize.test_native_files import natively
-from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
+from tests.optimize.fixtures.code_of_programs import EDIT, by_its_own_path
+from tests.optimize.fixtures.native_files import natively
+from tests.optimize.fixtures.unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
 @known("inotify covers only the working folder, and what a command names")

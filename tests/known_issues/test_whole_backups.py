@@ -16,10 +16,10 @@ from evoring.peer.storage.leaders import Coverage
 from evoring.results.backup import taking
 from evoring.results.backup.writer import writing
 from evoring.results.seal.merge import Merge
+from tests.host.fixtures.bundles import kept, store
 from tests.host.support import on_uvloop
-from tests.host.test_bundles import kept, store
 from tests.known_issues.verdict import demand, known
-from tests.results.test_history_of_backups import ROWS, RUN, WHOLE
+from tests.results.fixtures.history_of_backups import ROWS, RUN, WHOLE
 
 
 @dataclass(eq=False)

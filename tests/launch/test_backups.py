@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from evoring.launch import takeover
-from tests.launch.test_takeover import await_vacancy, folder  # noqa: F401
+from tests.launch.fixtures.takeover import await_vacancy, folder  # noqa: F401
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ import pytest
 from evoring.cli import launch
 from evoring.launch import addresses
 from evoring.launch.supervisor import Supervisor
-from tests.ring.test_clusters import init
+from tests.ring.fixtures.clusters import init
 
 
 @pytest.fixture

@@ -14,8 +14,14 @@ from evoring.cli.launch import _pick
 from evoring.host.mark import mark_of, prepare
 from evoring.launch import takeover
 from evoring.launch.fence import is_taken_over
-from evoring.launch.folder import RingFolder, Whereabouts
+from evoring.launch.folder import Whereabouts
 from evoring.model.errors import Conflict
+from tests.launch.fixtures.takeover import (
+    await_vacancy,
+    folder,  # noqa: F401
+)
+
+# ruff: noqa: F811
 
 HOLD = "import fcntl, sys; f = open(sys.argv[1], 'r+b'); fcntl.lockf(f, fcntl.LOCK_EX); print(flush=True); input()"
 CLAIM = """
@@ -25,19 +31,6 @@ with RingFolder(pathlib.Path(sys.argv[1])).claim([3]):
     print(flush=True)
     input()
 """
-
-
-@pytest.fixture
-def folder(tmp_path, monkeypatch):
-    monkeypatch.setattr(takeover, "SILENT_S", 0.05)
-    monkeypatch.setattr(takeover, "POLL_S", 0.01)
-    (tmp_path / "peer-3").mkdir()
-    (tmp_path / "peer-3" / "peer.db").write_text("state")
-    return RingFolder(tmp_path)
-
-
-def await_vacancy(folder, leaving=None):
-    takeover.await_vacancy(folder, 3, folder.data(3), leaving or Event(), print)
 
 
 def test_each_takeover_gets_a_folder_of_its_own_and_leaves_the_last_alone(folder):

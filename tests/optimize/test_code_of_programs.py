@@ -7,13 +7,8 @@ from pathlib import Path
 import pytest
 
 from evoring.model.errors import InvalidInput
-from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
-
-EDIT = "echo 'gain = 2  # edited' > mo''del.py"
-
-
-def by_its_own_path(x):
-    return int(shell(f"PYTHONPATH=. {sys.executable} -c 'import model; print(model.gain)'"))
+from tests.optimize.fixtures.code_of_programs import EDIT, by_its_own_path
+from tests.optimize.fixtures.unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
 def edit_in_the_sixth():

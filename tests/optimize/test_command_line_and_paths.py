@@ -14,7 +14,7 @@ from evoring import Float
 from evoring.model.errors import InvalidInput
 from evoring.optimize.shipping import packing
 from evoring.optimize.task import Task
-from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
+from tests.optimize.fixtures.unseen_files import gains, pytestmark, shell  # noqa: F401
 
 COPY = "from evoring.optimize.shipping.packing import unpack; print(unpack().function(0))"
 

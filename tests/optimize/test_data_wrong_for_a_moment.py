@@ -1,41 +1,14 @@
 """A noisy search keeps no score of data that was wrong, however briefly."""
 
-import random
-import subprocess
-from pathlib import Path
-
 import pytest
 
 import evoring
+from tests.optimize.fixtures.data_wrong_for_a_moment import (
+    data,  # noqa: F401
+    search,
+)
 
 KEEPING_ITS_TIME = "touch -r data then; echo {} > data; touch -r then data"
-
-
-def shell(command):
-    subprocess.run(command, shell=True, check=True)
-
-
-def search(before, after):
-    """The commands are run around that call's reading of the data, as if by another program."""
-
-    def loss(x):
-        with Path("calls").open("a") as calls:
-            calls.write("x")
-            call = calls.tell()
-        with Path("data").open() as data:
-            if call in before:
-                shell(before[call])
-            value = float(data.read())
-        if call in after:
-            shell(after[call])
-        return value + x + random.random() / 100
-
-    return evoring.minimize(loss, evoring.Float(0, 1), evaluations=40, workers=1, noisy=True, dir="search")
-
-
-@pytest.fixture(autouse=True)
-def data(in_own_folder):
-    shell("echo 100 > data; touch -d yesterday data")
 
 
 @pytest.mark.parametrize("command", ["echo {} > data", KEEPING_ITS_TIME])

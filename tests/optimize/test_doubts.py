@@ -96,7 +96,8 @@ def test_objects_may_be_linked_to_any_depth():
 
 def test_a_c_library_is_the_same_at_each_start():
     program = (
-        "import ctypes; from evoring.optimize.resuming import fingerprint, labels; c = ctypes.CDLL('libm.so.6'); c.cos\n"
+        "import ctypes; from evoring.optimize.resuming import fingerprint, labels\n"
+        "c = ctypes.CDLL('libm.so.6'); c.cos\n"
         "f = lambda: c.cos; print(labels.Labels(f).own, fingerprint.Fingerprint(f, {}).prints)"
     )
     first, second = (subprocess.check_output([sys.executable, "-c", program], text=True) for _ in range(2))

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.ring.fixtures.install import pip
 from tests.ring.harness import PATIENCE_S
-from tests.ring.test_install import pip
 
 SCRIPT = """
 import os, random, sys, time, evoring, filelock

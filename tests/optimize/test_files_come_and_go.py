@@ -2,43 +2,18 @@
 
 import os
 import random
-import subprocess
 import sys
-import time
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 import evoring
-
-
-def shell(command):
-    subprocess.run(command, shell=True, check=True)
-
-
-@pytest.fixture(autouse=True)
-def data(in_own_folder):
-    shell("mkdir data; echo 1 > data/a.txt; echo 2 > data/b.txt; echo 'GAIN = 1' > late.py")
-    shell("touch -d yesterday data/* data late.py")
-
-
-def search(commands, use=lambda: None, **options):
-    """The commands are run after that call, as if by another program."""
-
-    def loss(x):
-        value = sum(float(path.read_text()) for path in Path("data").rglob("*.txt"))
-        use()
-        with Path("calls").open("a") as calls:
-            calls.write("x")
-            command = commands.get(calls.tell())
-        if command:
-            shell(command)
-        time.sleep(0.005)  # a tick of the clock of files
-        return value + x + random.random() / 100
-
-    options = {"evaluations": 30, "workers": 1, "noisy": True, "dir": "search"} | options
-    return evoring.minimize(loss, evoring.Float(0, 1), **options)
+from tests.optimize.fixtures.files_come_and_go import (
+    data,  # noqa: F401
+    search,
+    shell,
+)
 
 
 @pytest.mark.parametrize(

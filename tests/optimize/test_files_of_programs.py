@@ -11,7 +11,7 @@ import pytest
 from evoring import Float, minimize
 from evoring.host.folder import FUNCTION
 from evoring.model.errors import InvalidInput
-from tests.optimize.test_unseen_files import NOISY, gains, pytestmark, shell  # noqa: F401
+from tests.optimize.fixtures.unseen_files import NOISY, gains, pytestmark, shell  # noqa: F401
 
 
 @pytest.mark.parametrize("command", ["cat data/deep/*", "cat ../outer/gain", "grep -rh . ../outer"])

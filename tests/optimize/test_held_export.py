@@ -9,7 +9,7 @@ from evoring.model.files import load_run
 from evoring.results.held import with_held_records
 from tests.disks import from_disks
 from tests.host.support import wait_for
-from tests.optimize.test_whole_answers import caller  # noqa: F401
+from tests.optimize.fixtures.whole_answers import caller  # noqa: F401
 from tests.ring.harness import evoring
 
 

@@ -10,9 +10,9 @@ import pytest
 import evoring
 from evoring import Float
 from evoring.optimize.resuming.labels import Labels
-from tests.optimize import test_data_wrong_for_a_moment as moment
-from tests.optimize import test_files_come_and_go as files
-from tests.optimize.test_files_come_and_go import shell
+from tests.optimize.fixtures import data_wrong_for_a_moment as moment
+from tests.optimize.fixtures import files_come_and_go as files
+from tests.optimize.fixtures.files_come_and_go import shell
 
 RARE = 0.75
 HELPERS = """

@@ -14,8 +14,8 @@ from evoring import Float
 from evoring.launch.folder import RingFolder
 from evoring.optimize import outcome
 from evoring.optimize.resuming import sameness
-from tests.optimize import test_files_come_and_go as files
-from tests.optimize.test_files_come_and_go import data, shell  # noqa: F401
+from tests.optimize.fixtures import files_come_and_go as files
+from tests.optimize.fixtures.files_come_and_go import data, shell  # noqa: F401
 
 MOVED = """
 import concurrent.futures, math, evoring, models

@@ -4,20 +4,7 @@ import os
 import subprocess
 import sys
 
-SCRIPT = """
-import importlib.util, sys, evoring
-
-for name in ("gpu", "plots"):
-    spec = importlib.util.find_spec(name)
-    spec.loader = importlib.util.LazyLoader(spec.loader)
-    sys.modules[name] = globals()[name] = importlib.util.module_from_spec(spec)
-    spec.loader.exec_module(sys.modules[name])
-
-def loss(p):
-    return p["x"]
-
-print(evoring.minimize(loss, dict(x=evoring.Float(0, 1)), evaluations=8, workers=1).evaluations)
-"""
+from tests.optimize.fixtures.lazy_modules import SCRIPT
 
 
 def test_minimize_runs_no_module_that_lacks_an_optional_dependency(tmp_path):

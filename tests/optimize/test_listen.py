@@ -20,9 +20,9 @@ from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
 from evoring.model.search import Contacts
 from evoring.optimize.shipping.packing import FUNCTION
+from tests.optimize.fixtures.listen import HERE
 from tests.ring.harness import PATIENCE_S, Launchers, ask, until
 
-HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1
 HELPER = """
 import os, threading, types
 scale, user = 1, os.environ.get("WHO")

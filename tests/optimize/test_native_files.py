@@ -2,7 +2,6 @@
 
 import ctypes
 import multiprocessing
-import os
 import signal
 import sqlite3
 import time
@@ -12,18 +11,8 @@ import pytest
 
 from evoring import Float, minimize
 from evoring.model.errors import InvalidInput
-from tests.optimize.test_unseen_files import NOISY, gains, pytestmark, shell  # noqa: F401
-
-
-def natively(path, text=b""):
-    """Writes any text, and gives the file's number. No audit event tells of that."""
-    descriptor = ctypes.CDLL(None).open(os.fsencode(path), os.O_RDWR if text else os.O_RDONLY)
-    try:
-        if text:
-            os.write(descriptor, text)
-        return int(os.pread(descriptor, 9, 0))
-    finally:
-        os.close(descriptor)
+from tests.optimize.fixtures.native_files import natively
+from tests.optimize.fixtures.unseen_files import NOISY, gains, pytestmark, shell  # noqa: F401
 
 
 @pytest.mark.parametrize("place", ["gain", "data/deep/gain", "../outer/gain", "{}/outer/gain"])

@@ -1,30 +1,10 @@
 """Evaluations pass data through a file of one name."""
 
-import os
-import time
-from pathlib import Path
-
 import pytest
 
 import evoring
 from evoring import Float
-
-
-def loss(point):
-    """The first call reads only once another has written."""
-    file, mine, deadline = Path("input.txt"), repr(point["x"]), time.monotonic() + 60
-    try:
-        os.mkdir("first")
-    except FileExistsError:
-        while not Path("first/read").exists() and time.monotonic() < deadline:
-            file.write_text(mine)
-            time.sleep(0.05)
-        return point["x"]
-    file.write_text(mine)
-    while (text := file.read_text()) in (mine, "") and time.monotonic() < deadline:
-        time.sleep(0.01)
-    Path("first/read").touch()
-    return float(text)
+from tests.optimize.fixtures.noisy_scratch_file import loss
 
 
 @pytest.mark.filterwarnings("ignore:no leader of this noisy search")

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import evoring
-from tests.optimize.test_files_come_and_go import data, shell  # noqa: F401
+from tests.optimize.fixtures.files_come_and_go import data, shell  # noqa: F401
 
 EVALUATIONS = 12
 

@@ -6,7 +6,7 @@ import subprocess
 
 import msgspec
 
-from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
+from tests.optimize.fixtures.unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
 def test_a_copy_of_the_environment_can_be_serialized():

@@ -12,7 +12,7 @@ from evoring.evaluate.startup import sitecustomize
 from evoring.evaluate.watch.names import Names
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
-from tests.optimize.test_unseen_files import gains, pytestmark  # noqa: F401
+from tests.optimize.fixtures.unseen_files import gains, pytestmark  # noqa: F401
 
 
 def python(code, **options):

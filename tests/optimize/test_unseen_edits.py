@@ -13,7 +13,7 @@ import pytest
 from evoring import Float, minimize
 from evoring.model.errors import InvalidInput
 from evoring.optimize.resuming.fingerprint import Fingerprint
-from tests.optimize.test_unseen_files import gains, pytestmark, shell  # noqa: F401
+from tests.optimize.fixtures.unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
 def test_a_new_filter_of_warnings_is_at_least_a_doubt():

@@ -5,30 +5,11 @@ import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
-from random import SystemRandom
-
-import pytest
 
 from evoring import Float, minimize
 from evoring.evaluate.watch.inputs import MISSING_FILES
 from evoring.model.errors import InvalidInput
-
-pytestmark = pytest.mark.filterwarnings("ignore:no leader of this noisy search")
-NOISY = {"noisy": True, "reevaluations": 0, "dir": "a"}
-
-
-def shell(command):
-    return subprocess.check_output(command, shell=True, text=True, timeout=60)
-
-
-def gains(gain, evaluations):
-    """Searches under much noise, and gives the values that `gain` had for the leaders."""
-
-    def loss(x):
-        return gain(x) + 10 * SystemRandom().randrange(1000, 2000)
-
-    found = minimize(loss, Float(0, 1), evaluations=evaluations, workers=1, **NOISY)
-    return {each.fitness % 10 for each in found.top}
+from tests.optimize.fixtures.unseen_files import NOISY, gains, pytestmark, shell  # noqa: F401
 
 
 def demand_one_gain(gain, change):

@@ -6,7 +6,6 @@ import shutil
 import signal
 import sqlite3
 import subprocess
-import sys
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -24,7 +23,12 @@ from evoring.optimize import outcome
 from evoring.optimize.reports import Request
 from evoring.optimize.resuming import sameness
 from tests.host.support import is_alive, wait_for
+from tests.optimize.fixtures.whole_answers import (
+    caller,  # noqa: F401
+)
 from tests.ring import harness
+
+# ruff: noqa: F811
 
 
 def search(function, space, **options):
@@ -133,44 +137,11 @@ def test_old_results_of_a_training_function_are_evaluated_again_if_that_is_cheap
     assert difference(3600).endswith("train.sh changed" if use == "script" else "other scores")
 
 
-SCRIPT = """
-import os, sys, time, evoring
-from pathlib import Path
-
-def loss(x):
-    with open("calls", "a") as calls:
-        calls.write(".")
-    if "EVORING_CHECK" in os.environ and os.path.isdir(repr(x)):
-        os.mkdir("held")
-        time.sleep(600)
-    if os.path.isdir("leap") and "EVORING_CHECK" not in os.environ:
-        os.rename("leap", repr(x))
-        return 0
-    time.sleep(0.02)
-    return float(Path("price").read_text()) + x / 100
-
-evoring.minimize(loss, evoring.Float(0, 1), evaluations=10**6, workers=1, dir="search", progress=False)
-"""
-
-
 def descendants(pid):
     with suppress(FileNotFoundError, ProcessLookupError):
         for task in list(Path(f"/proc/{pid}/task").iterdir()):
             for child in map(int, (task / "children").read_text().split()):
                 yield from (child, *descendants(child))
-
-
-@pytest.fixture
-def caller():
-    Path("price").write_text("1")
-    Path("calls").touch()
-    Path("go.py").write_text(SCRIPT)
-    with subprocess.Popen([sys.executable, "go.py"]) as process:
-        try:
-            wait_for(lambda: Path("calls").stat().st_size > 60)
-            yield process
-        finally:
-            process.kill()
 
 
 def test_a_kill_of_every_process_leaves_the_record_of_the_data(caller):

@@ -6,8 +6,8 @@ from random import Random
 from evoring.model.search import IslandSettings
 from evoring.proving.faults import PowerLoss
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.recover import insist
 from tests.peer.watched import calm
 
 PEERS = 600

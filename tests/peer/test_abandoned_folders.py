@@ -15,7 +15,7 @@ from evoring.peer.storage import meta
 from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
 from evoring.results.seal.merge import Merge
-from tests.peer.test_imports import part_of
+from tests.peer.fixtures.imports import part_of
 from tests.peer.watched import calm, events, watch
 
 PEERS = 4

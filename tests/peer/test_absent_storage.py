@@ -15,13 +15,13 @@ from evoring.peer.waiting import within
 from evoring.proving.faults import Drain, FullDisk, Join, Kill, Partition, PowerLoss, Stop, UnreadableDisk
 from evoring.proving.sim import simulate
 from evoring.proving.sim.bundles import Bundles
+from tests.host.fixtures.bundles import kept, store
+from tests.host.fixtures.history import add, read, session
 from tests.host.support import on_uvloop
-from tests.host.test_bundles import kept, store
-from tests.host.test_history import add, read, session
-from tests.peer.test_bundles import heavy
-from tests.peer.test_configure import follow
-from tests.peer.test_narrow_uplinks import narrow
-from tests.peer.test_passing_errors import members
+from tests.peer.fixtures.bundles import heavy
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.narrow_uplinks import narrow
+from tests.peer.fixtures.passing_errors import members
 from tests.peer.watched import events, evolving, watch
 
 

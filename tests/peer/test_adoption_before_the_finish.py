@@ -4,7 +4,7 @@ import pytest
 
 from evoring.peer.reconfiguration.operator import Operator
 from evoring.proving.faults import Leave, Retire, Stop
-from tests.peer.test_lost_work import SMALL
+from tests.peer.fixtures.lost_work import SMALL
 from tests.peer.watched import calm, events, watch
 
 

@@ -12,7 +12,7 @@ from evoring.proving.faults import Drain, Join, Kill
 from evoring.proving.history import Evaluation
 from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow, sleep
+from tests.peer.fixtures.configure import follow, sleep
 from tests.peer.watched import calm, events, evolving, watch
 
 SMALL = IslandSettings(count=1, population=6)

@@ -11,9 +11,9 @@ from evoring.peer.archive.writes import Writer
 from evoring.peer.search.better import BetterResults
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
-from tests.peer import test_census
-from tests.peer.test_configure import follow
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting
+from tests.peer.fixtures import census as census_fixtures
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting
 from tests.peer.watched import calm, evolving
 
 
@@ -32,7 +32,7 @@ def test_a_better_result_that_was_called_archived_outlives_its_first_holder(monk
 
         id = (await machines[0].request("submit", {"f": worse})).id
         record = seal(bytes.fromhex(id), b'{"f":%d}' % worse, (), Result(better))
-        await test_census.ask(stage, machines[0], offer)
+        await census_fixtures.ask(stage, machines[0], offer)
         before = await machines[0].request("get", id)
         machines[0].take_down("kill")
         await asyncio.sleep(10)
@@ -51,7 +51,7 @@ def test_a_better_result_is_shown_as_archived_once_it_has_its_copies_and_no_soon
         id = (await machines[0].request("submit", {"f": worse})).id
         record, seen = seal(bytes.fromhex(id), b'{"f":%d}' % worse, (), Result(worse + 1)), []
         await asyncio.sleep(5)
-        await test_census.ask(
+        await census_fixtures.ask(
             stage, machines[0], lambda api: api.node.archive.put([record], {record.id: Retention.LEADER})
         )
         for _ in range(30):
@@ -87,7 +87,7 @@ def test_news_that_a_worse_result_is_archived_only_pins_the_better(news):
 
     async def script(stage, machines):
         await asyncio.sleep(2)
-        return await test_census.ask(stage, machines[0], tell)
+        return await census_fixtures.ask(stage, machines[0], tell)
 
     found = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=5), script, Inheriting())[1]
     assert found == (-1, Retention.PINNED, Retention.PINNED)

@@ -2,26 +2,13 @@
 
 from msgspec.structs import replace
 
-from evoring import Result
 from evoring.model.search import IslandSettings
 from evoring.proving.faults import Churn, Kill
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
 from evoring.proving.workload import Shape
+from tests.peer.fixtures.awkward_problems import GrowsFromOne, HugeStructures
 from tests.peer.watched import calm, events, evolving, watch
-
-
-class GrowsFromOne:
-    """As in NEAT, every search begins with the same minimal structure."""
-
-    def random(self, rng):
-        return [0]
-
-    def breed(self, parents, rng):
-        return [*parents[0].structure[-5:], rng.getrandbits(30)]
-
-    def evaluate(self, structure, parents):
-        return Result(float(sum(structure)))
 
 
 class OneFatalChild(GrowsFromOne):
@@ -33,17 +20,6 @@ class OneFatalChild(GrowsFromOne):
     def breed(self, parents, rng):
         self.bred += 1
         return [-1] if self.bred in (20, 200) else super().breed(parents, rng)
-
-
-class HugeStructures(GrowsFromOne):
-    def random(self, rng):
-        return [rng.getrandbits(30), "x" * 60_000]
-
-    def breed(self, parents, rng):
-        return self.random(rng)
-
-    def evaluate(self, structure, parents):
-        return Result(float(structure[0]))
 
 
 def test_every_peer_finds_work_although_random_gives_one_structure():

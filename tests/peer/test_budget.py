@@ -15,13 +15,8 @@ from evoring.proving.faults import ChangeRules, Churn, Continue, Drain, Join, Ki
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
 from evoring.proving.workload import Shape
-from tests.peer.test_awkward_problems import HugeStructures
+from tests.peer.fixtures.budget import Plain
 from tests.peer.watched import calm, events, evolving, watch
-
-
-class Plain(HugeStructures):
-    def random(self, rng):
-        return [rng.getrandbits(30)]
 
 
 def spend(budget, peers, cost_s, duration_s, faults=(), who=lambda event: True):

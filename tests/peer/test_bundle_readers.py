@@ -19,11 +19,11 @@ from evoring.results.backup import taking
 from evoring.results.seal.lacks import lacks_of
 from evoring.results.seal.merge import Merge
 from evoring.system.bundles.unread import save_current, save_weights, unread
-from tests.peer.test_bundles import MB, heavy, rest
-from tests.peer.test_configure import follow
+from tests.peer.fixtures.bundles import MB, heavy, rest
+from tests.peer.fixtures.configure import follow
 from tests.peer.watched import evolving
-from tests.results.test_export import hill_ring
-from tests.results.test_incomplete import disk
+from tests.results.fixtures.export import hill_ring
+from tests.results.fixtures.incomplete import disk
 
 
 def test_a_start_finds_the_bundle_of_an_entry_whose_files_are_empty(tmp_path):

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.record import Bundle
-from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.replication.bundles import RESERVE_BYTES, Fetcher, Got
 from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.stock import at_hand
@@ -18,31 +17,12 @@ from evoring.proving.sim import bundles
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.files import File
 from evoring.proving.work_shapes import FIRST_VARIED_SEED
-from evoring.proving.workload import Shape, submission
-from tests.peer.test_configure import follow
-from tests.peer.test_founding import play
-from tests.peer.test_narrow_uplinks import narrow
-from tests.peer.watched import calm, events, evolving, watch
-
-MB = 1_000_000
-
-
-def heavy(peers=4, size=10 * MB, cost_s=2.0, duration_s=20, **changes):
-    islands, archive = IslandSettings(count=1, population=3), ArchiveSettings(size=3, disk_mb=100 * size / MB)
-    shape = Shape(cost_s=cost_s, fill_cost_s=cost_s, members=3, weights_bytes=40, bundle_bytes=size)
-    return calm(peers, islands, archive, workload=shape, warm_up=0, duration_s=duration_s, settle_s=5, **changes)
-
-
-async def rest(machines, after_s):
-    await asyncio.sleep(after_s)
-    for node in evolving(machines).values():
-        node.breeder.pause()
-    await asyncio.sleep(6)
-    return evolving(machines)
-
-
-async def obstacles(machine):
-    return {each.kind for each in (await machine.request("status", None)).obstacles}
+from evoring.proving.workload import submission
+from tests.peer.fixtures.bundles import MB, heavy, obstacles, rest
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.narrow_uplinks import narrow
+from tests.peer.watched import events, evolving, watch
 
 
 def test_random_scenarios_with_bundles_pass():

@@ -2,7 +2,7 @@
 
 from evoring.peer.island_replication import replica
 from evoring.proving.faults import Join
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, evolving, watch
 
 

@@ -3,8 +3,8 @@
 import asyncio
 
 from evoring.proving.history import Evaluation
-from tests.peer.test_losing_side import SIZE, reunite
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.losing_side import SIZE, reunite
+from tests.peer.fixtures.recover import insist
 
 
 def test_ranks_at_which_a_losing_side_dropped_results_are_exact_only_once_the_search_has_passed_them():

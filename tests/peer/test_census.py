@@ -13,9 +13,10 @@ from evoring.peer.termination import groups
 from evoring.proving.faults import Drain, FullDisk, Join, Kill, Leave, Recover, Retire
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_budget import Plain
-from tests.peer.test_configure import follow
-from tests.peer.test_true_reasons import SMALL, Steps
+from tests.peer.fixtures.budget import Plain
+from tests.peer.fixtures.census import ask, made
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.true_reasons import SMALL, Steps
 from tests.peer.watched import calm, events, evolving, watch
 
 PEERS, COST_S = 20, 0.5
@@ -33,23 +34,6 @@ def ring(*faults, **changes):
 
 def group(index):
     return tuple(groups.groups_of(peerset.of(range(PEERS)))[index])
-
-
-def made(run, until=float("inf")):
-    return sum(each.end <= until for each in run.history.all(Evaluation))
-
-
-async def ask(stage, machine, question):
-    """Runs `question(api)` in that machine's peer."""
-    process, answers = machine.processes[0], []
-
-    async def answer():
-        answers.append(await question(PeerApi(process.peer)))
-
-    stage.clock.post(stage.now(), process.loop, process.peer.node.ctx.spawn, answer())
-    while not answers:
-        await asyncio.sleep(0.01)
-    return answers[0]
 
 
 def observe(scenario, problem=None, must_pass=True):

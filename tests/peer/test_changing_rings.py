@@ -7,23 +7,14 @@ from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.record import seal
-from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive import writes
 from evoring.peer.archive.writes import Kept, Writer
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Join, Kill, Partition, PowerLoss, Stop
 from evoring.proving.history import Call, Exit
-from evoring.proving.workload import Shape
-from tests.peer.test_founding import play
-from tests.peer.watched import calm, events, evolving, watch
-
-TINY = IslandSettings(count=1, population=5)
-LEADERS = ArchiveSettings(size=10)
-RISING = Shape(cost_s=0.2, weights_bytes=100, trend=5)
-
-
-def ring(peers, *faults, **changes):
-    return calm(peers, TINY, LEADERS, **{"workload": RISING, "warm_up": 0, "faults": faults, **changes})
+from tests.peer.fixtures.changing_rings import ring
+from tests.peer.fixtures.founding import play
+from tests.peer.watched import events, evolving, watch
 
 
 def test_ranks_are_exact_soon_after_a_join_while_other_members_are_absent():

@@ -8,26 +8,8 @@ from evoring import Result
 from evoring.evaluate.checks.samples import SAMPLE_BYTES, Samples
 from evoring.model.record import seal
 from evoring.proving.faults import Join, Kill
-from tests.peer.test_evaluator_check import Inherits, contributed, evaluations, old_run, ring  # noqa: F401
-
-
-class Steep(Inherits):
-    """A random structure has a loss near a million, and a bred one near 10."""
-
-    def __init__(self, has_penalty=False):
-        self.has_penalty = has_penalty
-
-    def random(self, rng):
-        return 1e6 * (1 + rng.random())
-
-    def breed(self, parents, rng):
-        return max(10 + rng.random(), parents[0].structure * rng.uniform(0.4, 0.6))
-
-    def evaluate(self, structure, parents):
-        return Result(1e9 if self.has_penalty and structure > 1e6 else structure)
-
-
-STEEP = {"peers": 2, "spare": 1, "direction": "minimize", "duration_s": 40, "faults": (Join(at_s=25, victims=(2,)),)}
+from tests.peer.fixtures.check_blind_spots import STEEP, Steep
+from tests.peer.fixtures.evaluator_check import Inherits, contributed, evaluations, old_run, ring  # noqa: F401
 
 
 @pytest.mark.parametrize(("files", "has_penalty"), [("edited", False), ("edited", True), ("init", False)])

@@ -4,7 +4,7 @@ import pytest
 
 from evoring.evaluate.checks import check
 from evoring.proving.faults import Join, Kill, Partition
-from tests.peer.test_evaluator_check import Flat, evaluations, ring  # noqa: F401
+from tests.peer.fixtures.evaluator_check import Flat, evaluations, ring  # noqa: F401
 from tests.peer.watched import events
 
 

@@ -13,7 +13,7 @@ from evoring.peer.consensus.run_state import Best, RunState
 from evoring.peer.membership import peerset
 from evoring.proving.faults import Fault
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow, sleep
+from tests.peer.fixtures.configure import follow, sleep
 from tests.peer.watched import calm, evolving
 
 

@@ -13,27 +13,8 @@ from evoring.peer.search.islands import Islands
 from evoring.peer.search.migration import Migration
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.watched import calm, evolving, watch
-
-SMALL = IslandSettings(count=3, population=6, founders=9)
-
-
-def follow(scenario, script, problem=None):
-    """Runs `script(stage, machines)`, a coroutine, beside the scenario, and gives what it returns."""
-    tasks = []
-
-    def look(stage, machines):
-        if not tasks and len(evolving(machines)) == len(machines):
-            tasks.append(stage.loop.create_task(script(stage, machines)))
-
-    run = watch(scenario, look, problem=problem, must_pass=False)  # the checker does not see the script
-    return run, tasks[0].result()
-
-
-async def sleep(stage, seconds):
-    over = stage.loop.create_future()
-    stage.loop.call_later(seconds, over.set_result, None)
-    await over
+from tests.peer.fixtures.configure import SMALL, follow, sleep
+from tests.peer.watched import calm, evolving
 
 
 def ids_by_island(islands):

@@ -1,16 +1,10 @@
 """Peers with notice that never left are members like any other that is down, and those that left keep their copies."""
 
-from msgspec.structs import replace
-
 from evoring.peer.node import Node
 from evoring.proving.faults import Kill, Terminate
 from evoring.proving.history import Call
-from tests.peer.watched import calm, events, evolving, watch
-
-
-def with_submits(peers, **changes):
-    scenario = calm(peers, **changes)
-    return replace(scenario, clients=replace(scenario.clients, per_second=4, submit=1.0))
+from tests.peer.fixtures.copies_beside_leavers import with_submits
+from tests.peer.watched import events, evolving, watch
 
 
 def test_nothing_is_acknowledged_with_two_copies_while_three_members_that_had_notice_are_away(monkeypatch):

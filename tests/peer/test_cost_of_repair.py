@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.store import ArchiveStore
 from evoring.proving.faults import Kill
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, evolving, watch
 
 

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 from evoring.peer.archive.writes import KeepReply, Writer
 from evoring.peer.rpc.health import Health
 from evoring.proving.faults import Drain
-from tests.peer.test_changing_rings import ring
-from tests.peer.test_notice import notice
+from tests.peer.fixtures.changing_rings import ring
+from tests.peer.fixtures.notice import notice
 from tests.peer.watched import events, evolving, watch
 
 

@@ -5,8 +5,8 @@ import asyncio
 from evoring.peer.storage import blobs
 from evoring.proving.faults import Kill
 from evoring.proving.sim.disk import _connect
-from tests.peer.test_configure import follow
-from tests.peer.test_submits import ISLANDS, QUICK
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.submits import ISLANDS, QUICK
 from tests.peer.watched import calm, evolving
 
 

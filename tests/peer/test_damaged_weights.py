@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import Kill
 from evoring.proving.workload import submission
-from tests.peer.test_bundles import MB, heavy, rest
-from tests.peer.test_configure import follow
+from tests.peer.fixtures.bundles import MB, heavy, rest
+from tests.peer.fixtures.configure import follow
 
 
 def test_all_the_damaged_weights_of_a_disk_are_replaced_within_30_s():

@@ -10,9 +10,9 @@ from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Drain, Kill, Leave, Retire, StalledDisk, Stop, UnreadableDisk
 from evoring.proving.sim.network import Socket
 from evoring.proving.workload import Shape
-from tests.peer.test_founding import play
-from tests.peer.test_history_copies import SMALL, disks  # noqa: F401
-from tests.peer.test_notice import notice
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.history_copies import SMALL, disks  # noqa: F401
+from tests.peer.fixtures.notice import notice
 from tests.peer.watched import calm, events, evolving
 
 FLAT = Shape(cost_s=0.3, weights_bytes=100, trend=0, noise=0)

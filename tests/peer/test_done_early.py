@@ -8,8 +8,8 @@ from evoring.model.search import StopRules
 from evoring.proving.faults import ChangeRules, Continue, Kill, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import Shape
-from tests.peer.test_imports import obstacles
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.imports import obstacles
+from tests.peer.fixtures.recover import insist
 from tests.peer.watched import calm, watch
 
 

@@ -14,8 +14,8 @@ from evoring.peer.search.earlier import EarlierResults
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.proving.faults import Leave
 from evoring.proving.workload import submission
-from tests.peer.test_bundles import heavy, rest
-from tests.peer.test_configure import follow
+from tests.peer.fixtures.bundles import heavy, rest
+from tests.peer.fixtures.configure import follow
 
 ID = structure_id(0)
 LEADER = seal(ID, b"0", (), Result(1.0))

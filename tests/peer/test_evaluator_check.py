@@ -4,96 +4,23 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.model.search import IslandSettings, Reference, StopRules
+from evoring.model.search import StopRules
 from evoring.peer.archive.outbox import Outbox
 from evoring.proving.faults import Drain, Join, Kill, Partition, Start
 from evoring.proving.history import Evaluation, Launch
 from evoring.proving.scenario import Load
-from evoring.proving.sim import stage
-from evoring.proving.sim.evaluator import Installation, Logged
-from evoring.proving.sim.machine import Machine
 from evoring.proving.workload import Shape
+from tests.peer.fixtures.evaluator_check import (
+    Flat,
+    Inherits,
+    contributed,
+    evaluations,
+    old_run,  # noqa: F401
+    ring,  # noqa: F401
+)
 from tests.peer.watched import calm, events, evolving, watch
 
-
-class Inherits:
-    """A fitness below 1, which depends on a parent's weights although the structure does not name it."""
-
-    def random(self, rng):
-        return rng.random() / 2
-
-    def breed(self, parents, rng):
-        return rng.random()
-
-    def evaluate(self, structure, parents):
-        return Result((structure + (parents[0].weights[0] / 255 if parents else 0)) / 2, bytes([int(structure * 255)]))
-
-
-class Flat(Inherits):
-    """It sets no record, which would be evaluated again."""
-
-    def evaluate(self, structure, parents):
-        return replace(super().evaluate(structure, parents), fitness=0.5)
-
-
-@pytest.fixture
-def ring(monkeypatch):
-    """`error(peer, time, fitness)` is added to each fitness. `files(peer, time)` names a machine's code and data."""
-
-    def play(error, files=lambda *_: "init", peers=5, spare=0, cost_s=0.1, look=None, slots=1, **changes):
-        played = changes.pop("problem", Inherits())
-        problem = {name: changes.pop(name) for name in ("noisy", "direction") if name in changes}
-        evaluate, make, ended = Logged.evaluate, Machine.__init__, Machine.ended
-
-        def exited(machine, process, error):
-            return machine._end(process, "exited", str(error)) if error else ended(machine, process, None)
-
-        def wrongly(logged, structure, parents):
-            result, peer = evaluate(logged, structure, parents), logged._process[0]
-            calls.append((peer, logged._now()))
-            return replace(result, fitness=result.fitness + (peer >= 0 and error(peer, logged._now(), result.fitness)))
-
-        def install(machine, stage, id):
-            class Changing(Installation):
-                error, __init__ = 0.0, object.__init__
-                hash = property(lambda _: files(id, stage.now()))
-                fingerprint = property(lambda self: self.hash.encode())
-
-            make(machine, stage, id)
-            machine.installation = Changing()
-
-        calls = play.calls = []
-        monkeypatch.setattr(Logged, "evaluate", wrongly)
-        monkeypatch.setattr(Machine, "__init__", install)
-        monkeypatch.setattr(Machine, "ended", exited)
-        changes = {"duration_s": 20, "finish_within_s": 5, "warm_up": 1} | changes
-        faults, roster = changes.pop("faults", ()), changes.pop("roster", None)
-        started = changes.pop("started", True)
-        scenario = calm(peers, IslandSettings(count=1, population=10), workload=Shape(cost_s=cost_s), **changes)
-        search = replace(scenario.search, problem=replace(scenario.search.problem, **problem))
-        scenario = replace(
-            scenario,
-            search=search,
-            ring=replace(scenario.ring, spare=spare, evaluators=slots, roster=roster, started=started),
-            faults=faults,
-        )
-        run = watch(scenario, look, problem=played, must_pass=False)
-        return run, {event.peer for event in events(run, "fitness_differs")}
-
-    return play
-
-
-@pytest.fixture
-def old_run(monkeypatch):
-    monkeypatch.setattr(stage, "reference_of", lambda *_: Reference())
-
-
-def contributed(run):
-    return [event for name in ("replicated", "archived") for event in events(run, name)]
-
-
-def evaluations(run, peer, begin_s=0):
-    return sum(each.peer == peer and each.end > begin_s for each in run.history.all(Evaluation))
+# ruff: noqa: F811
 
 
 def checks(ring, run, peer, begin_s=0):

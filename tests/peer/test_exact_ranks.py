@@ -2,7 +2,6 @@
 
 import asyncio
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -10,7 +9,7 @@ from evoring import Result
 from evoring.model import elites
 from evoring.model.candidate import structure_id
 from evoring.model.record import Traits, seal
-from evoring.model.search import ArchiveSettings, IslandSettings
+from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.index import Index
 from evoring.peer.archive.leaderboard import EXACT_FOR_S, SLOW_S
 from evoring.peer.archive.listing import Entry
@@ -23,25 +22,14 @@ from evoring.peer.node import Node
 from evoring.peer.restart.restore import Restart
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST
-from evoring.proving.faults import Fault
 from evoring.proving.history import Call, Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_bundles import rest
-from tests.peer.test_configure import follow
-from tests.peer.watched import calm, events, evolving, watch
+from tests.peer.fixtures.bundles import rest
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.exact_ranks import ring, spawn
+from tests.peer.watched import events, evolving, watch
 
-TINY = IslandSettings(count=1, population=2)
 NO_ROOM_TO_PROMOTE = ArchiveSettings(size=10, disk_mb=0.2)
-
-
-def ring(peers, archive, *faults, **changes):
-    workload = Shape(cost_s=0.2, weights_bytes=100, trend=5)
-    return calm(peers, TINY, archive, workload=workload, faults=msgspec.convert(faults, tuple[Fault, ...]), **changes)
-
-
-def spawn(stage, machine, work, after_s=0.0):
-    process = machine.processes[0]
-    stage.clock.post(stage.now() + after_s, process.loop, process.peer.node.ctx.spawn, work)
 
 
 def test_a_leader_that_is_sent_again_is_still_reported_by_its_holders(monkeypatch):

@@ -7,7 +7,7 @@ from evoring.peer.consensus.reconfigure import Reconfigurer
 from evoring.proving.faults import Leave, Terminate
 from evoring.proving.history import Exit
 from evoring.proving.workload import Shape
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
 

@@ -1,48 +1,10 @@
 """Evaluations that give no fitness."""
 
-from evoring import Infeasible, Result
-from evoring.model.search import IslandSettings
-from evoring.peer import status
+from evoring import Infeasible
 from evoring.proving.faults import Terminate
-from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
-from evoring.proving.workload import Shape
-from tests.peer.watched import calm, events, evolving, watch
-
-
-class Small:
-    def __init__(self, size, refuse=lambda structure: None):
-        self.size, self.refuse = size, refuse
-
-    def random(self, rng):
-        return rng.randrange(self.size)
-
-    def breed(self, parents, rng):
-        return self.random(rng)
-
-    def evaluate(self, structure, parents):
-        if error := self.refuse(structure):
-            raise error
-        return Result(float(structure))
-
-
-def search(problem, duration_s=60, cost_s=0.05, faults=(), peers=3):
-    seen = {}
-
-    def look(stage, machines):
-        seen.update({id: status.of_ring(boot, None, False) for id, boot in evolving(machines).items()})
-
-    islands = IslandSettings(count=1, population=10)
-    scenario = calm(peers, islands, workload=Shape(cost_s=cost_s), duration_s=duration_s, faults=faults)
-    return watch(scenario, look, problem=problem), seen
-
-
-def ran_out(run):
-    return all("run out" in event.fields["reason"] for event in events(run, "done")) and events(run, "finished")
-
-
-def scored(run):
-    return {each.fitness for each in run.history.all(Evaluation) if each.fitness is not None}
+from tests.peer.fixtures.failures import Small, ran_out, scored, search
+from tests.peer.watched import events
 
 
 def test_infeasible_structures_are_no_failures_however_many():

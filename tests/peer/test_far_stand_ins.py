@@ -8,8 +8,8 @@ from evoring.peer.membership.holders import FALLBACKS, Holders, Rule
 from evoring.peer.membership.place import Place
 from evoring.peer.membership.placement import Placement, ring_order
 from evoring.proving.faults import FullDisk
-from tests.peer.test_configure import follow
-from tests.peer.test_submits import ISLANDS, Inheriting, poor, submit_all
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.submits import ISLANDS, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 

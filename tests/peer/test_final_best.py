@@ -2,7 +2,7 @@
 
 from evoring.peer.api import PeerApi
 from evoring.proving.faults import SlowDisk, Stop
-from tests.peer.test_lost_work import SMALL
+from tests.peer.fixtures.lost_work import SMALL
 from tests.peer.watched import calm, evolving, watch
 
 

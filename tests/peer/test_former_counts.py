@@ -9,8 +9,8 @@ from evoring.peer.search.tallies import account_in
 from evoring.proving.faults import Drain, Partition, Retire, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_history_copies import SMALL, last_nodes
-from tests.peer.test_merged_counts import fail, process
+from tests.peer.fixtures.history_copies import SMALL, last_nodes
+from tests.peer.fixtures.merged_counts import fail, process
 from tests.peer.watched import calm, events
 
 ON_AN_OLD_DISK = (

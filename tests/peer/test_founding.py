@@ -5,12 +5,13 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.errors import Conflict, EvoringError, Unsure
+from evoring.model.errors import Conflict, Unsure
 from evoring.peer.consensus import stored
 from evoring.peer.storage import meta
 from evoring.proving.faults import BadNetwork, Kill, Partition
-from evoring.proving.history import Call, call
-from tests.peer.watched import calm, events, watch
+from evoring.proving.history import Call
+from tests.peer.fixtures.founding import insist, play
+from tests.peer.watched import calm, events
 
 
 def unstarted(peers=6, roster=0, **changes):
@@ -18,35 +19,8 @@ def unstarted(peers=6, roster=0, **changes):
     return replace(scenario, ring=replace(scenario.ring, roster=roster, min_peers=3, started=False))
 
 
-def play(scenario, script, must_pass=True):
-    """`script(ask, machines)` begins a second after the launch. `ask` gives the answer or the refusal."""
-    tasks = []
-
-    def look(stage, machines):
-        async def ask(peer, operation, *arguments):
-            begin = stage.now()
-            try:
-                answer = await machines[peer].request(operation, arguments)
-            except EvoringError as refusal:
-                answer = refusal
-            if (operation, arguments) == ("recover", (True,)):  # the checker allows what follows only if it sees this
-                stage.history.add(call(begin, stage.now(), peer, operation, "True", answer))
-            return answer
-
-        if not tasks:
-            tasks.append(stage.loop.create_task(script(ask, machines)))
-
-    run = watch(scenario, look, must_pass=must_pass)
-    return run, tasks[0].result()
-
-
 def rings(run):
     return {event.fields["config"][3] for event in events(run, "decided")}
-
-
-async def insist(ask, peer, *arguments):
-    while isinstance(await ask(peer, "start", *arguments), Unsure):
-        await asyncio.sleep(0.3)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.rpc.health import Health
 from evoring.peer.search.outcomes import Outcomes
-from tests.peer.test_waiting import run
+from tests.peer.fixtures.waiting import run
 from tests.peer.watched import calm, watch
 
 UNEVEN_LAGS_S = (0.128, 0.010, 0.073, 0.002, 0.104, 0.011, 0.094, 0.012)  # measured with 32 peers on one core

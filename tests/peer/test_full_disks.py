@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from evoring.proving.faults import FullDisk, PowerLoss, StalledDisk, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import Load
-from tests.peer.test_lost_work import SMALL, outcomes
+from tests.peer.fixtures.lost_work import SMALL, outcomes
 from tests.peer.watched import calm, events, evolving, watch
 
 

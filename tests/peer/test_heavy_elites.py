@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from tests.peer.watched import watch
-from tests.proving.check.test_planted_elites import SPLIT
+from tests.proving.check.fixtures.planted_elites import SPLIT
 
 
 def test_elites_below_the_floor_and_repeats_keep_their_bundles():

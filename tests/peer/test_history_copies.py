@@ -6,7 +6,6 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.search import IslandSettings
 from evoring.peer.membership.totals import LISTED, Account, FormerTotals, Totals
 from evoring.peer.ports import History
 from evoring.peer.waiting import now
@@ -14,61 +13,15 @@ from evoring.proving.faults import Drain, PowerLoss
 from evoring.proving.history import Evaluation
 from evoring.proving.scenario import load
 from evoring.proving.workload import Shape
+from tests.peer.fixtures.history_copies import (
+    SMALL,
+    disks,  # noqa: F401
+    last_nodes,
+    rows_by_peer,
+)
 from tests.peer.watched import calm, events, evolving, watch
 
-SMALL = IslandSettings(count=1, population=5)
-ROWS_A_FILE = 10
-
-
-@pytest.fixture
-def disks(monkeypatch):
-    """A file is a byte for each row."""
-    files = {}
-
-    def add(history, job, output, number, *_):
-        for row in range(number, number + len(getattr(output, "fitness", [None]))):
-            own, name = files.setdefault(history, {}), f"{job.peer}-{(row - 1) // ROWS_A_FILE}.rows"
-            own[name] = own.get(name, b"") + b"x"
-
-    async def sizes(history):
-        return {name: len(rows) for name, rows in files.setdefault(history, {}).items()}
-
-    async def find(history, name, offset=0):
-        return {name: files[history][name][offset:]} if name in files[history] else {}
-
-    async def keep(history, name, offset, content):
-        held = files.setdefault(history, {}).get(name, b"")
-        if offset <= len(held) < offset + len(content):
-            held = files[history][name] = held[:offset] + content
-        return len(held)
-
-    async def discard(history, name, size):
-        del files[history][name]
-
-    for method in (add, sizes, find, keep, discard):
-        monkeypatch.setattr(History, method.__name__, method)
-    return files
-
-
-def last_nodes(scenario):
-    nodes = {}
-
-    def look(stage, machines):
-        if up := evolving(machines):
-            nodes.clear()
-            nodes.update(up)
-
-    return watch(scenario, look), nodes
-
-
-def rows_by_peer(disks, nodes):
-    largest = Counter()
-    for node in nodes.values():
-        largest |= Counter({name: len(rows) for name, rows in disks[node.ctx.history].items()})
-    rows = Counter()
-    for name, size in largest.items():
-        rows[int(name.partition("-")[0])] += size
-    return rows
+# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -5,8 +5,8 @@ import asyncio
 from evoring.peer.ports import History
 from evoring.proving.faults import Kill, Leave, Retire
 from evoring.proving.workload import Shape
-from tests.peer.test_history_copies import SMALL, disks  # noqa: F401
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.history_copies import SMALL, disks  # noqa: F401
+from tests.peer.fixtures.recover import insist
 from tests.peer.watched import calm, evolving, watch
 
 SHAPE = Shape(cost_s=0.3, weights_bytes=100)

@@ -4,7 +4,7 @@ from evoring.peer.island_replication.replica import SavedStateReplica
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.replication.offers import Answer, Stored
 from evoring.proving.faults import Drain
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
 

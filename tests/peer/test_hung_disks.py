@@ -10,8 +10,8 @@ from evoring.model.errors import Unsure
 from evoring.peer.waiting import within
 from evoring.proving.sim import bundles
 from evoring.proving.workload import submission
-from tests.peer.test_bundles import heavy, rest
-from tests.peer.test_founding import play
+from tests.peer.fixtures.bundles import heavy, rest
+from tests.peer.fixtures.founding import play
 from tests.peer.watched import evolving
 
 

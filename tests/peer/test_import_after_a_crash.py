@@ -3,7 +3,7 @@
 from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import Kill, Leave, Retire
 from evoring.proving.scenario import ForkSettings
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.peer.test_imports import fork
+from tests.peer.fixtures.imports import fork
 from tests.peer.watched import events, watch
 
 

@@ -5,106 +5,36 @@ import itertools
 import re
 import tomllib
 from contextlib import closing
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.model.candidate import ID_BYTES
 from evoring.model.record import seal
-from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
-from evoring.peer.island_replication.store import read_everything
+from evoring.model.search import ArchiveSettings, StopRules
 from evoring.peer.orders import Failed
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.storage import blobs
 from evoring.proving.faults import Drain, Kill, Leave, Retire, Stop, Terminate
 from evoring.proving.history import Evaluation, Event
-from evoring.proving.scenario import ForkSettings
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.evaluator import Evaluator
-from evoring.proving.sim.old_run import OldFolders
 from evoring.results.fork.part import Part
 from evoring.results.fork.reading import Reader
-from tests.peer.test_recover import insist
-from tests.peer.watched import calm, events, evolving, watch
-
-
-def fork(peers, old_peers, *faults, fitness="same", duration_s=30, archive=None):
-    """Its stop rule is met at once, so only the import keeps it from finishing."""
-    islands, stop = IslandSettings(count=1, population=20), StopRules(evaluations=1)
-    old = ForkSettings(peers=old_peers, fitness=fitness)
-    return calm(peers, islands, archive, stop, warm_up=0, duration_s=duration_s, fork=old, faults=faults)
-
-
-def follow(scenario, script, must_pass=False):
-    """Runs the coroutine `script(stage, machines)` beside the fork, from its start."""
-    tasks = []
-
-    def look(stage, machines):
-        machines = machines[scenario.fork.peers :]  # the old run's come first
-        if stage.old and not tasks and len(evolving(machines)) == len(machines):
-            tasks.append(stage.loop.create_task(script(stage, machines)))
-
-    run = watch(scenario, look, every_s=0.1, must_pass=must_pass)
-    tasks[0].result()
-    return run
-
-
-def hide(monkeypatch, hidden):
-    """Those pairs of a place and a folder, for as long as they are in the set."""
-    look = OldFolders.look
-
-    def look_at_some(source):
-        folders, own = look(source)
-        return {id: where for id, where in folders.items() if (source._place, id) not in hidden}, own
-
-    monkeypatch.setattr(OldFolders, "look", look_at_some)
-
-
-def part_of(stage, id, image=None):
-    """Of an old disk, or of that image in its place."""
-    return OldFolders(SimpleNamespace(images={id: image or stage.old.images[id]}), stage.run, id).open(id)
-
-
-def members_of(stage, owner, holders):
-    """The ids on an old peer's islands, as those disks have them."""
-    ids = set()
-    for holder in holders:
-        with closing(Medium(stage.old.images[holder]).connection) as connection:
-            refs = (ref for each in read_everything(connection)[0][owner].values() for ref in each.members())
-            ids.update(ref[:ID_BYTES] for ref in refs if any(ref))
-    assert ids
-    return ids
-
-
-def on_the_islands(machines):
-    return {each.id for node in evolving(machines).values() for each in node.state.islands.records.values()}
-
-
-def damage_folder(monkeypatch, id):
-    read = Part.read
-    monkeypatch.setattr(Part, "read", lambda part, item: None if part.id == id else read(part, item))
-
-
-def draw_out(monkeypatch):
-    """No part is done within 3 s, so that an earlier fault meets it half imported."""
-    take = Reader._take
-
-    async def last_is_slow(reader, part, item):
-        await asyncio.sleep(3 * (item == part.items[-1]))
-        return await take(reader, part, item)
-
-    monkeypatch.setattr(Reader, "_take", last_is_slow)
-
-
-def read_before_the_finish(run):
-    finished = min(each.time for each in events(run, "finished"))
-    return {int(each.fields["folder"]) for each in events(run, "import_read") if each.time < finished}
-
-
-async def obstacles(machine):
-    return {each.kind: each for each in (await insist(machine, "status")).obstacles}
+from tests.peer.fixtures.imports import (
+    damage_folder,
+    draw_out,
+    follow,
+    fork,
+    hide,
+    members_of,
+    obstacles,
+    on_the_islands,
+    part_of,
+    read_before_the_finish,
+)
+from tests.peer.fixtures.recover import insist
+from tests.peer.watched import events, evolving, watch
 
 
 def test_folders_that_are_away_at_the_start_are_waited_for(monkeypatch):

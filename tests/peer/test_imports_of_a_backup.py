@@ -18,7 +18,7 @@ from evoring.proving.sim.old_run import LEADERS, OldFolders, fork_of, old_scenar
 from evoring.results.fork.folders import run_before
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.merge import Merge
-from tests.peer.test_imports import draw_out, fork, read_before_the_finish
+from tests.peer.fixtures.imports import draw_out, fork, read_before_the_finish
 from tests.peer.watched import events, evolving, watch
 
 FAULTS = Kill(at_s=2, for_s=2, victims=(0,)), Kill(at_s=8, for_s=2, victims=(2,), disk="empty")

@@ -6,8 +6,8 @@ import pytest
 
 from evoring.proving.faults import Leave, Retire
 from evoring.results.fork.reading import Reader
-from tests.peer.test_imports import damage_folder, follow, fork, hide, members_of, obstacles, on_the_islands
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.imports import damage_folder, follow, fork, hide, members_of, obstacles, on_the_islands
+from tests.peer.fixtures.recover import insist
 
 
 @pytest.mark.parametrize("is_gone", [False, True])

@@ -13,8 +13,8 @@ from evoring.proving.faults import FullDisk
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.old_run import OldFolders
 from evoring.proving.sim.world import _World
-from tests.peer.test_imports import follow, fork, hide, members_of, obstacles
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.imports import follow, fork, hide, members_of, obstacles
+from tests.peer.fixtures.recover import insist
 from tests.peer.watched import events, evolving, watch
 
 LIVE = "00"  # the checker takes the name of a folder for its id

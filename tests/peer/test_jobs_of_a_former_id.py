@@ -4,7 +4,7 @@ from collections import Counter
 
 from evoring.proving.faults import Partition, Retire
 from evoring.proving.history import Evaluation
-from tests.peer.test_bundles import heavy
+from tests.peer.fixtures.bundles import heavy
 from tests.peer.watched import events, evolving, watch
 
 

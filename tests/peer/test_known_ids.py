@@ -5,7 +5,7 @@ import pytest
 from evoring.peer.search import claims, grants, known
 from evoring.proving.faults import Kill
 from evoring.proving.history import Evaluation
-from tests.peer.test_failures import Small, ran_out, scored, search
+from tests.peer.fixtures.failures import Small, ran_out, scored, search
 from tests.peer.watched import calm, evolving, watch
 
 SPACE = 1500

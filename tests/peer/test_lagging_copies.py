@@ -10,9 +10,9 @@ from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.ports import History
 from evoring.proving.faults import Partition
 from evoring.proving.workload import Shape
-from tests.peer.test_founding import play
-from tests.peer.test_history_copies import ROWS_A_FILE, SMALL, disks  # noqa: F401
-from tests.peer.test_narrow_uplinks import busy_ring
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.history_copies import ROWS_A_FILE, SMALL, disks  # noqa: F401
+from tests.peer.fixtures.narrow_uplinks import busy_ring
 from tests.peer.watched import calm, evolving, watch
 
 

@@ -5,9 +5,9 @@ import asyncio
 from evoring.model.candidate import structure_id
 from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import BadNetwork, Leave
-from tests.peer.test_configure import follow
-from tests.peer.test_poor_links import acknowledged
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.poor_links import acknowledged
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 

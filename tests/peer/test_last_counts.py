@@ -6,7 +6,7 @@ from evoring.model.search import StopRules
 from evoring.peer.api import PeerApi
 from evoring.peer.termination.token import TokenRing
 from evoring.proving.history import Evaluation
-from tests.peer.test_true_reasons import SMALL, Steps
+from tests.peer.fixtures.true_reasons import SMALL, Steps
 from tests.peer.watched import calm, watch
 
 

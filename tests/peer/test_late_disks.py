@@ -7,9 +7,9 @@ import pytest
 from evoring.peer.reconfiguration.operator import Operator
 from evoring.proving.faults import Configure, Drain, Join, Kill, Leave, Partition, Recover
 from evoring.proving.history import Evaluation
-from tests.peer.test_founding import play
-from tests.peer.test_no_member_left import MEMBERS, after_a_change_of_all_members
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.no_member_left import MEMBERS, after_a_change_of_all_members
+from tests.peer.fixtures.recover import insist
 from tests.peer.watched import calm, events, watch
 
 SIZE = "archive.size"

@@ -8,7 +8,7 @@ from evoring.peer.membership.placement import ring_order
 from evoring.peer.rpc.health import MAX_SLACK_S, Health
 from evoring.peer.termination.token import LAP, Token, TokenRing
 from evoring.proving.faults import Partition
-from tests.peer.test_true_reasons import SMALL
+from tests.peer.fixtures.true_reasons import SMALL
 from tests.peer.watched import calm, events, watch
 
 

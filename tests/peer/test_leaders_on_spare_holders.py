@@ -10,8 +10,8 @@ from evoring.peer.archive import repair
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Join, Partition, PowerLoss, Stop
 from evoring.proving.history import Call
-from tests.peer.test_changing_rings import ring
-from tests.peer.test_founding import play
+from tests.peer.fixtures.changing_rings import ring
+from tests.peer.fixtures.founding import play
 from tests.peer.watched import events, watch
 
 

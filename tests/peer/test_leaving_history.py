@@ -10,7 +10,7 @@ from evoring.peer.ports import History
 from evoring.proving.faults import Drain, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_history_copies import SMALL, disks, last_nodes, rows_by_peer  # noqa: F401
+from tests.peer.fixtures.history_copies import SMALL, disks, last_nodes, rows_by_peer  # noqa: F401
 from tests.peer.watched import calm, events
 
 SHAPE = Shape(cost_s=0.3, weights_bytes=100)

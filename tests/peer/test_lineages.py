@@ -13,7 +13,7 @@ from evoring.peer.search import islands as policy
 from evoring.proving.faults import Churn, Partition
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow, sleep
+from tests.peer.fixtures.configure import follow, sleep
 from tests.peer.watched import calm, events, evolving, watch
 
 ISLANDS = IslandSettings(population=10, founders=3)

@@ -1,7 +1,7 @@
 import asyncio
 
-from tests.peer.test_configure import follow
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, evolving
 
 

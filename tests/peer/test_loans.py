@@ -7,8 +7,8 @@ from evoring.model.record import Bundle, seal
 from evoring.peer.loans import Loans
 from evoring.peer.replication.bundles import RESERVE_BYTES
 from evoring.proving.sim.files import File
-from tests.peer.test_bundles import MB, heavy, rest
-from tests.peer.test_configure import follow, sleep
+from tests.peer.fixtures.bundles import MB, heavy, rest
+from tests.peer.fixtures.configure import follow, sleep
 
 
 @pytest.mark.parametrize("size", [MB, 100])

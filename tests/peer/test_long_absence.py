@@ -13,10 +13,10 @@ from evoring.proving.faults import Drain, Kill, Retire, Stop, UnreadableDisk
 from evoring.proving.sim.bundles import Bundles
 from evoring.results.seal.lacks import lacks_of
 from evoring.results.seal.merge import Merge
-from tests.peer.test_bundles import heavy, obstacles, rest
-from tests.peer.test_configure import follow
-from tests.peer.test_passing_errors import members
-from tests.peer.test_two_results import made
+from tests.peer.fixtures.bundles import heavy, obstacles, rest
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.passing_errors import members
+from tests.peer.fixtures.two_results import made
 from tests.peer.watched import events, evolving
 
 AWAY = UnreadableDisk(at_s=20, for_s=60, victims="everyone", share=0, bundles="absent")

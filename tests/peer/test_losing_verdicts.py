@@ -8,11 +8,11 @@ from evoring.model.search import StopRules
 from evoring.proving.faults import Partition
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
-from tests.peer.test_configure import follow
-from tests.peer.test_losing_side import reunite
-from tests.peer.test_lost_work import SMALL
-from tests.peer.test_recover import insist
-from tests.peer.test_submits import QUICK, Inheriting
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.losing_side import reunite
+from tests.peer.fixtures.lost_work import SMALL
+from tests.peer.fixtures.recover import insist
+from tests.peer.fixtures.submits import QUICK, Inheriting
 from tests.peer.watched import calm, events
 
 

@@ -3,21 +3,16 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from evoring.model.errors import NotFound, Unsure
 from evoring.proving.faults import Join, Kill, Leave, PowerLoss, Retire, Stop
 from evoring.proving.history import Call
 from evoring.proving.sim.disk import Medium
-from tests.peer.test_founding import play
-from tests.peer.watched import calm, events, watch
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.lost_disks import ring
+from tests.peer.watched import events, watch
 
 UNKNOWN_ID = "0" * 32
-
-
-def ring(peers, *faults, backups="files", **changes):
-    scenario = calm(peers, warm_up=0, duration_s=60, settle_s=1, faults=faults, **changes)
-    return replace(scenario, machines=replace(scenario.machines, backups=backups))
 
 
 def outcomes(run, peer):

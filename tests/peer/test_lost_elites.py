@@ -5,9 +5,9 @@ import asyncio
 from msgspec.structs import replace
 
 from evoring.proving.faults import Kill
-from tests.peer.test_bundles import MB, heavy, rest
-from tests.peer.test_configure import follow
-from tests.peer.test_two_results import made
+from tests.peer.fixtures.bundles import MB, heavy, rest
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.two_results import made
 
 
 def test_a_list_that_lacks_a_lost_elite_stays_incomplete_after_its_finder_restarts():

@@ -5,47 +5,17 @@ import random
 
 import pytest
 
-from evoring.model.search import ArchiveSettings
+from evoring.model.candidate import structure_id
 from evoring.peer.archive.promotion import Promoter
 from evoring.peer.search.islands import Islands
 from evoring.peer.storage.archive import Retention
 from evoring.peer.termination import groups
 from evoring.proving.faults import Kill
-from evoring.proving.sim.disk import Medium
-from evoring.proving.workload import Shape
-from tests.peer.test_census import ask
-from tests.peer.test_configure import follow
-from tests.peer.test_submits import ISLANDS, Inheriting, poor, structure_id, submit_all
-from tests.peer.test_true_status import as_known
-from tests.peer.watched import calm, events, evolving
-
-PEERS = 12
-
-
-def ring(*faults, size=5, duration_s=60):
-    times = {"warm_up": 0, "duration_s": duration_s, "settle_s": 1, "finish_within_s": 1}
-    return calm(PEERS, ISLANDS, ArchiveSettings(size=size), workload=Shape(cost_s=0.5), faults=faults, **times)
-
-
-def holders_of(machines, id):
-    return [peer for peer, node in evolving(machines).items() if node.archive.label(id)]
-
-
-async def said(stage, machines):
-    return {(await ask(stage, machines[peer], as_known)).lost_entries for peer in evolving(machines)}
-
-
-async def wipe(machines, peers):
-    for peer in peers:
-        machines[peer].take_down("kill")
-    await asyncio.sleep(0.5)
-    for peer in peers:
-        machines[peer].medium = Medium()
-        machines[peer].launch([each.address for each in machines], "empty")
-
-
-async def an_entry(machines):
-    return bytes.fromhex((await machines[0].request("submit", poor(61)[-1])).id)
+from tests.peer.fixtures.census import ask
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.lost_entries import PEERS, an_entry, holders_of, ring, said, wipe
+from tests.peer.fixtures.submits import Inheriting, poor, submit_all
+from tests.peer.watched import events, evolving
 
 
 @pytest.mark.parametrize("group_peers", [32, 5])

@@ -6,20 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.model.search import IslandSettings
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.storage.store import Unreadable
 from evoring.proving.faults import ClockJump, FullDisk, Kill, Partition, Pause, PowerLoss, StalledDisk, Stop, Twin
 from evoring.proving.history import OK, Call, Evaluation, Exit
 from evoring.proving.scenario import Load, load
+from tests.peer.fixtures.lost_work import SMALL, outcomes
 from tests.peer.watched import calm, events, evolving, watch
-
-SMALL = IslandSettings(count=1, population=5)
-
-
-def outcomes(run, peer):
-    """The last report of each start."""
-    return list({each.pid: each.fields["outcome"] for each in events(run, "restart", peer)}.values())
 
 
 @pytest.mark.parametrize("fault", [FullDisk, StalledDisk])

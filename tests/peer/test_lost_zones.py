@@ -18,7 +18,7 @@ from evoring.peer.reconfiguration.lost_zones import may_retire
 from evoring.peer.reconfiguration.next_config import Application, Seen, next_config
 from evoring.proving.faults import Configure, Join, Leave, Partition, PowerLoss, Stop, Terminate
 from evoring.web import metrics
-from tests.peer.test_standing_order import retired_at
+from tests.peer.fixtures.standing_order import retired_at
 from tests.peer.watched import calm, events, evolving, watch
 
 

@@ -9,8 +9,8 @@ from evoring.model.record import Bundle, seal
 from evoring.peer.archive.store import Retention
 from evoring.proving.faults import Stop
 from evoring.proving.sim.files import File
-from tests.peer.test_bundles import heavy, rest
-from tests.peer.test_configure import follow
+from tests.peer.fixtures.bundles import heavy, rest
+from tests.peer.fixtures.configure import follow
 
 
 def repaired(count, size, latency_s):

@@ -9,8 +9,8 @@ from evoring.peer.membership import config as config_module
 from evoring.peer.membership.config import Config
 from evoring.peer.reconfiguration.next_config import removing
 from evoring.proving.faults import Drain, Kill
-from tests.peer.test_configure import follow, sleep
-from tests.peer.test_history_copies import SMALL, disks
+from tests.peer.fixtures.configure import follow, sleep
+from tests.peer.fixtures.history_copies import SMALL, disks
 from tests.peer.watched import calm, evolving
 
 __all__ = ["disks"]

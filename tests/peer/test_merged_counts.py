@@ -1,36 +1,6 @@
 """A peer's counts of failures add up over its processes, as its count of evaluations does."""
 
-from random import Random
-from types import SimpleNamespace
-
-from evoring.peer.orders import Failed
-from evoring.peer.ports import History
-from evoring.peer.search.state import State
-from tests.peer.watched import context
-
-
-def process(session, *versions):
-    ctx = context(
-        members=SimpleNamespace(mine=SimpleNamespace(incarnation=session)),
-        sign=1.0,
-        rng=Random(session),
-        session=session,
-        began=session,
-        wall_clock=float,
-        me=0,
-        history=History(),
-    )
-    state = State(ctx, SimpleNamespace(saved=list, lost_elites=list, cut=None, note_cut=lambda cut: None))
-    for version in versions:
-        state.merge(version)
-    return state
-
-
-def fail(state, times):
-    for _ in range(times):
-        state.count_failure(Failed(0, "raised", "", 0.0))
-        state.count_failure(Failed(0, "pruned", "", 0.0, infeasible=True, pruned={}))
-    return state.snapshot(())
+from tests.peer.fixtures.merged_counts import fail, process
 
 
 def counts(state):

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from evoring.cli import status
 from evoring.cli.target import Target
 from evoring.proving.faults import Partition, Stop
-from tests.peer.test_founding import play
+from tests.peer.fixtures.founding import play
 from tests.peer.watched import calm
 
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from evoring.peer.island_replication.replica import SavedStateReplica
 from evoring.peer.replication.offers import Answer, Stored
 from evoring.proving.workload import Shape
-from tests.peer.test_founding import play
-from tests.peer.test_narrow_uplinks import ages_and_activity, both_ways, greatest_age_and_evaluations
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.narrow_uplinks import ages_and_activity, both_ways, greatest_age_and_evaluations
 from tests.peer.watched import calm, evolving
 
 

@@ -11,16 +11,19 @@ from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Join, Leave, Partition, SlowDisk, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_founding import play
-from tests.peer.test_poor_links import acknowledged
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.narrow_uplinks import (
+    ages_and_activity,
+    both_ways,
+    busy_ring,
+    greatest_age_and_evaluations,
+    narrow,
+    with_a_second_for_each_result,
+)
+from tests.peer.fixtures.poor_links import acknowledged
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, events, evolving, watch
-
-
-def narrow(machines, mb_s):
-    network = machines[0]._stage.network
-    network.machines = replace(network.machines, bandwidth_mb_s=mb_s)
 
 
 def still_on_the_last_holder_alone(seed=0, apart_s=0):
@@ -54,28 +57,6 @@ def test_so_it_does_if_it_hears_of_the_two_deaths_one_after_the_other():
     assert not still_on_the_last_holder_alone(apart_s=2)
 
 
-def ages_and_activity(mb_s, seconds):
-    """For each second on the narrow link, the age of peer 0's newest copy, and whether it evaluated anything."""
-
-    async def script(ask, machines):
-        await asyncio.sleep(8)
-        narrow(machines, mb_s)
-        ages, made = [], 0
-        for _ in range(seconds):
-            await asyncio.sleep(1)
-            nodes = evolving(machines)
-            copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
-            has_evaluated = made < (made := nodes[0].state.evaluations)
-            ages.append((nodes[0].ctx.wall_clock() - max(copies), has_evaluated))
-        narrow(machines, 100)
-        return ages
-
-    work = Shape(cost_s=0.05, fill_cost_s=0.05, weights_bytes=100, members=20, trend=50, rediscover_share=0)
-    islands, archive = IslandSettings(count=1, population=20), ArchiveSettings(size=100)
-    scenario = calm(5, islands, archive, workload=work, warm_up=0, duration_s=10 + seconds)
-    return play(replace(scenario, settle_s=1), script, must_pass=False)[1]
-
-
 def test_a_peer_whose_small_messages_fill_its_uplink_evaluates_only_while_a_copy_is_current():
     assert max(age_s for age_s, has_evaluated in ages_and_activity(0.02, 50) if has_evaluated) < 15
 
@@ -105,17 +86,6 @@ def test_displaced_holders_are_kept_current_until_the_new_ones_have_the_islands(
     assert age_s < 15 and holders.isdisjoint(range(4))
 
 
-BUSY = Shape(cost_s=0.2, fill_cost_s=0.2, weights_bytes=400_000, enter_share=1, trend=50, rediscover_share=0)
-BUNDLED = replace(BUSY, weights_bytes=40, bundle_bytes=400_000)  # as a real peer carries weights of that size
-both_ways = pytest.mark.parametrize("work", [BUSY, BUNDLED], ids=["records", "bundles"])
-
-
-def busy_ring(islands, archive, *faults, duration_s, mb_s=3.0, work=BUSY):
-    """Three copies of what a peer makes take 6 MB a second."""
-    scenario = calm(4, islands, archive, workload=work, warm_up=0, duration_s=duration_s, faults=faults)
-    return replace(scenario, machines=replace(scenario.machines, bandwidth_mb_s=mb_s))
-
-
 @pytest.mark.parametrize(("mb_s", "least_made"), [(3.0, 60), (1.5, 30)])
 @both_ways
 def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch, mb_s, least_made, work):
@@ -140,27 +110,6 @@ def test_a_peer_does_not_outrun_the_copies_of_its_islands(monkeypatch, mb_s, lea
     )
     _, (age_s, made) = play(replace(scenario, settle_s=1), script, must_pass=False)
     assert age_s < 15 and made > least_made
-
-
-def greatest_age_and_evaluations(mb_s, evaluators, cost_s, duration_s, work=BUSY, seed=0):
-    async def script(ask, machines):
-        ages = []
-        await asyncio.sleep(5)
-        for _ in range(duration_s - 7):
-            await asyncio.sleep(1)
-            nodes = evolving(machines)
-            copies = [each.head.stamp.time for id in nodes.keys() - {0} for each in nodes[id].snapshots.of(0)]
-            ages.append(nodes[0].ctx.wall_clock() - max(copies))
-        return max(ages), nodes[0].state.evaluations
-
-    islands, workload = IslandSettings(population=2, founders=2), replace(work, cost_s=cost_s, fill_cost_s=cost_s)
-    scenario = busy_ring(islands, ArchiveSettings(size=12), duration_s=duration_s, mb_s=mb_s)
-    ring = replace(scenario.ring, evaluators=evaluators)
-    return play(replace(scenario, ring=ring, workload=workload, settle_s=1, seed=seed), script, must_pass=False)[1]
-
-
-def with_a_second_for_each_result(work, seed):
-    return greatest_age_and_evaluations(mb_s=0.4, evaluators=3, cost_s=1, duration_s=52, work=work, seed=seed)
 
 
 @both_ways

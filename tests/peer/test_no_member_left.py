@@ -7,16 +7,10 @@ import pytest
 from evoring.model.errors import Unsure
 from evoring.model.search import ArchiveSettings
 from evoring.peer.reconfiguration.next_config import Application
-from evoring.proving.faults import Drain, Join, Leave, Recover
-from tests.peer.test_founding import play
+from evoring.proving.faults import Join, Leave, Recover
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.no_member_left import FORMER, MEMBERS, after_a_change_of_all_members
 from tests.peer.watched import calm, events
-
-FORMER, MEMBERS = (0, 1, 2), (3, 4, 5)
-
-
-def after_a_change_of_all_members(*faults):
-    replaced = Join(at_s=1, victims=MEMBERS), Drain(at_s=12, victims=FORMER)
-    return calm(3, spare=3, warm_up=5, duration_s=95, faults=(*replaced, *faults))
 
 
 @pytest.mark.parametrize("at", FORMER)

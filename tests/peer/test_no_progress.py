@@ -5,9 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from evoring.model.health import health
-from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
-from evoring.peer import status
+from evoring.model.search import ArchiveSettings, StopRules
 from evoring.peer.archive.writes import Writer
 from evoring.peer.search import migration
 from evoring.peer.search.breeder import Breeder
@@ -16,45 +14,11 @@ from evoring.peer.termination.shares import Share, Shares
 from evoring.proving.faults import Partition, Stop, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Evaluator
-from evoring.proving.sim.network import Socket
 from evoring.proving.workload import Shape
-from tests.peer.test_imports import follow, fork, obstacles
-from tests.peer.test_true_reasons import Steps
-from tests.peer.watched import calm, events, evolving, watch
-
-SMALL = IslandSettings(count=1, population=10)
-
-
-def observe(scenario, problem=None, must_pass=True, also=lambda stage, nodes: None):
-    """The run, and what peer 0 said every second: when, its verdict, and its obstacles of this kind."""
-    said = []
-
-    def ask(stage, node):
-        told = status.of_ring(node, None, False)
-        said.append((stage.now(), health(told).level, [each for each in told.obstacles if each.kind == "no_progress"]))
-
-    def look(stage, machines):
-        also(stage, nodes := evolving(machines))
-        if 0 in nodes:
-            stage.clock.post(stage.now(), machines[0].processes[0].loop, ask, stage, nodes[0])
-
-    run = watch(scenario, look, problem=problem, must_pass=must_pass)
-    return run, {round(time - run.zero_s): (level, obstacles) for time, level, obstacles in said}
-
-
-def block_streams(monkeypatch, is_blocked):
-    stream = Socket._stream
-
-    def unless_blocked(socket, target, *rest):
-        is_cut = target and is_blocked(socket.peer, target.peer, socket._network.clock.now)
-        return "cut" if is_cut else stream(socket, target, *rest)
-
-    monkeypatch.setattr(Socket, "_stream", unless_blocked)
-
-
-class Padded(Steps):
-    def random(self, rng):
-        return [*super().random(rng), "x" * 1200]
+from tests.peer.fixtures.imports import follow, fork, obstacles
+from tests.peer.fixtures.no_progress import SMALL, Padded, block_streams, observe
+from tests.peer.fixtures.true_reasons import Steps
+from tests.peer.watched import calm, events, watch
 
 
 @pytest.mark.parametrize("mute", [0, 4])

@@ -9,26 +9,11 @@ from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.repair import Repair
 from evoring.peer.reconfiguration.coordinator import Coordinator
 from evoring.peer.replication.transfer import Transfer
-from evoring.proving.faults import Drain, Join, Kill, Terminate, UnreadableDisk
+from evoring.proving.faults import Drain, Join, Kill, UnreadableDisk
 from evoring.proving.history import OK, Call
 from evoring.proving.workload import Shape
-from tests.peer.watched import calm, events, evolving, watch
-
-
-def notice(victims, at_s=3, **more):
-    return Terminate(at_s=at_s, for_s=25, victims=tuple(victims), leave_within_s=10, **more)
-
-
-def outcome(scenario, must_pass=True):
-    """The run, and the first staying peer's config and margin once all that had notice are gone."""
-    seen = []
-
-    def look(stage, machines):
-        if stage.now() > scenario.warm_up + 21 and not seen:
-            node = next(iter(evolving(machines).values()))
-            seen.extend((node.ctx.config, node.ctx.members.margin))
-
-    return watch(scenario, look, must_pass=must_pass), *seen
+from tests.peer.fixtures.notice import notice, outcome
+from tests.peer.watched import calm, events, watch
 
 
 @pytest.mark.parametrize(("peers", "going", "spread_s"), [(5, 3, 0), (5, 4, 0), (20, 14, 1), (12, 11, 4)])

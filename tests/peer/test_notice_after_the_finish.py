@@ -3,7 +3,7 @@
 from evoring.model.search import StopRules
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving.history import Exit
-from tests.peer.test_notice import notice
+from tests.peer.fixtures.notice import notice
 from tests.peer.watched import calm, events, watch
 
 NOTICE_AT_S = 20

@@ -7,7 +7,7 @@ import pytest
 from evoring.peer.reconfiguration.joining import Joining
 from evoring.proving.faults import Kill, Partition, Retire, Terminate
 from evoring.proving.workload import Shape
-from tests.peer.test_notice import notice, outcome
+from tests.peer.fixtures.notice import notice, outcome
 from tests.peer.watched import calm, events, watch
 
 

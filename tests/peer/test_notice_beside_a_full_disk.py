@@ -3,8 +3,8 @@
 import pytest
 
 from evoring.proving.faults import FullDisk, StalledDisk
-from tests.peer.test_lost_work import SMALL
-from tests.peer.test_notice import notice
+from tests.peer.fixtures.lost_work import SMALL
+from tests.peer.fixtures.notice import notice
 from tests.peer.watched import calm, events, evolving, watch
 
 

@@ -1,29 +1,14 @@
 """A wave of notice on a full core leaves a ring that can go on: journal/bugs/wave-on-starved-cores.md."""
 
 import pytest
-from msgspec.structs import replace
 
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership import peerset
 from evoring.peer.membership.config import Config, Leaving
 from evoring.peer.membership.members import Wish
 from evoring.peer.reconfiguration.next_config import Seen, next_config
-from evoring.proving.faults import Preempt
-from evoring.proving.history import Call
-from evoring.proving.sim import cpu, disk, network
-from tests.peer.watched import calm, events, watch
-
-STARVED = 14  # times the simulator's usual costs. At 4, all nine leave in time
-GRACE_S = 10  # which gives the 7 s to leave. A launcher kills its peers then
-
-
-def wave(monkeypatch, starved, must_pass=True, notice_s=15):
-    for module, cost in ((cpu, "WAKE_S"), (cpu, "CALLBACK_S"), (network, "MESSAGE_S"), (disk, "COMMIT_S")):
-        monkeypatch.setattr(module, cost, starved * getattr(module, cost))
-    notice = Preempt(at_s=10, victims=tuple(range(9)), notice_s=notice_s)
-    scenario = calm(16, duration_s=30, settle_s=10, faults=(notice,))
-    run = watch(replace(scenario, machines=replace(scenario.machines, cores=1)), must_pass=must_pass)
-    return run, [call for call in run.history.all(Call) if call.operation == "recover"]
+from tests.peer.fixtures.notice_on_starved_cores import GRACE_S, STARVED, wave
+from tests.peer.watched import events
 
 
 @pytest.mark.parametrize("notice_s", [15, GRACE_S])

@@ -7,24 +7,11 @@ from msgspec.structs import replace
 
 from evoring.model.candidate import Result, canonical, structure_id
 from evoring.model.record import seal
-from evoring.model.search import ArchiveSettings
 from evoring.peer.rpc.hubs import Hub, _trusted
-from tests.peer.test_configure import follow
-from tests.peer.test_exact_ranks import ring, spawn
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.exact_ranks import spawn
+from tests.peer.fixtures.old_answers import SIZE, five, lacking
 from tests.peer.watched import evolving
-
-SIZE = 20
-
-
-def five():
-    return ring(5, ArchiveSettings(size=SIZE), duration_s=40)
-
-
-def lacking(top, earlier):
-    """Those that were listed before, and belong among the ranks that are called exact."""
-    exact = top.candidates[: top.exact_to]
-    ids = {each.id for each in exact}
-    return [each for each in earlier.candidates if exact and each.fitness > exact[-1].fitness and each.id not in ids]
 
 
 @pytest.mark.parametrize("is_the_hub", [False, True])

@@ -13,8 +13,8 @@ from evoring.peer.membership import peerset
 from evoring.results.fork.importer import _Importer
 from evoring.results.fork.part import Part
 from evoring.results.seal.merge import Merge
-from tests.peer.test_imports import follow, fork, hide, obstacles
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.imports import follow, fork, hide, obstacles
+from tests.peer.fixtures.recover import insist
 
 
 @pytest.mark.parametrize(("stale", "state"), [({0}, "finished"), ({0, 1, 2}, "running")])

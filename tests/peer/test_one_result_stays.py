@@ -8,9 +8,9 @@ from evoring.model.candidate import Result
 from evoring.model.record import Traits, seal
 from evoring.peer.archive.store import Retention
 from evoring.proving.faults import Kill
-from tests.peer.test_bundles import MB, heavy, rest
-from tests.peer.test_configure import follow
-from tests.peer.test_two_results import ID, made, with_niches
+from tests.peer.fixtures.bundles import MB, heavy, rest
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.two_results import ID, made, with_niches
 from tests.peer.watched import events, evolving
 
 

@@ -14,7 +14,7 @@ from evoring.peer.search.islands import OPEN, Islands
 from evoring.proving.faults import Kill, KillEvaluators
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Evaluator
-from tests.peer.test_policy import result
+from tests.peer.fixtures.policy import result
 from tests.peer.watched import calm, events, watch
 
 

@@ -20,32 +20,13 @@ from evoring.proving.faults import BadNetwork, Pause
 from evoring.proving.history import Call, Evaluation
 from evoring.proving.scenario import Load, load
 from evoring.proving.sim import simulate
-from tests.peer.test_waiting import run
+from tests.peer.fixtures.overload import Slow, Wire
+from tests.peer.fixtures.waiting import run
 from tests.peer.watched import calm, events, watch
-
-
-class Slow(calls.Request[bool], frozen=True):
-    load: bytes = b""
 
 
 class Quick(calls.Request[bool], frozen=True):
     pass
-
-
-class Wire:
-    """One end of a link between two peers."""
-
-    host = ""
-
-    def __init__(self, address, ends, delay_s):
-        self.address, self._ends, self._delay_s = address, ends, delay_s
-
-    def attach(self, receive, hung_up):
-        self._ends[self.address] = receive
-
-    def send(self, address, payload):
-        asyncio.get_running_loop().call_later(self._delay_s, self._ends[address], payload)
-        return True
 
 
 def pair(delay_s):

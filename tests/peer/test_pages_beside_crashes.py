@@ -8,7 +8,7 @@ from evoring.model.errors import Unsure
 from evoring.model.search import ArchiveSettings
 from evoring.peer.api import PeerApi
 from evoring.peer.archive.lookup import Lookup
-from tests.peer.test_lost_work import SMALL
+from tests.peer.fixtures.lost_work import SMALL
 from tests.peer.watched import calm, evolving, watch
 
 

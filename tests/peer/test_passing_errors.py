@@ -6,14 +6,11 @@ import pytest
 
 from evoring.proving.faults import Kill, Partition, PowerLoss, Stop, UnreadableDisk
 from evoring.proving.workload import submission
-from tests.peer.test_bundles import heavy, obstacles, rest
-from tests.peer.test_configure import follow
-from tests.peer.test_narrow_uplinks import narrow
+from tests.peer.fixtures.bundles import heavy, obstacles, rest
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.narrow_uplinks import narrow
+from tests.peer.fixtures.passing_errors import members
 from tests.peer.watched import events, evolving
-
-
-def members(machines):
-    return {id: set(node.state.islands.records) for id, node in evolving(machines).items()}
 
 
 @pytest.mark.parametrize("restart", [(), (Kill(at_s=20, for_s=1, victims="everyone"),)])

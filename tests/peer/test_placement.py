@@ -1,6 +1,5 @@
 """Where keys and copies go."""
 
-import asyncio
 from collections import Counter
 from itertools import count, islice, pairwise
 from random import Random
@@ -14,7 +13,7 @@ from evoring.peer.membership import peerset, placement
 from evoring.peer.membership.config import Config, Member
 from evoring.peer.membership.holders import FALLBACKS, with_fallbacks
 from evoring.peer.membership.members import Members, MemberState
-from evoring.peer.membership.place import Place
+from tests.peer.fixtures.placement import on_hosts, view, view_of
 
 untimed = settings(deadline=None)
 
@@ -47,26 +46,6 @@ def test_a_refusing_holder_stays_and_gets_a_stand_in_within_a_bound():
     assert with_fallbacks(count(), 3, refusing={1, 3}) == [0, 1, 2, 3, 4]
     assert with_fallbacks(iter([7, 8]), 3, refusing=()) == [7, 8]
     assert with_fallbacks(count(), 3, refusing=range(100)) == [*range(3 + FALLBACKS), 100, 101, 102]
-
-
-def view(config, rows, copies=3):
-    """Peer 0's, after it has heard these rows."""
-
-    async def hear():
-        members = Members(config, 0, "address", "", Random(0), copies)
-        members.renumber(0)
-        members.merge(rows)
-        return members
-
-    return asyncio.run(hear())
-
-
-def on_hosts(hosts):
-    return Config.of_roster(len(hosts)).placed({peer: Place(host=f"host {host}") for peer, host in enumerate(hosts)})
-
-
-def view_of(hosts, copies=3):
-    return view(on_hosts(hosts), [MemberState(peer, 1, 0, "a", "") for peer in range(1, len(hosts))], copies)
 
 
 @st.composite

@@ -1,31 +1,20 @@
 """The search policy: growth, restarts and the best of each lineage, on their own and through crashes."""
 
-import itertools
 from collections import Counter
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.candidate import Origin, Result, canonical, structure_id
-from evoring.model.record import seal
 from evoring.model.search import IslandSettings
 from evoring.peer.search import islands as policy
 from evoring.peer.search.islands import OPEN, Islands
 from evoring.proving.faults import Churn
 from evoring.proving.workload import Shape
 from studies.policy.compare import Arm, search
-from tests.peer.test_configure import follow, sleep
+from tests.peer.fixtures.configure import follow, sleep
+from tests.peer.fixtures.policy import NUMBERS, result
 from tests.peer.watched import calm, evolving, watch
-
-NUMBERS = itertools.count()
-
-
-def result(fitness, parents=()):
-    id = structure_id(number := next(NUMBERS))
-    return seal(
-        id, canonical(number), (), Result(fitness), Origin(0, 0, "", parents[0].lineage if parents else id.hex())
-    )
 
 
 def evolve(islands, children, fitness):

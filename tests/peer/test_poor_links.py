@@ -1,39 +1,11 @@
 """Repair and recovery over links that carry large messages slowly, or not at all."""
 
-from msgspec.structs import replace
-
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive.store import ArchiveStore
-from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 from evoring.proving.faults import BadNetwork, Kill, Leave
-from evoring.proving.sim.network import Socket
 from evoring.proving.workload import Shape
+from tests.peer.fixtures.poor_links import SHAPE, SMALL, acknowledged, delay_large_messages, with_submits
 from tests.peer.watched import calm, events, evolving, watch
-
-SMALL = IslandSettings(count=1, population=4)
-SHAPE = Shape(cost_s=0.5, weights_bytes=25_000)
-
-
-def with_submits(scenario):
-    return replace(scenario, clients=replace(scenario.clients, per_second=2, best=0, get=0, top=0, submit=1))
-
-
-def acknowledged(node):
-    return {label.id for label in node.archive.ranking if label.is_archived}
-
-
-def delay_large_messages(monkeypatch, delay_s):
-    """`delay_s(socket, size)` is None for one that is lost."""
-    send = Socket.send
-
-    def send_late(socket, address, payload):
-        if len(payload) <= DATAGRAM_PAYLOAD_BYTES or (late_s := delay_s(socket, len(payload))) == 0:
-            return send(socket, address, payload)
-        if late_s:
-            socket._loop.call_later(late_s, send, socket, address, payload)
-        return True
-
-    monkeypatch.setattr(Socket, "send", send_late)
 
 
 def test_acknowledged_entries_get_their_copies_in_time_at_40_percent_loss():

@@ -13,7 +13,7 @@ from evoring.peer.waiting import AutoResetEvent
 from evoring.proving.faults import BadNetwork
 from evoring.proving.history import OK, Call
 from evoring.proving.scenario import Load
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, watch
 
 READERS = Load(per_second=5, best=0.5, top=0.5, get=0, submit=0, zipf=0)

@@ -7,16 +7,13 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from evoring import Result
-from evoring.model.search import IslandSettings
 from evoring.peer import status
 from evoring.peer.membership.config import Config
 from evoring.peer.termination.progress import ProgressSnapshot, ProgressTable, Sample
 from evoring.proving.faults import FullDisk, Kill, Partition, Pause
-from evoring.proving.history import Evaluation
+from tests.peer.fixtures.progress import SMALL, Slope, true_rate
 from tests.peer.watched import calm, evolving, watch
 
-SMALL = IslandSettings(count=1, population=20)
 SETTLE_S = 15
 FAULTS = {
     "pause": Pause(at_s=10, for_s=20, victims=(1,)),
@@ -24,19 +21,6 @@ FAULTS = {
     "empty disk": Kill(at_s=10, for_s=20, victims=(1,), disk="empty"),
     "partition": Partition(at_s=10, for_s=20, victims=(1,)),
 }
-
-
-class Slope:
-    """The best improves all the time, so a stale one shows."""
-
-    def random(self, rng):
-        return rng.random()
-
-    def breed(self, parents, rng):
-        return parents[0].structure + rng.random()
-
-    def evaluate(self, structure, parents):
-        return Result(structure)
 
 
 def observe(faults, cost_s=0.2, duration_s=55):
@@ -53,11 +37,6 @@ def observe(faults, cost_s=0.2, duration_s=55):
     scenario = calm(peers=5, islands=SMALL, duration_s=duration_s, faults=faults)
     run = watch(replace(scenario, workload=replace(scenario.workload, cost_s=cost_s)), look, problem=Slope())
     return run, [(time - run.zero_s, *rest) for time, *rest in said if 0 <= time - run.zero_s < duration_s]
-
-
-def true_rate(run, begin, end, peers=range(5)):
-    ends = (each.end - run.zero_s for each in run.history.all(Evaluation) if each.peer in peers)
-    return 60 * sum(begin < time <= end for time in ends) / (end - begin)
 
 
 @pytest.mark.parametrize("name", FAULTS)

@@ -15,8 +15,8 @@ from evoring.proving.history import Fault
 from evoring.proving.sim.files import File
 from evoring.proving.work_shapes import with_traits
 from evoring.proving.zoned import with_zones
-from tests.peer.test_bundles import heavy, rest
-from tests.peer.test_configure import follow
+from tests.peer.fixtures.bundles import heavy, rest
+from tests.peer.fixtures.configure import follow
 from tests.peer.watched import evolving, watch
 
 

@@ -8,8 +8,8 @@ from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.proving.faults import Partition
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_recover import held, insist
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.recover import held, insist
 from tests.peer.watched import calm
 
 SIZE = 2000

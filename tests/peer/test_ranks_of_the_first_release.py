@@ -14,8 +14,8 @@ from evoring.peer.search.breeder import Breeder
 from evoring.peer.storage import leaders, meta, schema
 from evoring.proving.faults import PowerLoss
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.recover import insist
 from tests.peer.watched import calm
 
 LOW_BAR = [(-1e9, bytes([number]) * 16) for number in range(64)]

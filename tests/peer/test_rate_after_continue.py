@@ -5,7 +5,7 @@ import pytest
 from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.proving.faults import Continue
-from tests.peer.test_progress import SMALL, Slope, true_rate
+from tests.peer.fixtures.progress import SMALL, Slope, true_rate
 from tests.peer.watched import calm, evolving, watch
 
 

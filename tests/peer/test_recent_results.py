@@ -3,7 +3,7 @@
 import pytest
 
 from evoring.proving.faults import Kill, Terminate
-from tests.peer.test_true_reasons import SMALL, TENTH, Grid, made
+from tests.peer.fixtures.true_reasons import SMALL, TENTH, Grid, made
 from tests.peer.watched import calm, watch
 
 

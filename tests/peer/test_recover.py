@@ -13,8 +13,9 @@ from evoring.peer.membership.gossip import Gossip
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import FullDisk, Kill, Leave, Partition
 from evoring.proving.history import Evaluation
-from tests.peer.test_configure import follow
-from tests.peer.test_founding import play
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.recover import held, insist
 from tests.peer.watched import calm, events, evolving
 
 PEERS = 8
@@ -24,20 +25,6 @@ SIDE = tuple(ring_order(PEERS)[4:])  # neighbours, so that some leaders are only
 def ring(*faults):
     islands, archive = IslandSettings(count=1, population=5), ArchiveSettings(size=60)
     return calm(PEERS, islands, archive, warm_up=0, duration_s=70, settle_s=1, finish_within_s=1, faults=faults)
-
-
-async def insist(machine, operation, argument=None):
-    for _ in range(30):
-        try:
-            return await machine.request(operation, argument)
-        except (EvoringError, OSError) as error:
-            refusal = error
-        await asyncio.sleep(0.5)
-    raise refusal
-
-
-async def held(machine):
-    return {each.id for each in (await insist(machine, "page", (None, True))).candidates}
 
 
 @pytest.mark.parametrize("left", [1, 2, 4])

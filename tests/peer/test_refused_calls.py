@@ -12,7 +12,7 @@ from evoring.peer.rpc.calls import Request, Rpc
 from evoring.peer.rpc.health import Health
 from evoring.peer.waiting import now
 from evoring.proving.sim.network import Socket
-from tests.proving.sim.test_ports import World
+from tests.proving.sim.fixtures.ports import World
 
 
 class Echo(Request[bytes], frozen=True):

@@ -6,7 +6,7 @@ from contextlib import suppress
 from evoring.model.errors import Conflict, Unsure
 from evoring.peer.reconfiguration.coordinator import Coordinator
 from evoring.proving.faults import Configure, Leave
-from tests.peer.test_founding import play
+from tests.peer.fixtures.founding import play
 from tests.peer.watched import calm
 
 

@@ -6,7 +6,7 @@ from evoring.peer.consensus.best import BestReader
 from evoring.peer.rpc.hubs import MOST_HUBS_TRIED, SMALL_RING
 from evoring.proving.faults import Kill
 from evoring.proving.scenario import Load
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, watch
 
 

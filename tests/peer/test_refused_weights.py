@@ -2,7 +2,7 @@
 
 from evoring.proving.faults import FullDisk, Kill
 from evoring.proving.history import Evaluation
-from tests.peer.test_bundles import heavy
+from tests.peer.fixtures.bundles import heavy
 from tests.peer.watched import events, watch
 
 

@@ -12,10 +12,11 @@ from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.room import Room, Verdict
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import Preempt
-from tests.peer.test_configure import follow
-from tests.peer.test_narrow_uplinks import narrow
-from tests.peer.test_poor_links import acknowledged
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.narrow_uplinks import narrow
+from tests.peer.fixtures.poor_links import acknowledged
+from tests.peer.fixtures.repairable_acknowledgements import seconds_acknowledged_on_a_narrow_link
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 
@@ -180,18 +181,6 @@ def test_a_large_result_waits_for_a_dead_holder_only_until_that_is_found_out(vic
 
     answers, took_s = follow(calm(5, ISLANDS, workload=QUICK, warm_up=0, duration_s=30), script, Inheriting())[1]
     assert answers == {"Acknowledged": 6} and took_s < 8
-
-
-def seconds_acknowledged_on_a_narrow_link(mb_s, submits):
-    async def script(stage, machines):
-        await asyncio.sleep(2)
-        narrow(machines, mb_s)
-        for structure in (structures := poor(submits, size=20_000)):
-            await submit_all(machines, [structure])
-        return len(acknowledged(evolving(machines)[0]) & set(map(structure_id, structures)))
-
-    scenario = calm(3, ISLANDS, ArchiveSettings(size=5), workload=QUICK, warm_up=0, duration_s=300)
-    return follow(scenario, script, Inheriting())[1] * 20_000 / (mb_s * 1e6)
 
 
 def test_no_more_is_acknowledged_than_a_very_narrow_link_sends_in_30_s():

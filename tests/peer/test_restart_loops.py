@@ -13,7 +13,7 @@ from evoring.peer.restart.restore import Restart
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.restarts import FRESH_S, restarts
 from evoring.proving.faults import Kill
-from tests.peer.test_narrow_uplinks import busy_ring
+from tests.peer.fixtures.narrow_uplinks import busy_ring
 from tests.peer.watched import watch
 
 

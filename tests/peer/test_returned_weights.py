@@ -3,7 +3,7 @@
 from evoring.proving.faults import Join, Stop, UnreadableDisk
 from evoring.proving.sim import simulate
 from evoring.proving.sim.bundles import Bundles
-from tests.peer.test_bundles import heavy
+from tests.peer.fixtures.bundles import heavy
 
 
 def test_all_ranks_are_exact_again_once_weights_that_counted_as_lost_are_back(monkeypatch):

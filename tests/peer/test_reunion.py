@@ -11,14 +11,11 @@ from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members, MemberState
 from evoring.proving.faults import Drain, Join, Kill, Leave, Partition, PowerLoss
 from evoring.proving.sim.disk import Medium
-from tests.peer.test_configure import follow
-from tests.peer.test_founding import play
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.founding import play
+from tests.peer.fixtures.recover import insist
+from tests.peer.fixtures.reunion import ring
 from tests.peer.watched import calm, events, watch
-
-
-def ring(peers, *faults, **changes):
-    return calm(peers, warm_up=0, duration_s=45, settle_s=1, finish_within_s=1, faults=faults, **changes)
 
 
 async def members(machines):

@@ -1,7 +1,7 @@
 """A peer keeps nothing of a file of the history that went while it was being copied."""
 
 from evoring.peer.ports import History
-from tests.peer.test_history_copies import SMALL, disks, last_nodes
+from tests.peer.fixtures.history_copies import SMALL, disks, last_nodes
 from tests.peer.watched import calm
 
 __all__ = ["disks"]

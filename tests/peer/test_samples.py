@@ -6,7 +6,7 @@ import pytest
 
 from evoring.results.fork.part import Part
 from evoring.results.fork.scoring import Scoring
-from tests.peer.test_imports import follow, fork, hide, obstacles
+from tests.peer.fixtures.imports import follow, fork, hide, obstacles
 from tests.peer.watched import events, watch
 
 

@@ -5,43 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.replication.crossing import Crossing
-from evoring.proving.history import Evaluation
-from evoring.proving.workload import Shape
-from tests.peer.shared_link import narrow_the_link
-from tests.peer.test_configure import follow
-from tests.peer.watched import calm, evolving, watch
-
-NARROW_FROM_S, DURATION_S = 8, 55
-
-
-def narrowed(monkeypatch, mb_s, weights_bytes, seed, look, duration_s):
-    narrow_the_link(monkeypatch, mb_s, NARROW_FROM_S)
-    shape = Shape(cost_s=0.4, fill_cost_s=0.4, weights_bytes=weights_bytes, enter_share=1, trend=50, rediscover_share=0)
-    islands, archive = IslandSettings(count=1, population=8, founders=8), ArchiveSettings(disk_mb=1000)
-    scenario = calm(7, islands, archive, workload=shape, warm_up=0, duration_s=duration_s, settle_s=1, seed=seed)
-    return watch(replace(scenario, ring=replace(scenario.ring, sites=(3, 4), zones=True)), look, must_pass=False)
-
-
-def ages_and_evaluations(monkeypatch, mb_s, weights_bytes, seed=0):
-    """For each second, the age of the oldest result that the other zone lacks. Then each peer's late evaluations."""
-    ages, made = [], []
-
-    def look(stage, machines):
-        nodes, sites = evolving(machines), stage.network.sites
-        if NARROW_FROM_S <= stage.now() < DURATION_S:
-            made.append({peer: node.state.evaluations for peer, node in nodes.items()})
-            lacked_s = 0
-            for peer in nodes:
-                copies = (each for id in nodes if sites[id] != sites[peer] for each in nodes[id].snapshots.of(peer))
-                copied = max((each.version.evaluations for each in copies), default=0)
-                lacked_s = max(lacked_s, sum(then[peer] > copied for then in made))
-            ages.append(lacked_s)
-
-    run = narrowed(monkeypatch, mb_s, weights_bytes, seed, look, DURATION_S)
-    late = [each.peer for each in run.history.all(Evaluation) if DURATION_S - 30 < each.end < DURATION_S]
-    return ages, [late.count(peer) for peer in range(7)]
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.shared_link import NARROW_FROM_S, ages_and_evaluations, narrowed
+from tests.peer.watched import calm, evolving
 
 
 @pytest.mark.parametrize(("mb_s", "weights_bytes"), [(5, 1_000_000), (0.5, 100_000)])

@@ -9,11 +9,11 @@ from evoring.model.errors import Unsure
 from evoring.model.search import ArchiveSettings
 from evoring.proving.faults import FullDisk, Join, Leave
 from evoring.proving.workload import Shape
-from tests.peer.test_founding import insist, play
-from tests.peer.test_narrow_uplinks import narrow
-from tests.peer.test_poor_links import acknowledged
-from tests.peer.test_reunion import ring
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.founding import insist, play
+from tests.peer.fixtures.narrow_uplinks import narrow
+from tests.peer.fixtures.poor_links import acknowledged
+from tests.peer.fixtures.reunion import ring
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving, watch
 
 STRUCTURES = [{"kind": "new", "age": 0, "n": n} for n in range(30)]

@@ -7,9 +7,9 @@ from evoring.peer.replication.bundles import Got
 from evoring.peer.replication.priority import Priority
 from evoring.proving.sim import bundles
 from evoring.proving.sim.files import File
-from tests.peer.test_bundles import heavy, rest
-from tests.peer.test_configure import follow
-from tests.peer.test_narrow_uplinks import narrow
+from tests.peer.fixtures.bundles import heavy, rest
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.narrow_uplinks import narrow
 
 
 def test_two_borrowers_get_their_bundles_though_none_crosses_the_link_in_a_quantum(monkeypatch):

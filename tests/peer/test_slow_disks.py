@@ -4,7 +4,7 @@ import pytest
 
 from evoring.proving.faults import SlowDisk, StalledDisk, Stop, Terminate
 from evoring.proving.history import Exit
-from tests.peer.test_lost_work import SMALL
+from tests.peer.fixtures.lost_work import SMALL
 from tests.peer.watched import calm, events, watch
 
 

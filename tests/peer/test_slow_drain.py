@@ -14,8 +14,8 @@ from evoring.peer.reconfiguration.coordinator import Coordinator
 from evoring.peer.waiting import now
 from evoring.proving.faults import Join, SlowDisk, Terminate
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, evolving, watch
 
 

@@ -4,8 +4,8 @@ import pytest
 
 from evoring.proving.faults import Partition, SlowDisk, Stop
 from evoring.proving.workload import Shape
-from tests.peer.test_stalled_deliveries import ARCHIVE
-from tests.peer.test_true_reasons import SMALL, Steps
+from tests.peer.fixtures.stalled_deliveries import ARCHIVE
+from tests.peer.fixtures.true_reasons import SMALL, Steps
 from tests.peer.watched import calm, events, watch
 
 

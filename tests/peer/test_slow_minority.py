@@ -8,7 +8,7 @@ from evoring.peer.rpc.calls import Rpc
 from evoring.peer.rpc.health import MAX_SLACK_S, Health
 from evoring.proving.history import Call
 from evoring.proving.scenario import Load
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, evolving, watch
 
 

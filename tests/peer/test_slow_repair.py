@@ -7,9 +7,9 @@ import pytest
 from evoring.model.search import ArchiveSettings
 from evoring.peer.membership.placement import ring_order
 from evoring.proving.faults import Leave, SlowDisk, StalledDisk
-from tests.peer.test_configure import follow
-from tests.peer.test_poor_links import acknowledged
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.poor_links import acknowledged
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 

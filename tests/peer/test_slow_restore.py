@@ -7,7 +7,7 @@ from evoring.peer.island_replication.messages import ISLANDS
 from evoring.peer.replication import transfer
 from evoring.proving.faults import Kill
 from evoring.proving.workload import Shape
-from tests.peer.test_lost_work import outcomes
+from tests.peer.fixtures.lost_work import outcomes
 from tests.peer.watched import calm, watch
 
 

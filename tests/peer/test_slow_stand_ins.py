@@ -6,7 +6,7 @@ from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.intake import Intake
 from evoring.peer.replication.offers import Answer, Stored
 from evoring.proving.faults import Kill, SlowDisk
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, evolving, watch
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from evoring.proving.faults import SlowDisk, Stop
 from evoring.proving.history import Call
-from tests.peer.test_lost_work import SMALL
+from tests.peer.fixtures.lost_work import SMALL
 from tests.peer.watched import calm, events, watch
 
 

@@ -2,8 +2,8 @@
 
 from evoring.model.search import IslandSettings
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow, sleep
-from tests.peer.test_submits import Inheriting
+from tests.peer.fixtures.configure import follow, sleep
+from tests.peer.fixtures.submits import Inheriting
 from tests.peer.watched import calm
 
 

@@ -7,7 +7,8 @@ import pytest
 from evoring.model.errors import Outdated
 from evoring.model.search import StopRules
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import SMALL, follow, sleep
+from tests.peer.fixtures.configure import SMALL, follow, sleep
+from tests.peer.fixtures.stale_commands import finish
 from tests.peer.watched import calm, evolving
 
 RING = calm(3, SMALL, stop=StopRules(evaluations=50_000), workload=Shape(cost_s=0.2), duration_s=60)
@@ -19,12 +20,6 @@ async def revision(machine):
         await machine.request("configure", ({}, 2**53))
     except Outdated as outdated:
         return outdated.revision
-
-
-async def finish(stage, machine):
-    await machine.request("stop", None)
-    while (await machine.request("status", None)).state != "finished":
-        await sleep(stage, 1)
 
 
 @pytest.mark.parametrize("later", [1_000_000, 50_000], ids=["another value", "the value that it had"])

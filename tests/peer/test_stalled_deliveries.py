@@ -6,16 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.model.search import ArchiveSettings
 from evoring.peer.archive.writes import Writer
 from evoring.peer.search import migration
 from evoring.proving.faults import Partition, SlowDisk, Stop
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_true_reasons import SMALL, Steps
+from tests.peer.fixtures.stalled_deliveries import ARCHIVE, QUICK
+from tests.peer.fixtures.true_reasons import SMALL, Steps
 from tests.peer.watched import calm, events, watch
-
-ARCHIVE, QUICK = ArchiveSettings(size=5000), Shape(cost_s=0.01)
 
 
 def test_a_run_finishes_within_30_seconds_of_a_stop_after_its_deliveries_have_stalled(monkeypatch):

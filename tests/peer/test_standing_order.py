@@ -12,6 +12,7 @@ from evoring.peer.reconfiguration import standing_order
 from evoring.peer.reconfiguration.coordinator import Coordinator
 from evoring.peer.termination.token import TokenRing
 from evoring.proving.faults import ClockJump, Join, Leave, Partition, PowerLoss, Terminate
+from tests.peer.fixtures.standing_order import retired_at
 from tests.peer.watched import calm, events, evolving, watch
 
 
@@ -19,11 +20,6 @@ def ordered(after_s, **changes):
     scenario = calm(8, **changes)
     search = replace(scenario.search, members=MemberSettings(retire_after_s=after_s))
     return replace(scenario, search=search)
-
-
-def retired_at(run):
-    by_order = [event for event in events(run, "retired") if event.fields.get("by")]
-    return {event.fields["peer"]: event.time - run.zero_s for event in reversed(by_order)}
 
 
 def test_it_is_on_time_though_no_machine_lives_that_long():

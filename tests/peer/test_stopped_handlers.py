@@ -8,7 +8,7 @@ from evoring.peer.membership.config import Config
 from evoring.peer.membership.members import Members
 from evoring.peer.rpc.calls import Rpc
 from evoring.peer.rpc.health import Health
-from tests.peer.test_overload import Slow, Wire
+from tests.peer.fixtures.overload import Slow, Wire
 
 
 def test_the_work_of_a_handler_is_closed_if_its_task_never_begins():

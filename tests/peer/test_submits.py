@@ -1,56 +1,15 @@
 """A submit never worsens a result, and passes the checks of budget, room and stop that a child passes."""
 
-import asyncio
-from collections import Counter
-
 import pytest
 
-from evoring.model.candidate import Result, structure_id
-from evoring.model.errors import EvoringError, NoRoom
-from evoring.model.search import ArchiveSettings, IslandSettings, StopRules
+from evoring.model.errors import NoRoom
+from evoring.model.search import ArchiveSettings, StopRules
 from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow, sleep
-from tests.peer.test_stale_commands import finish
+from tests.peer.fixtures.configure import follow, sleep
+from tests.peer.fixtures.stale_commands import finish
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
-
-ISLANDS = IslandSettings(population=10, founders=3)
-QUICK = Shape(cost_s=0.1)
-
-
-class Inheriting:
-    """A child scores more for its parents' training. A structure may name its fitness and the size of its weights."""
-
-    def __init__(self, size=100, rise=0.0):
-        self.structures, self.made = {}, Counter()
-        self._size, self._rise = size, rise
-
-    def random(self, rng):
-        return {"f": rng.random() + self._rise * self.made.total()}
-
-    def breed(self, parents, rng):
-        return self.random(rng)
-
-    def evaluate(self, structure, parents):
-        self.structures[id := structure_id(structure).hex()] = structure
-        self.made[id] += 1
-        return Result(structure["f"] + bool(parents), bytes([bool(parents)]) * structure.get("size", self._size))
-
-
-async def submit_all(machines, structures):
-    """At once, and in turn to each machine. Gives the name of each outcome."""
-
-    async def submit(number, structure):
-        try:
-            return type(await machines[number % len(machines)].request("submit", structure)).__name__
-        except EvoringError as error:
-            return type(error).__name__
-
-    return Counter(await asyncio.gather(*(submit(*each) for each in enumerate(structures))))
-
-
-def poor(count, **more):
-    return [{"f": -1 - n, **more} for n in range(count)]
 
 
 def fullest(machines):

@@ -9,9 +9,9 @@ from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings
 from evoring.peer.search.islands import LINEAGES
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
-from tests.peer.test_submits_under_strain import Choosy
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.submits_under_strain import Choosy
 from tests.peer.watched import calm, evolving
 
 

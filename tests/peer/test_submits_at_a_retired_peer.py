@@ -3,7 +3,7 @@ import pytest
 from evoring.model.errors import EvoringError, Unsure
 from evoring.peer.submits import refuse_if_stopping
 from evoring.proving.faults import Kill, Retire
-from tests.peer.test_submits import ISLANDS, QUICK
+from tests.peer.fixtures.submits import ISLANDS, QUICK
 from tests.peer.watched import calm, watch
 
 

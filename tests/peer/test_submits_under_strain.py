@@ -5,23 +5,17 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from evoring.model.candidate import Infeasible, Result
+from evoring.model.candidate import Result
 from evoring.model.record import seal
 from evoring.model.search import ArchiveSettings
 from evoring.peer.search.better import BetterResults
 from evoring.proving.faults import FullDisk
 from evoring.proving.workload import Shape
-from tests.peer.test_census import ask
-from tests.peer.test_configure import follow, sleep
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.census import ask
+from tests.peer.fixtures.configure import follow, sleep
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.submits_under_strain import Choosy
 from tests.peer.watched import calm, evolving
-
-
-class Choosy(Inheriting):
-    def evaluate(self, structure, parents):
-        if structure.get("bad"):
-            raise Infeasible("no")
-        return super().evaluate(structure, parents)
 
 
 @pytest.mark.parametrize(("silent_s", "within_s"), [(10, 15), (0, 130)], ids=["believed down", "hardly noticed"])

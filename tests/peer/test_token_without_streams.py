@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from tests.peer.test_no_progress import SMALL, Padded, block_streams, observe
+from tests.peer.fixtures.no_progress import SMALL, Padded, block_streams, observe
 from tests.peer.watched import calm
 
 

@@ -7,7 +7,7 @@ from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import Stop
 from evoring.proving.history import Call
 from evoring.proving.scenario import Load
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
 

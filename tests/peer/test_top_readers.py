@@ -2,8 +2,8 @@
 
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.poll import LeaderPoll
-from tests.peer.test_configure import follow, sleep
-from tests.peer.test_true_reasons import SMALL, TENTH, Steps
+from tests.peer.fixtures.configure import follow, sleep
+from tests.peer.fixtures.true_reasons import SMALL, TENTH, Steps
 from tests.peer.watched import calm
 
 

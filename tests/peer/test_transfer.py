@@ -9,9 +9,9 @@ from evoring.peer.replication.transfer import SLOTS_OUT, Blob
 from evoring.peer.rpc.calls import Rpc
 from evoring.proving.faults import BadNetwork
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_history_copies import SMALL
-from tests.peer.test_narrow_uplinks import narrow
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.history_copies import SMALL
+from tests.peer.fixtures.narrow_uplinks import narrow
 from tests.peer.watched import calm, evolving
 
 

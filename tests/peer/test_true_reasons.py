@@ -1,42 +1,21 @@
 """The reason that a run gives for its end is true by the fitness function's own log."""
 
-from collections import Counter
-from operator import attrgetter
-
 import pytest
 
 from evoring import Infeasible, Result
 from evoring.model.health import pressing
-from evoring.model.search import IslandSettings, StopRules
+from evoring.model.search import StopRules
 from evoring.peer import status
 from evoring.peer.termination.shares import Use, share_out
 from evoring.proving.faults import Drain, Join, Kill, Partition, Pause, Stop, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
 from evoring.proving.workload import Shape
+from tests.peer.fixtures.true_reasons import SMALL, TENTH, Grid, Steps, made
 from tests.peer.watched import calm, events, evolving, watch
 
-SMALL = IslandSettings(count=1, population=10)
-TENTH = Shape(cost_s=0.1)
 LIMIT = 300
 STALLED = f"the best has not improved in {LIMIT} evaluations"
-
-
-class Steps:
-    """Improves after every so many children."""
-
-    def __init__(self, every):
-        self.every, self.made = every, 0
-
-    def random(self, rng):
-        self.made += 1
-        return [self.made // self.every, rng.getrandbits(40)]
-
-    def breed(self, parents, rng):
-        return self.random(rng)
-
-    def evaluate(self, structure, parents):
-        return Result(structure[0])
 
 
 def stall(peers, faults, problem, duration_s=45, look=None, **changes):
@@ -137,18 +116,6 @@ def test_an_endless_space_with_few_feasible_points_does_not_run_out():
     problem.draws = 0
     run = watch(calm(2, SMALL, stop=StopRules(evaluations=20), workload=TENTH, duration_s=20), problem=problem)
     assert reasons(run) == {"the ring has made its 20 evaluations"}
-
-
-class Grid(Steps):
-    def random(self, rng):
-        return rng.randrange(self.every)
-
-    def evaluate(self, structure, parents):
-        return Result(structure * 37 % self.every)
-
-
-def made(run):
-    return Counter(map(attrgetter("id"), run.history.all(Evaluation)))
 
 
 def test_children_that_wait_for_a_share_outlast_a_rolling_restart():

@@ -7,16 +7,16 @@ import pytest
 from evoring.cli.words import report
 from evoring.model.health import health
 from evoring.model.search import ArchiveSettings
-from evoring.peer import status
 from evoring.peer.api import PeerApi
 from evoring.peer.archive.promotion import Promoter
 from evoring.peer.membership.placement import ring_order
 from evoring.peer.termination import groups
 from evoring.proving.faults import Drain, Kill, Leave, Partition, Retire
 from evoring.proving.workload import Shape
-from tests.peer.test_census import ask, made
-from tests.peer.test_configure import follow
-from tests.peer.test_submits import ISLANDS, Inheriting, poor, submit_all
+from tests.peer.fixtures.census import ask, made
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.submits import ISLANDS, Inheriting, poor, submit_all
+from tests.peer.fixtures.true_status import as_known
 from tests.peer.watched import calm, evolving
 
 PEERS = 9
@@ -31,10 +31,6 @@ def only_submits_are_archived(monkeypatch):
 
 def archived(machines):
     return {label.id for node in evolving(machines).values() for label in node.archive.ranking if label.is_archived}
-
-
-async def as_known(api):
-    return status.of_ring(api.node, None, False)
 
 
 def lose(*faults, at=(45,)):

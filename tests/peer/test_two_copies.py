@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from evoring.peer.membership import placement
-from tests.peer.test_placement import view_of
+from tests.peer.fixtures.placement import view_of
 
 
 @pytest.mark.parametrize("sizes", [(8, 1, 1), (11, 2, 1), (8, 2), (16, 1, 1, 1, 1), (48, 6, 6)])

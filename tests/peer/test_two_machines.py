@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from evoring.proving.faults import FullDisk, Kill, Partition, SlowDisk
 from evoring.proving.generate import generate
 from evoring.proving.history import Call
-from tests.peer.test_configure import follow
-from tests.peer.test_notice import notice
-from tests.peer.test_poor_links import SMALL, acknowledged, with_submits
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.notice import notice
+from tests.peer.fixtures.poor_links import SMALL, acknowledged, with_submits
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, events, evolving, watch
 
 BIG = set(range(9))

@@ -7,30 +7,11 @@ from msgspec.structs import replace
 
 from evoring.client import Client
 from evoring.model import views
-from evoring.model.candidate import Result, structure_id
-from evoring.model.record import Bundle, Traits, seal
+from evoring.model.candidate import structure_id
 from evoring.peer.archive.store import Retention, label_of
 from evoring.peer.search.lineages import AskLineages, Bests, LineageBest, best_of_each
-from evoring.proving.sim.files import File
-from tests.peer.test_bundles import MB, heavy, rest
-from tests.peer.test_configure import follow
-
-ID = structure_id({"n": 1})
-
-
-def with_niches(script, niches=(1000,)):
-    scenario = heavy(5, size=MB, duration_s=30)
-    search = replace(scenario.search, problem=replace(scenario.search.problem, niches=niches))
-    return follow(replace(scenario, search=search), script)[1]
-
-
-async def made(machine, score, niche, id=ID):
-    """A result whose weights are on this machine's disk for the next few seconds."""
-    bundle = Bundle(f"{id.hex()} {score} {niche}".encode(), MB, is_folder=True)
-    machine.medium.files[bundle.name] = File(bundle.size)
-    await machine.processes[0].peer.node.ctx.bundles.port.adopt(bundle)
-    result = Result(score, metrics={"score": score, "niche": niche})
-    return seal(id, b'{"n":1}', (), result, traits=Traits(niche=(niche,)), bundle=bundle)
+from tests.peer.fixtures.bundles import rest
+from tests.peer.fixtures.two_results import ID, made, with_niches
 
 
 def test_an_elite_that_is_listed_as_a_repeat_is_kept_though_the_better_result_never_reaches_its_holders():

@@ -9,7 +9,7 @@ from evoring.peer.membership import peerset
 from evoring.peer.replication.offers import Stored
 from evoring.proving.faults import FullDisk, Kill, Partition, SlowDisk, StalledDisk
 from evoring.proving.history import Call
-from tests.peer.test_poor_links import SMALL, acknowledged, with_submits
+from tests.peer.fixtures.poor_links import SMALL, acknowledged, with_submits
 from tests.peer.watched import calm, events, evolving, watch
 
 LARGE, SMALLER = set(range(8)), (8, 9, 10, 11)

@@ -11,14 +11,13 @@ from evoring.peer.archive import witnesses
 from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.membership.place import Place
-from evoring.peer.membership.placement import Placement, ring_order
+from evoring.peer.membership.placement import Placement
 from evoring.proving.faults import Drain, Kill, Leave
 from evoring.proving.workload import Shape
-from tests.peer.test_configure import follow
-from tests.peer.test_recover import held, insist
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.recover import held, insist
+from tests.peer.fixtures.uncounted_losses import ORDER
 from tests.peer.watched import calm, events
-
-ORDER = ring_order(9)
 
 
 def plan(*faults):

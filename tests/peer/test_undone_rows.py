@@ -3,7 +3,7 @@
 from evoring.peer.ports import History
 from evoring.peer.replication.credit import BATCH_BYTES, Uplink
 from evoring.proving.faults import Kill
-from tests.peer.test_poor_links import SHAPE, SMALL, delay_large_messages
+from tests.peer.fixtures.poor_links import SHAPE, SMALL, delay_large_messages
 from tests.peer.watched import calm, evolving, watch
 
 

@@ -9,9 +9,9 @@ from evoring.peer.membership.placement import ring_order
 from evoring.peer.ports import DATAGRAM_PAYLOAD_BYTES
 from evoring.proving.faults import Leave
 from evoring.proving.sim.network import Socket
-from tests.peer.test_configure import follow
-from tests.peer.test_poor_links import acknowledged
-from tests.peer.test_submits import ISLANDS, QUICK, Inheriting, poor, submit_all
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.poor_links import acknowledged
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting, poor, submit_all
 from tests.peer.watched import calm, evolving
 
 RING = ring_order(7)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from evoring.peer.reconfiguration.joining import Joining
 from evoring.proving.faults import Join, Kill
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
 

@@ -9,18 +9,9 @@ from hypothesis import strategies as st
 
 from evoring.peer.ports import TICK_S, until_tick
 from evoring.peer.waiting import AutoResetEvent, Batcher, first_successes, now
-from evoring.proving.sim.loop import Clock
+from tests.peer.fixtures.waiting import run
 
 NEVER = 1000.0
-
-
-def run(coroutine):
-    clock, errors = Clock(), []
-    task = clock.new_loop(errors.append).create_task(coroutine)
-    task.add_done_callback(lambda _: setattr(clock, "halted", True))
-    clock.run()
-    assert errors == []
-    return task.result()
 
 
 @pytest.mark.parametrize(

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.proving.faults import Kill
-from tests.peer.test_configure import follow
-from tests.peer.test_exact_ranks import spawn
-from tests.peer.test_old_answers import SIZE, five, lacking
-from tests.peer.test_recover import insist
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.exact_ranks import spawn
+from tests.peer.fixtures.old_answers import SIZE, five, lacking
+from tests.peer.fixtures.recover import insist
 from tests.peer.watched import evolving
 
 ASLEEP_S = 26

@@ -11,8 +11,8 @@ from evoring.proving.faults import Drain, Kill, Terminate
 from evoring.proving.history import Evaluation
 from evoring.proving.sim.evaluator import Logged
 from evoring.proving.workload import Shape
-from tests.peer.test_failures import Small, scored
-from tests.peer.test_history_copies import SMALL, disks  # noqa: F401
+from tests.peer.fixtures.failures import Small, scored
+from tests.peer.fixtures.history_copies import SMALL, disks  # noqa: F401
 from tests.peer.watched import calm, events, evolving, watch
 
 

@@ -2,15 +2,16 @@
 
 import asyncio
 
+from evoring.model.candidate import structure_id
 from evoring.peer.archive import witnesses
 from evoring.peer.archive.catalogue import Catalogue
 from evoring.peer.archive.keyset import key_of
 from evoring.peer.archive.promotion import Promoter
 from evoring.proving.workload import submission
-from tests.peer.test_configure import follow
-from tests.peer.test_recover import insist
-from tests.peer.test_submits import ISLANDS, Inheriting, poor, structure_id
-from tests.peer.test_uncounted_losses import ORDER
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.recover import insist
+from tests.peer.fixtures.submits import ISLANDS, Inheriting, poor
+from tests.peer.fixtures.uncounted_losses import ORDER
 from tests.peer.watched import calm, evolving
 
 

@@ -3,8 +3,8 @@ import asyncio
 import pytest
 
 from evoring.peer.storage.archive import Retention
-from tests.peer.test_configure import follow
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, evolving
 
 

@@ -7,25 +7,14 @@ from random import Random
 
 import pytest
 
-from evoring.peer.membership.config import KEYS, Config, Leaving, Newcomer
+from evoring.peer.membership.config import KEYS, Leaving
 from evoring.peer.membership.holders import Rule
 from evoring.peer.membership.members import MemberState
-from evoring.peer.membership.place import Place
-from tests.peer.test_placement import view
+from tests.peer.fixtures.placement import view
+from tests.peer.fixtures.zone_placement import SEEDS, grown, holders_changed_by_a_join
 
 EVEN = [(30, 30), (20, 20, 20), (10,) * 6, (40, 20), (36, 12, 12)]
 UNEVEN = [(48, 6, 6), (54, 6), (55, 5)]
-SEEDS = range(10)
-
-
-def grown(zones, seed, capacities=(1,), racks=1):
-    rng = Random(seed)
-    names = [f"zone{zone}" for zone, size in enumerate(zones) for _ in range(size)]
-    rng.shuffle(names)
-    places = (
-        Place(name, str(rng.randrange(racks)), f"host{n}", rng.choice(capacities)) for n, name in enumerate(names)
-    )
-    return Config((), 0).joined(Newcomer(None, n, 0, place) for n, place in enumerate(places))
 
 
 def seen_with(config, down=(), copies=3):
@@ -125,16 +114,6 @@ def test_a_peer_that_is_leaving_holds_nothing_and_its_islands_still_span_two_zon
     placement = config.placement(3)
     assert min(peer for row in placement.entries for peer in row) == 30
     assert all(min(row[1:]) >= 30 and len(zones_of(config, row[1:])) > 1 for row in placement.islands)
-
-
-def holders_changed_by_a_join(zones):
-    changed = 0
-    for seed in SEEDS:
-        before = grown(zones, seed)
-        after = before.joined([Newcomer(None, -1, 0, Place("zone1", "", "new"))])
-        old, new = ({(row[0], peer) for row in each.placement(3).entries for peer in row} for each in (before, after))
-        changed += len(new - old)
-    return changed / len(SEEDS)
 
 
 @pytest.mark.parametrize(("zones", "most"), [((100, 100, 100), 10), ((240, 30, 30), 27)])

@@ -18,20 +18,12 @@ from evoring.pitch.logs.log import read_log
 from evoring.pitch.net.average import change
 from evoring.pitch.net.onnx_graph import to_onnx
 from evoring.pitch.options import LogOptions
-from tests.pitch.test_misreadings import cut, flight, inputs, log
-from tests.pitch.test_unstated import each, without_a_clock
-from tests.pitch.test_vendors import checked, save  # noqa: F401
+from tests.pitch.fixtures.angles_and_sections import turning
+from tests.pitch.fixtures.misreadings import cut, flight, inputs, log
+from tests.pitch.fixtures.unstated import each, without_a_clock
+from tests.pitch.fixtures.vendors import checked, save  # noqa: F401
 
 # ruff: noqa: F811
-
-
-def turning(save, period, lowest):
-    """Each flight turns steadily, by a hundredth of the circle in a row."""
-    for seed in range(5):
-        noise = np.random.default_rng(seed).normal(0, 1e-4, 400)
-        turns = (seed / 7 + (-1) ** seed * np.cumsum(0.01 + noise)) % 1
-        path = save(log(flight(seed) | {"HDG": ((lowest + turns) * period).round(5)}), f"{seed}.csv")
-    return path
 
 
 @pytest.mark.parametrize(("period", "lowest"), [(360, 0), (360, -0.5), (math.tau, 0), (math.tau, -0.5)])

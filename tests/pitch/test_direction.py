@@ -5,7 +5,7 @@ from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings, Search
 from evoring.pitch import PitchProblem
-from tests.pitch.test_sizes import LINEAR
+from tests.pitch.fixtures.sizes import LINEAR
 
 
 @pytest.mark.parametrize("given", [{"direction": "minimize"}, {"objectives": {"error": "minimize"}}])

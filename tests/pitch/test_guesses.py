@@ -19,21 +19,12 @@ from evoring.pitch.logs.log import read_log
 from evoring.pitch.net.design import Design, Task
 from evoring.pitch.options import LogOptions
 from evoring.results import figures
-from tests.pitch.test_angles_and_sections import turning
-from tests.pitch.test_misreadings import ROWS, cut, fleet, flight, inputs, log, report_on
-from tests.pitch.test_vendors import read, save  # noqa: F401
+from tests.pitch.fixtures.angles_and_sections import turning
+from tests.pitch.fixtures.guesses import BOM, lengths, sparse
+from tests.pitch.fixtures.misreadings import ROWS, cut, fleet, flight, inputs, log, report_on
+from tests.pitch.fixtures.vendors import read, save  # noqa: F401
 
 # ruff: noqa: F811
-
-BOM = "\ufeff"
-
-
-def lengths(found):
-    return [end - first for first, end in found.stretches]
-
-
-def sparse(cells):
-    return [cells.get(row, "") for row in range(ROWS)]
 
 
 def pushed(engine):

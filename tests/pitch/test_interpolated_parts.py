@@ -1,9 +1,9 @@
 """A part of a flight at another rate has neither its landmarks nor its outline."""
 
-from tests.pitch.test_misreadings import cut, flight
-from tests.pitch.test_splits import interpolated
-from tests.pitch.test_unstated import doubted, without_a_clock
-from tests.pitch.test_vendors import save  # noqa: F401
+from tests.pitch.fixtures.misreadings import cut, flight
+from tests.pitch.fixtures.splits import interpolated
+from tests.pitch.fixtures.unstated import doubted, without_a_clock
+from tests.pitch.fixtures.vendors import save  # noqa: F401
 
 
 def test_an_interpolated_part_of_a_flight_is_found(save):  # noqa: F811

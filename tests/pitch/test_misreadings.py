@@ -10,41 +10,11 @@ from evoring.pitch.logs.log import read_log
 from evoring.pitch.net.design import Task
 from evoring.pitch.net.network import Network
 from evoring.pitch.options import LogOptions
-from tests.pitch.support import evaluated, text
-from tests.pitch.test_vendors import checked, read, save, walk  # noqa: F401
+from tests.pitch.fixtures.misreadings import ROWS, cut, fleet, flight, inputs, log, report_on
+from tests.pitch.fixtures.vendors import checked, read, save, walk  # noqa: F401
+from tests.pitch.support import evaluated
 
 # ruff: noqa: F811
-
-ROWS = 400
-
-
-def flight(seed, rows=ROWS, step_s=1):
-    others = {name: walk(seed + 100 * at, rows) for at, name in enumerate(("Roll", "Yaw"), 1)}
-    return {"Time": np.arange(rows) * step_s, "Pitch": walk(seed, rows), **others}
-
-
-def log(columns, above=""):
-    return above + text([list(columns), *zip(*columns.values(), strict=True)])
-
-
-def fleet(save, count=5, above=""):
-    for seed in range(count):
-        path = save(log(flight(seed), above), f"{seed}.csv")
-    return path.parent
-
-
-def report_on(folder, name, **options):
-    return next(each for each in checked(folder, **options).files if each.path.endswith(name))
-
-
-def inputs(path, step_s=1.0, units=None, allow_missing=False, **options):
-    task = Task("Pitch", 1, 1.0, step_s, units or {})
-    return read_inputs(path, task, ("Pitch", "Roll"), LogOptions(**options), allow_missing)
-
-
-def cut(columns, rows):
-    return {name: values[rows] for name, values in columns.items()}
-
 
 COPIES = {
     "a row shorter": lambda made: cut(made, slice(-1)),

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from evoring.model.errors import InvalidInput
-from tests.pitch.test_guesses import BOM, lengths, sparse
-from tests.pitch.test_misreadings import ROWS, flight, log
-from tests.pitch.test_vendors import read, save  # noqa: F401
+from tests.pitch.fixtures.guesses import BOM, lengths, sparse
+from tests.pitch.fixtures.misreadings import ROWS, flight, log
+from tests.pitch.fixtures.vendors import read, save  # noqa: F401
 
 # ruff: noqa: F811
 

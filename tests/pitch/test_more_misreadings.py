@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.pitch.test_misreadings import ROWS, fleet, flight, inputs, log, report_on
-from tests.pitch.test_vendors import checked, save  # noqa: F401
+from tests.pitch.fixtures.misreadings import ROWS, fleet, flight, inputs, log, report_on
+from tests.pitch.fixtures.vendors import checked, save  # noqa: F401
 
 # ruff: noqa: F811
 

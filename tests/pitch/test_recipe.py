@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from evoring.pitch.forecast import forecast_log
 from evoring.pitch.net.portable import write_onnx
 from evoring.pitch.options import LogOptions
+from tests.pitch.fixtures.misreadings import flight, log
 from tests.pitch.support import network
-from tests.pitch.test_misreadings import flight, log
 
 PAGE = Path(__file__).parents[2] / "docs" / "flights.md"
 

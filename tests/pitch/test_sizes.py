@@ -15,9 +15,9 @@ from evoring.pitch.logs import table
 from evoring.pitch.logs.finding import find_logs
 from evoring.pitch.options import LogOptions
 from evoring.pitch.problem import _as_json
+from tests.pitch.fixtures.sizes import LINEAR
 
 CHANNELS = ["Pitch", *"abcdefghijklmnopqrst"]
-LINEAR = {"inputs": ["Pitch"], "lags": 2, "layers": []}
 
 
 @pytest.mark.parametrize("limit", [2, 30, 200, 1000])

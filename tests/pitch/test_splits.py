@@ -6,45 +6,24 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from evoring.cli.reading import with_record_of_split
 from evoring.evaluate.workers.probe import check_identity
-from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run
-from evoring.model.search import ProblemSettings, Search
 from evoring.pitch import PitchProblem
-from tests.pitch.test_misreadings import cut, flight, log
+from tests.pitch.fixtures.misreadings import cut, flight
+from tests.pitch.fixtures.splits import (
+    AT_FIRST,
+    LENGTHS,
+    as_released,
+    begin,
+    interpolated,
+    logs,  # noqa: F401
+    split,
+    write,
+)
 from tests.ring.harness import evoring
 
-LENGTHS = [300, 290, 280, 270, 260]  # by which the flights are known here
-AT_FIRST = {"training": {300, 270, 260}, "validation": {290}, "test": {280}}
-
-
-def write(folder, name, columns):
-    (folder / f"{name}.csv").write_text(log(columns))
-
-
-@pytest.fixture
-def logs(tmp_path):
-    (folder := tmp_path / "logs").mkdir()
-    for rows in LENGTHS:
-        write(folder, rows, flight(rows, rows))
-    return folder
-
-
-def begin(logs, old=None, **options):
-    problem = with_record_of_split(ProblemSettings(options={"data": str(logs), **options}), old)
-    return create_run(Search(problem=problem), 1, PitchProblem(**problem.options).identity)
-
-
-def as_released(run):
-    options = {name: value for name, value in run.problem.options.items() if name != "split"}
-    return replace(run, problem=replace(run.problem, options=options))
-
-
-def split(run):
-    stretches = PitchProblem(**run.problem.options).data.layout.stretches
-    return {name: {end - first for first, end in spans} for name, spans in stretches.items()}
+# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("version", [lambda run: run, as_released])
@@ -88,11 +67,6 @@ def test_a_flight_that_has_lost_its_landmarks_is_known_by_its_name(logs, version
     for rows in LENGTHS:  # the shortest is now the longest
         write(logs, rows, interpolated(flight(rows, rows), 400 - rows))
     assert split(begin(logs, old)) == {"training": {100, 130, 140}, "validation": {110}, "test": {120}}
-
-
-def interpolated(columns, rows):
-    at = np.linspace(0, columns["Time"][-1], rows)
-    return {name: np.interp(at, columns["Time"], each) for name, each in columns.items()} | {"Time": np.arange(rows)}
 
 
 def test_an_unknown_flight_is_not_held_out_if_a_training_flight_has_gone(logs):

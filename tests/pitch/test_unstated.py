@@ -9,19 +9,12 @@ from evoring.launch.resume import as_written
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings, Search
 from evoring.pitch import PitchProblem
-from tests.pitch.test_misreadings import ROWS, cut, fleet, flight, inputs, log, report_on
-from tests.pitch.test_splits import AT_FIRST, logs, write  # noqa: F401
-from tests.pitch.test_vendors import checked, read, save  # noqa: F401
+from tests.pitch.fixtures.misreadings import ROWS, cut, fleet, flight, inputs, log, report_on
+from tests.pitch.fixtures.splits import AT_FIRST, logs, write  # noqa: F401
+from tests.pitch.fixtures.unstated import doubted, each, without_a_clock
+from tests.pitch.fixtures.vendors import checked, read, save  # noqa: F401
 
 # ruff: noqa: F811
-
-
-def without_a_clock(columns):
-    return log({name: values for name, values in columns.items() if name != "Time"})
-
-
-def each(change):
-    return lambda made: {name: change(values) for name, values in made.items()}
 
 
 def interpolated(rows):
@@ -39,10 +32,6 @@ CONVERSIONS = {
     "at 0.7 of the rate": interpolated(280),
     "at 2.5 times the rate": interpolated(1000),
 }
-
-
-def doubted(folder):
-    return [each.path.rpartition("/")[2] for each in checked(folder).files if "in other units" in str(each.notes)]
 
 
 @pytest.mark.parametrize("kind", CONVERSIONS)

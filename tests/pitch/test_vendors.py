@@ -9,22 +9,26 @@ import pytest
 from evoring.evaluate.workers.probe import check_identity
 from evoring.model.errors import InvalidInput
 from evoring.pitch import PitchProblem
-from evoring.pitch.check import check
 from evoring.pitch.logs.inputs import read_inputs
 from evoring.pitch.logs.log import read_log
 from evoring.pitch.net.design import Task
-from evoring.pitch.options import DataOptions, LogOptions, parse_options
+from evoring.pitch.options import LogOptions, parse_options
+from tests.pitch.fixtures.vendors import (
+    GAP_AT,
+    ROWS,
+    checked,
+    read,  # noqa: F401
+    save,  # noqa: F401
+    walk,
+)
 from tests.pitch.support import text, write_logs
 from tests.ring.harness import evoring
 
-ROWS, GAP_AT = 600, 400
+# ruff: noqa: F811
+
 START = datetime.datetime(2024, 3, 5, 23, 59)
 SECONDS = [row / 4 + 300 * (row >= GAP_AT) for row in range(ROWS)]
 WHOLE = [(0, GAP_AT), (GAP_AT, ROWS)]
-
-
-def walk(seed, rows=ROWS):
-    return np.cumsum(np.random.default_rng(seed).normal(0, 0.4, rows)).round(2)
 
 
 def at(seconds):
@@ -42,25 +46,6 @@ def table(names, spell, seed=0, seconds=SECONDS):
 
 def timed(seed=0, seconds=SECONDS):
     return table(["Time"], lambda s: [s], seed, seconds)
-
-
-@pytest.fixture
-def save(tmp_path):
-    def save(content, name="log.csv"):
-        content = text(content) if isinstance(content, list) else content
-        (tmp_path / name).write_bytes(content.encode() if isinstance(content, str) else content)
-        return tmp_path / name
-
-    return save
-
-
-@pytest.fixture
-def read(save):
-    return lambda content, **options: read_log(save(content), "Pitch", LogOptions(**options))
-
-
-def checked(path, **options):
-    return check(DataOptions(data=str(path), **options))
 
 
 CLOCKS = {

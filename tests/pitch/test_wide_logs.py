@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.pitch.test_unstated import checked
+from tests.pitch.fixtures.vendors import checked
 
 
 def test_a_wide_log_of_noise_is_read_to_its_end(tmp_path):

@@ -9,9 +9,9 @@ from evoring.model.search import Run
 from evoring.results import collect
 from evoring.results.seal.merge import Merge
 from evoring.system.bundles.format import BUNDLES, DRAFT, path_of
-from tests.results.test_export import hill_ring
-from tests.results.test_incomplete import ENTRIES, answering
-from tests.results.test_unreadable_weights import stored
+from tests.results.fixtures.export import hill_ring
+from tests.results.fixtures.incomplete import ENTRIES, answering
+from tests.results.fixtures.unreadable_weights import stored
 
 
 @pytest.fixture

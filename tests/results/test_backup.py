@@ -13,34 +13,15 @@ from evoring.model.search import Fork
 from evoring.peer.consensus import stored
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.membership.config import Config
-from evoring.results.backup import taking, writer
+from evoring.results.backup import writer
 from evoring.results.backup.folder import Backup
 from evoring.results.collect import from_seal
 from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
-from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Islands
-from tests.results.test_export import hill, hill_ring, put, table
-from tests.results.test_incomplete import ENTRIES, damage, disk
+from tests.results.fixtures.backup import back_up, flip_a_bit, read
+from tests.results.fixtures.export import hill, hill_ring, put, table
+from tests.results.fixtures.incomplete import ENTRIES, damage, disk
 from tests.ring.harness import contents, evoring, refusal
-
-
-def back_up(run, tmp_path):
-    folders = sorted((tmp_path / "ring").glob("peer-*"))
-    with Folders(run, folders) as source, writer.writing(tmp_path / "backup", run) as out:
-        out.commit(*taking.from_stopped(source, out))
-    return out
-
-
-def read(run, tmp_path, latest=False):
-    backup = Backup.open(tmp_path / "backup", latest)
-    assert not backup.damaged()
-    return from_seal(run, backup, 100)
-
-
-def flip_a_bit(path):
-    content = bytearray(path.read_bytes())
-    content[len(content) // 2] ^= 1
-    path.write_bytes(content)
 
 
 def test_it_is_exported_without_the_ring_and_holds_no_key(tmp_path):

@@ -11,7 +11,7 @@ from evoring.model.candidate import Origin
 from evoring.model.errors import InvalidInput
 from evoring.model.export import read_manifest
 from evoring.model.files import load_search
-from tests.results.test_export import hill, hill_ring, table
+from tests.results.fixtures.export import hill, hill_ring, table
 from tests.ring.harness import ask, evoring
 
 ECHO = """

@@ -13,66 +13,31 @@ import numpy as np
 import onnxruntime
 import pytest
 
-from evoring import Candidate, Result
+from evoring import Candidate
 from evoring.evaluate.problem import load
 from evoring.evaluate.seeding import Seeded
 from evoring.launch.creation import create_run
-from evoring.model.candidate import canonical, structure_id
+from evoring.model.candidate import structure_id
 from evoring.model.errors import InvalidInput
 from evoring.model.export import read_candidate, read_manifest
-from evoring.model.files import load_search, write_run
-from evoring.model.record import seal
 from evoring.model.search import ProblemSettings, Search
-from evoring.peer.storage import archive, schema
+from evoring.peer.storage import schema
 from evoring.pitch import PitchProblem
 from evoring.pitch.data.dataset import WARM_UP, WINDOW
-from evoring.pitch.data.generated import write_logs
 from evoring.results.collect import top_of
 from evoring.results.seal.folders import Folders
 from tests.disks import from_disks
-from tests.pitch.support import evaluated, search
-from tests.ring.harness import ask, contents, evoring, refusal, write_search
+from tests.pitch.support import evaluated
+from tests.results.fixtures.export import (
+    hill,
+    hill_ring,
+    pitch,  # noqa: F401
+    put,
+    table,
+)
+from tests.ring.harness import ask, contents, evoring, refusal
 
-
-def put(connection, candidates):
-    for candidate in candidates:
-        archive.put(connection, record(candidate), 1.0, archive.Retention.ARCHIVED)
-
-
-def record(candidate):
-    result = Result(candidate.fitness, candidate.weights, candidate.metrics)
-    parents = tuple(map(bytes.fromhex, candidate.parents))
-    return seal(bytes.fromhex(candidate.id), canonical(candidate.structure), parents, result)
-
-
-def stopped_ring(folder, search, identity, disks):
-    """Each disk is left as a kill leaves it, with its commits still in the log."""
-    folder.mkdir()
-    run = create_run(search, len(disks), identity)
-    write_run(run, folder / "run.toml")
-    for peer, candidates in enumerate(disks):
-        (folder / "live").mkdir()
-        with closing(sqlite3.connect(folder / "live" / "peer.db")) as connection:
-            connection.execute("PRAGMA journal_mode = WAL")
-            schema.create(connection)
-            put(connection, candidates)
-            connection.commit()
-            shutil.copytree(folder / "live", folder / f"peer-{peer}")
-        shutil.rmtree(folder / "live")
-    return run
-
-
-def hill(x, fitness=None, **more):
-    return Candidate(structure_id({"x": x}).hex(), {"x": x}, fitness or -abs(x - 0.25), b"w%d" % x, **more)
-
-
-def hill_ring(tmp_path, disks, problem=""):
-    settings = load_search(write_search(tmp_path / "search", problem=problem))
-    return stopped_ring(tmp_path / "ring", settings, {"peak": "0.25"}, disks)
-
-
-def table(path):
-    return list(csv.DictReader(path.read_text().splitlines()))
+# ruff: noqa: F811
 
 
 @pytest.mark.parametrize(("direction", "sign"), [("maximize", 1), ("minimize", -1)])
@@ -184,21 +149,6 @@ def test_exactly_the_best_keep_their_weights_in_whatever_order_they_are_read(tmp
     run = hill_ring(tmp_path, [[hill(x) for x in order[:30]], [hill(x) for x in order[10:]]])
     candidates, *_ = from_disks(run, [tmp_path / "ring" / f"peer-{peer}" for peer in range(2)], 3)
     assert [each.weights for each in candidates] == [b"w1", b"w2", b"w3"] + [b""] * 37
-
-
-@pytest.fixture(scope="module")
-def pitch(tmp_path_factory):
-    """A folder with logs, the disk of a short search on them, and its export."""
-    folder = tmp_path_factory.mktemp("pitch")
-    write_logs(folder / "logs", 1, 3)
-    options = {"data": str(folder / "logs"), "test": ["flight-003.csv"], "cost_s": 0.1}
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("XDG_CACHE_HOME", str(folder / "cache"))
-        problem = PitchProblem(**options)
-        settings = Search(problem=ProblemSettings(options=options))
-        stopped_ring(folder / "ring", settings, problem.identity, [search(problem, 12, population=3)])
-        assert evoring("export", "--dir", folder / "ring", "--out", folder / "export", "--top", 2).stderr == ""
-    return folder
 
 
 @pytest.mark.parametrize("part", ["1", "average"])

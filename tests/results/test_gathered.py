@@ -19,9 +19,9 @@ from evoring.results.backup import taking
 from evoring.results.backup.restoring import restore
 from evoring.results.collect import from_seal
 from evoring.results.seal.folders import Folders
-from tests.results.test_backup import back_up
-from tests.results.test_export import hill_ring, put
-from tests.results.test_incomplete import ENTRIES, disk
+from tests.results.fixtures.backup import back_up
+from tests.results.fixtures.export import hill_ring, put
+from tests.results.fixtures.incomplete import ENTRIES, disk
 from tests.ring.harness import ask, evoring
 
 

@@ -7,20 +7,16 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from evoring.model import segments
 from evoring.model.errors import Unsure
 from evoring.model.history import Store, catalogue
-from evoring.model.search import Run
 from evoring.peer.consensus.run_state import RunState
 from evoring.peer.inventory import Inventory
 from evoring.peer.storage.leaders import Coverage
 from evoring.results.backup import taking
 from evoring.results.backup.writer import writing
 from evoring.results.seal.merge import Merge
+from tests.results.fixtures.history_of_backups import FRAMES, ROWS, RUN, WHOLE, WITH_A_GAP
 
-RUN, ROWS = Run(run_id="run", api_token="token", peers=1), "0-1.rows"
-FRAMES = [segments.frame_of(bytes(range(at, 200)), 10 * at, 10, segments.THOROUGH) for at in range(3)]
-WHOLE, WITH_A_GAP = segments.joined(FRAMES), segments.joined(FRAMES[::2])
 DAMAGED = WHOLE.replace(FRAMES[1].whole, bytes(len(FRAMES[1].whole)))
 
 

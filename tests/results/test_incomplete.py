@@ -1,7 +1,5 @@
 """An export writes what can be read, and calls no rank exact that lacks an entry."""
 
-import sqlite3
-from contextlib import closing, contextmanager
 from types import SimpleNamespace
 
 import pytest
@@ -19,28 +17,12 @@ from evoring.peer.status import IMPORTING
 from evoring.peer.storage import blobs, leaders, meta
 from evoring.peer.storage.archive import Retention
 from evoring.results.collect import NOT_IMPORTED, from_ring
-from tests.disks import from_disks
-from tests.results.test_export import hill, hill_ring, record
-
-ENTRIES = [hill(x) for x in range(1, 6)]  # best first
+from tests.results.fixtures.export import hill_ring, record
+from tests.results.fixtures.incomplete import ENTRIES, answering, damage, disk, read
 
 
 def rank(candidate):
     return candidate.fitness, bytes.fromhex(candidate.id)
-
-
-@contextmanager
-def disk(tmp_path, peer=0):
-    with closing(sqlite3.connect(tmp_path / "ring" / f"peer-{peer}" / "peer.db", isolation_level=None)) as connection:
-        yield connection
-
-
-def damage(connection, candidate, column="body"):
-    connection.execute(f"UPDATE archive SET {column} = x'00' WHERE id = ?", (bytes.fromhex(candidate.id),))
-
-
-def read(run, tmp_path):
-    return from_disks(run, sorted((tmp_path / "ring").glob("peer-*")), 5)
 
 
 @pytest.mark.parametrize("place", [0, 2])
@@ -93,30 +75,6 @@ def test_disks_that_never_heard_of_the_run_do_not_count_as_read(tmp_path):
     found = read(run, tmp_path)
     assert found.exact_to == 0
     assert "1 of 4 peers" in found.notes[0]
-
-
-def answering(monkeypatch, away, is_gone=False):
-    """A ring that lists all the entries as exact, and cannot reach the holders of some. Gives the patience spent."""
-    waited = []
-
-    def get(client, id):
-        entry = next(each for each in ENTRIES if each.id == id)
-        if entry in away:
-            waited.append(client._patience_s)
-            raise Unsure("the peers which would hold it are down")
-        return entry
-
-    def top(client, k, partial):
-        if is_gone and waited:
-            raise Unsure("nobody answers")
-        return Top([Listed(each.id, each.fitness, True) for each in ENTRIES[:k]], 3, len(ENTRIES))
-
-    page = SimpleNamespace(candidates=[each for each in ENTRIES if each not in away], unreachable=3, next=None)
-    monkeypatch.setattr(Client, "full_pages", lambda client, partial: [page])
-    monkeypatch.setattr(Client, "top", top)
-    monkeypatch.setattr(Client, "status", lambda client, member: SimpleNamespace(settings={}))
-    monkeypatch.setattr(Client, "candidate", get)
-    return waited
 
 
 def test_a_live_export_goes_on_without_leaders_whose_holders_are_down(tmp_path, monkeypatch):

@@ -23,9 +23,9 @@ from evoring.results.held import candidates_of
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.progress import progress_of
 from tests.peer.watched import calm, events, evolving, watch
-from tests.results import test_backup
-from tests.results.test_export import hill_ring, record
-from tests.results.test_incomplete import ENTRIES, disk, read
+from tests.results.fixtures import backup as backup_fixtures
+from tests.results.fixtures.export import hill_ring, record
+from tests.results.fixtures.incomplete import ENTRIES, disk, read
 
 BEST, SESSION, LAST_JOB = ENTRIES[0], 7, 1000
 
@@ -58,8 +58,8 @@ def test_a_backup_has_the_outcomes_that_are_only_in_the_spool(tmp_path):
     run, folder = killed(
         tmp_path, saved, Scored(LAST_JOB + 1, record(BEST), 0.0), Raised(LAST_JOB + 2, "", "", 0, True)
     )
-    test_backup.back_up(run, tmp_path)
-    assert read(run, tmp_path).candidates == test_backup.read(run, tmp_path).candidates == ENTRIES
+    backup_fixtures.back_up(run, tmp_path)
+    assert read(run, tmp_path).candidates == backup_fixtures.read(run, tmp_path).candidates == ENTRIES
     assert Backup.open(tmp_path / "backup").seal.progress.totals == Totals(42, 3, 1)
     assert [each.weights for each in candidates_of([folder], [(BEST.id, BEST.fitness)])] == [BEST.weights]
 
@@ -111,7 +111,7 @@ def test_a_spool_that_cannot_be_read_does_not_pass_for_an_empty_one(tmp_path, mo
     works = getattr(Path, call)
     monkeypatch.setattr(Path, call, failing)
     assert read(run, tmp_path).exact_to == 0
-    test_backup.back_up(run, tmp_path)
+    backup_fixtures.back_up(run, tmp_path)
     assert "Input/output error" in Backup.open(tmp_path / "backup").contents.lacks[-1]
     with pytest.raises(MAY_PASS):
         Folders(run, [folder], is_strict=True)

@@ -6,7 +6,7 @@ from evoring.model.candidate import structure_id
 from evoring.model.search import ProblemSettings, Search
 from evoring.pitch import PitchProblem
 from tests.pitch.support import search
-from tests.results.test_export import stopped_ring
+from tests.results.fixtures.export import stopped_ring
 from tests.ring.harness import evoring
 
 

@@ -12,7 +12,7 @@ from evoring.pitch import PitchProblem
 from evoring.pitch.baselines import ridge_regression
 from evoring.pitch.net.network import Network
 from evoring.pitch.net.training import score
-from tests.results.test_try import EXAMPLE
+from tests.results.fixtures.trying import EXAMPLE
 from tests.ring.conftest import launch, new_ring, show_logs  # noqa: F401
 from tests.ring.harness import ask, contents, evoring, write_search
 

@@ -10,7 +10,7 @@ from evoring.cli.history import history
 from evoring.cli.predict import predict
 from evoring.cli.target import Target
 from evoring.pitch.data.generated import write_logs
-from tests.results.test_export import pitch  # noqa: F401
+from tests.results.fixtures.export import pitch  # noqa: F401
 from tests.ring.harness import evoring, write_search
 
 

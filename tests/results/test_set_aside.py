@@ -23,9 +23,9 @@ from evoring.results.held import candidates_of
 from evoring.results.seal.folders import Folders
 from evoring.system.bundles.format import BUNDLES, DRAFT, path_of
 from evoring.system.bundles.packing import pack_weights
-from tests.results.test_backup import back_up, read
-from tests.results.test_export import hill_ring
-from tests.results.test_incomplete import disk
+from tests.results.fixtures.backup import back_up, read
+from tests.results.fixtures.export import hill_ring
+from tests.results.fixtures.incomplete import disk
 
 ID = structure_id(1)
 WORSE = seal(ID, b"1", (), Result(1.0, b"worse"))

@@ -1,11 +1,9 @@
 import json
-from pathlib import Path
 
 import pytest
 
+from tests.results.fixtures.trying import EXAMPLE
 from tests.ring.harness import PROBLEM, ask, evoring, write_search
-
-EXAMPLE = Path(__file__).parents[2] / "examples" / "route" / "search.toml"
 
 
 def altered(tmp_path, old, new, problem=""):

@@ -11,24 +11,9 @@ from evoring.results.collect import Collected
 from evoring.results.export import write_export
 from evoring.results.fork.given import Given
 from evoring.system.bundles.copies import Copies
-from evoring.system.bundles.format import BUNDLES, DRAFT, path_of
-from evoring.system.bundles.packing import pack_weights
 from evoring.system.bundles.unread import candidate_in, candidate_of, save_weights
-from tests.results.test_export import hill_ring
-
-
-def stored(folder, x):
-    bundle = pack_weights(folder / BUNDLES, bytes([x]) * 300_000)
-    return seal(structure_id(x), b"%d" % x, (), Result(-x), bundle=bundle)
-
-
-def damaged(folder, x):
-    """Behind a sound head."""
-    record = stored(folder, x)
-    path = path_of(folder / BUNDLES, record.bundle.name, DRAFT)
-    path.chmod(0o600)
-    path.write_bytes(path.read_bytes()[:-1] + b"?")
-    return candidate_in(record, [folder])
+from tests.results.fixtures.export import hill_ring
+from tests.results.fixtures.unreadable_weights import damaged, stored
 
 
 def displaced(folder, x):

@@ -36,10 +36,10 @@ from evoring.results.fork.part import PARTS_OF_A_BACKUP, Part
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.merge import Merge
 from evoring.system.bundles.copies import on_disks
-from tests.results.test_backup import back_up, flip_a_bit
-from tests.results.test_export import hill_ring
-from tests.results.test_incomplete import ENTRIES, disk
-from tests.results.test_unreadable_weights import stored
+from tests.results.fixtures.backup import back_up, flip_a_bit
+from tests.results.fixtures.export import hill_ring
+from tests.results.fixtures.incomplete import ENTRIES, disk
+from tests.results.fixtures.unreadable_weights import stored
 from tests.ring.harness import refusal
 
 ROWS = "0-1.rows"

@@ -11,9 +11,9 @@ import pytest
 
 from evoring.model.errors import Conflict
 from evoring.model.views import ObstacleKind
+from tests.ring.fixtures.bad_disks import fill
+from tests.ring.fixtures.changes import ANYWHERE, ids_of, listed, open_ring
 from tests.ring.harness import PROBLEM, ask, evoring, refusal, until, write_search
-from tests.ring.test_bad_disks import fill
-from tests.ring.test_changes import ANYWHERE, ids_of, listed, open_ring
 
 FOLLOWED_IN_VIRTUAL_TIME = {"no_room", "refilling", "lost_leaders"}  # by peer/test_configure.py and test_recover.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"importing", "not_imported"}  # by peer/test_imports.py

@@ -1,17 +1,10 @@
 """Real peers on disks that are full or cannot be read. A limit on the size of files stands for a full disk."""
 
-import resource
-
 import pytest
 
 from evoring.model.errors import Unsure
+from tests.ring.fixtures.bad_disks import fill
 from tests.ring.harness import PATIENCE_S, evoring, until, write_search
-
-
-def fill(ring, *peers):
-    """The event log still fits. The database's log has outgrown the limit."""
-    for peer in peers:
-        resource.prlimit(ring.processes[peer].pid, resource.RLIMIT_FSIZE, (20_000, resource.RLIM_INFINITY))
 
 
 def test_a_peer_that_cannot_open_its_database_says_so_can_be_stopped_and_resumes_when_it_can(new_ring, tmp_path):

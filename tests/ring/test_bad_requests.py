@@ -7,8 +7,8 @@ import pytest
 from evoring import Client
 from evoring.model.errors import Conflict, InvalidInput
 from evoring.model.search import CONFIGURABLE, StopRules
+from tests.ring.fixtures.bugs import PLANT
 from tests.ring.harness import evoring, write_search
-from tests.ring.test_bugs import PLANT
 
 HUGE = (10**20, -(10**20), 2**64, 10**400)
 SLOTS = """

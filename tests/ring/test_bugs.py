@@ -4,24 +4,8 @@ import os
 
 import pytest
 
+from tests.ring.fixtures.bugs import PLANT
 from tests.ring.harness import evoring, write_search
-
-PLANT = """\
-import asyncio, os
-from evoring.peer.rpc.calls import Rpc
-
-receive = Rpc._receive
-
-def bug():
-    raise ZeroDivisionError("planted")
-
-def faulty(rpc, payload):
-    receive(rpc, payload)
-    if os.path.exists(os.environ["TRIGGER"]):
-        {call}
-
-Rpc._receive = faulty
-"""
 
 
 @pytest.mark.parametrize("call", ["bug()", "asyncio.get_running_loop().call_later(0.01, bug)"])

@@ -5,25 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from evoring import load
 from evoring.client import Client
+from tests.ring.fixtures.changes import ANYWHERE, ids_of, listed, open_ring
 from tests.ring.harness import ask, evoring, refusal, until, write_search
-
-ANYWHERE = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1)
-
-
-def open_ring(new_ring, search, count):
-    ring = new_ring(search, 0)
-    ring.boot(*(peers := ring.add(count)))
-    evoring("start", *ring.at, "--min-peers", count, "--wait", 60)
-    ring.await_voting(*peers)
-    return ring
-
-
-def ids_of(ring, *peers):
-    return [ring.clients[peer].this_peer().id for peer in peers]
-
-
-def listed(ids):
-    return ",".join(map(str, ids))
 
 
 def submit_some(ring):

@@ -3,8 +3,8 @@
 import json
 from collections import Counter
 
+from tests.ring.fixtures.history import gathered
 from tests.ring.harness import ask, evoring, write_search
-from tests.ring.test_history import gathered
 
 LOGGING = """
 import os

@@ -17,9 +17,8 @@ from evoring.client import Client, dashboard_link
 from evoring.launch import takeover
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder, Whereabouts
-from tests.ring.harness import Launcher, ask, evoring, until, write_search
-
-OPTIONS = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1)
+from tests.ring.fixtures.clusters import init
+from tests.ring.harness import Launcher, ask, evoring, until
 
 # The launcher, noting the time of each call that a file server would see.
 COUNTING = """
@@ -34,11 +33,6 @@ def counted(call):
 os.stat, os.listdir, os.scandir, io.open = map(counted, (os.stat, os.listdir, os.scandir, io.open))
 main()
 """
-
-
-def init(folder, peers, **search):
-    evoring("init", write_search(folder, **search), "--peers", peers, "--out", folder / "run.toml")
-    return "launch", folder / "run.toml", *OPTIONS
 
 
 def await_up(launcher, peer, count):

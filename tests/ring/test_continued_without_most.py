@@ -5,8 +5,8 @@ import shutil
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.results.ending import has_exited
+from tests.ring.fixtures.changes import ANYWHERE
 from tests.ring.harness import evoring, until, write_search
-from tests.ring.test_changes import ANYWHERE
 
 
 def test_a_run_that_goes_on_after_recover_has_not_exited(tmp_path, launch):

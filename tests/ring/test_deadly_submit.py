@@ -5,19 +5,8 @@ import urllib.request
 
 from evoring.evaluate.checks.memory import recall
 from evoring.evaluate.workers.culprits import Attempts
+from tests.ring.fixtures.deadly_submit import DEADLY
 from tests.ring.harness import PATIENCE_S, until, write_search
-
-DEADLY = """
-import os, signal
-
-def evaluate(self, structure, parents, evaluate=Hill.evaluate):
-    if structure == "deadly":
-        os.kill(int(os.environ["EVORING_PEER_PID"]), signal.SIGKILL)
-        time.sleep(600)
-    return evaluate(self, structure, parents)
-
-Hill.evaluate = evaluate
-"""
 
 
 def test_another_peer_refuses_a_structure_that_has_crashed_one_six_times(tmp_path, new_ring):

@@ -1,27 +1,15 @@
 """The disks in a folder of `launch` stand for the ring only if it cannot be running without them."""
 
-import shutil
-
 import pytest
 
-from evoring.launch.folder import RingFolder
 from evoring.launch.takeover import life_lock
-from tests.ring.harness import ask, evoring, write_search
+from tests.ring.fixtures.disks_of_some_machines import (
+    finished,  # noqa: F401
+    one_machine,  # noqa: F401
+)
+from tests.ring.harness import ask, evoring
 
-
-@pytest.fixture(scope="module")
-def finished(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("finished")
-    ring = RingFolder(folder / "ring")
-    evoring("run", write_search(folder, "evaluations = 30"), "--peers", 3, "--dir", ring.path)
-    ring.launched.touch()
-    ring.finished.touch()
-    return ring
-
-
-@pytest.fixture
-def one_machine(finished, tmp_path):
-    return shutil.copytree(finished.path, tmp_path / "ring", ignore=shutil.ignore_patterns("peer-[12]*"))
+# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("command", ["history --out h.csv", "failures", "export", "plot", "reevaluate"])

@@ -9,42 +9,8 @@ import pytest
 from evoring.cli.init import new_run
 from evoring.model.files import load_search
 from evoring.results import reference
-from tests.ring.harness import evoring, until, write_search
-
-PROBLEM = """\
-import os, time
-from pathlib import Path
-import shape
-from evoring import Result
-
-class Hill:
-    def random(self, rng):
-        return {"x": rng.uniform(1, 9)}
-
-    def breed(self, parents, rng):
-        return {"x": rng.uniform(1, 9)}
-
-    def evaluate(self, structure, parents):
-        time.sleep(0.05)
-        if Path("recycle").exists():
-            os.unlink("recycle")
-            os._exit(1)
-        error = float(Path("offset").read_text()) + float(os.environ.get("STALE", 0))
-        return Result(shape.height(structure["x"]) + error, metrics={"a": "=b", "c": None})
-"""
-EDITS = {  # each is too small to make a record stand out
-    "module": ("shape.py", "def height(x):\n    return -x - 0.125\n"),
-    "data": ("offset", "-0.125"),
-}
-
-
-def search_of(tmp_path, problem=PROBLEM, noisy=False):
-    search = write_search(tmp_path)
-    search.write_text(search.read_text().replace("[problem]", f"[problem]\nnoisy = {str(noisy).lower()}"))
-    (tmp_path / "hill.py").write_text(problem)
-    (tmp_path / "shape.py").write_text("def height(x):\n    return -x\n")
-    (tmp_path / "offset").write_text("0")
-    return search
+from tests.ring.fixtures.fitness import EDITS, PROBLEM, edit, search_of
+from tests.ring.harness import evoring, until
 
 
 def ring_of(tmp_path, new_ring, **problem):
@@ -53,11 +19,6 @@ def ring_of(tmp_path, new_ring, **problem):
     ring.start()
     ring.await_evaluations(0, 5)
     return ring
-
-
-def edit(folder, name, text):
-    (folder / "draft").write_text(text)
-    (folder / "draft").rename(folder / name)
 
 
 @pytest.mark.parametrize(("what", "when"), [("module", "restart"), ("module", "recycle"), ("data", "running")])

@@ -9,17 +9,12 @@ import pytest
 from evoring.host.folder import DATABASE
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
-from evoring.results import gathered
 from evoring.results.backup.folder import Backup
 from evoring.results.fork import folders
 from tests.disks import from_disks
+from tests.ring.fixtures.fork_of_a_gathered_ring import ids_in
+from tests.ring.fixtures.late_gathering import HERE
 from tests.ring.harness import evoring, until, write_search
-from tests.ring.test_late_gathering import HERE
-
-
-def ids_in(path):
-    folder = RingFolder(path)
-    return {row.id for row in gathered.history_in(folder.load_run(), folder)}
 
 
 def test_a_fork_needs_no_folder_of_a_machine_that_had_joined(tmp_path, launch):

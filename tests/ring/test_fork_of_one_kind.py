@@ -16,8 +16,8 @@ from evoring.peer.membership import peerset
 from evoring.results.fork.folders import remember
 from evoring.results.fork.importer import _Importer
 from evoring.results.fork.source import _OldRun
+from tests.ring.fixtures.fork_of_a_gathered_ring import ids_in
 from tests.ring.harness import evoring, write_search
-from tests.ring.test_fork_of_a_gathered_ring import ids_in
 
 
 @pytest.fixture(scope="module")

@@ -3,9 +3,9 @@
 import signal
 import subprocess
 
+from tests.ring.fixtures.forks import PROBLEM
+from tests.ring.fixtures.troubled_forks import write_noisy_search
 from tests.ring.harness import argv, ask, evoring, until
-from tests.ring.test_forks import PROBLEM
-from tests.ring.test_troubled_forks import write_noisy_search
 
 ALL_FAIL = """
 def rescore(self, candidate):

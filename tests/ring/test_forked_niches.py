@@ -1,7 +1,7 @@
 """Other steps put a fork's front in doubt, and not its niches."""
 
+from tests.ring.fixtures.forks_of_fronts import SEARCH
 from tests.ring.harness import ask, evoring, until
-from tests.ring.test_forks_of_fronts import SEARCH
 from tests.stored.write import serving
 
 PROBLEM = """

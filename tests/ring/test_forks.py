@@ -13,54 +13,13 @@ from evoring.client import Client
 from evoring.host.folder import DATABASE, DataFolder
 from evoring.host.stopped import untouched
 from evoring.launch.folder import RingFolder
-from evoring.model.candidate import structure_id
 from evoring.model.files import load_run
 from evoring.model.search import Fork
 from evoring.peer.island_replication.store import read_everything
 from evoring.peer.storage import archive, blobs
 from evoring.results.fork.source import opened
-from tests.disks import from_disks
+from tests.ring.fixtures.forks import PROBLEM, entries, rescored, write_search
 from tests.ring.harness import Ring, contents, evoring, refusal, until
-
-PROBLEM = """\
-import json, time
-from pathlib import Path
-
-from evoring import Result
-
-class Hill:
-    def __init__(self, slope=1):
-        self.slope, self.peak = slope, float(Path("peak").read_text())
-
-    def random(self, rng):
-        return {"x": rng.uniform(1, 9)}
-
-    def breed(self, parents, rng):
-        return {"x": parents[0].structure["x"] + rng.gauss(0, 0.3)}
-
-    def evaluate(self, structure, parents):
-        time.sleep(0.02)
-        return Result(-self.slope * abs(structure["x"] - self.peak), weights=str(time.time_ns()).encode())
-
-    def rescore(self, candidate):
-        time.sleep(float(Path("rescore_s").read_text()))
-        with open("rescored", "a") as log:
-            print(json.dumps(candidate.structure), file=log)
-        return Result(-self.slope * abs(candidate.structure["x"] - self.peak), weights=candidate.weights)
-"""
-
-
-def write_search(folder, evaluations=1, peak=0.25, slope=1, code=PROBLEM, rescore_s=0, for_release=False):
-    folder.mkdir(exist_ok=True)
-    for name, text in {"hill.py": code, "peak": peak, "rescore_s": rescore_s, "rescored": ""}.items():
-        (folder / name).write_text(str(text))
-    declared = "" if for_release else 'outputs = ["rescored"]\nignore = ["rescore_s", "events-*.jsonl", "out-*"]\n'
-    (folder / "search.toml").write_text(
-        f"[problem]\n{declared}"
-        f'factory = "hill:Hill"\noptions = {{ slope = {slope} }}\n[islands]\ncount = 1\npopulation = 40\n'
-        f"[archive]\nsize = 10\n[stop]\nevaluations = {evaluations}\n"
-    )
-    return folder / "search.toml"
 
 
 @pytest.fixture(scope="module")
@@ -72,12 +31,6 @@ def old(tmp_path_factory):
     assert contents(folder / "ring") == before
 
 
-def entries(ring):
-    collected = from_disks(ring.load_run(), ring.all_data(), 10_000)
-    assert not collected.notes
-    return {each.id: each for each in collected.candidates}
-
-
 def members(ring, peer):
     with untouched(ring.data(peer) / DATABASE) as connection:
         (manifest,) = read_everything(connection)[0][peer].values()
@@ -86,10 +39,6 @@ def members(ring, peer):
 
 def everything(ring, peers):
     return entries(ring) | {each.id: each for peer in range(peers) for each in members(ring, peer)}
-
-
-def rescored(project):
-    return Counter(structure_id(json.loads(line)).hex() for line in (project / "rescored").read_text().splitlines())
 
 
 def assert_imported(old, new, peers, fitness_of):

@@ -8,8 +8,8 @@ import pytest
 from evoring.launch.folder import RingFolder
 from evoring.results.ending import has_finished
 from evoring.results.fork import folders
+from tests.ring.fixtures.forks import entries, write_search
 from tests.ring.harness import ask, evoring
-from tests.ring.test_forks import entries, write_search
 
 
 @pytest.fixture(scope="module")

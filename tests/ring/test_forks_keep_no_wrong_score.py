@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run, write_run
 from evoring.model.search import SLOW_REFERENCE_S
+from tests.ring.fixtures.forks import PROBLEM, rescored, write_search
 from tests.ring.harness import ask, evoring
-from tests.ring.test_forks import PROBLEM, rescored, write_search
 
 
 def noisy_search(folder, **settings):

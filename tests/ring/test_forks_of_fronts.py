@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.ring.fixtures.forks_of_fronts import SEARCH
 from tests.ring.harness import ask, evoring
 
 PROBLEM = """
@@ -17,15 +18,6 @@ class Line:
 
     def evaluate(self, x, parents):
         return Result((x, float(os.readlink({price!r})) - x))  # unseen, as a value from a server is
-"""
-SEARCH = """
-problem.factory = "line:Line"
-problem.directory = "project"
-problem.objectives = {{sag = "minimize", {name} = "minimize"}}
-problem.steps.{name} = {step}
-archive.size = 3
-islands.population = 8
-stop.evaluations = 60
 """
 
 

@@ -16,8 +16,8 @@ from evoring.model.candidate import structure_id
 from evoring.model.record import seal
 from evoring.peer.archive import best_copy
 from evoring.peer.storage import meta
+from tests.ring.fixtures.forks import entries, write_search
 from tests.ring.harness import evoring
-from tests.ring.test_forks import entries, write_search
 
 
 def result(x, fitness, origin):

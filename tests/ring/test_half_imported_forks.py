@@ -15,8 +15,8 @@ from evoring.results.collect import NOT_IMPORTED, from_ring
 from evoring.results.fork import folders
 from evoring.results.seal.folders import Folders
 from tests.disks import from_disks
+from tests.ring.fixtures.forks import write_search
 from tests.ring.harness import events, evoring, refusal, until
-from tests.ring.test_forks import write_search
 
 
 def is_half_imported(run, disks):

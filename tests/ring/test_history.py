@@ -1,6 +1,5 @@
 """`evoring history`, `failures` and `reevaluate`, and what status says of single peers."""
 
-import csv
 import json
 import math
 import shutil
@@ -10,50 +9,9 @@ from unittest.mock import ANY
 
 import polars
 
-from evoring.host.history.folder import HISTORY, find, sizes
-from evoring.model.segments import frames_in, in_order, rows_in
+from evoring.host.history.folder import HISTORY, sizes
+from tests.ring.fixtures.history import gathered, rows_of, search_of, without_checks
 from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
-
-UNEVEN = """
-import os, random
-
-class Uneven(Hill):
-    def evaluate(self, structure, parents):
-        peer, x = os.environ.get("EVORING_PEER"), structure["x"]
-        if peer == "1" and random.random() < 0.5:
-            raise OSError(f"=1+1;\\x1b[2J sensor {x} of 32 is unreadable")
-        time.sleep(0.12 if peer == "2" else 0)
-        return Result(-abs(x), b"weights", {"note": "=2+2;é"})
-
-class Noisy(Hill):
-    def evaluate(self, structure, parents):
-        return Result(abs(structure["x"] - 5) + random.gauss(0, 0.5), repr(structure["x"]).encode())
-"""
-
-
-def search_of(folder, name, stop="", problem=""):
-    path = write_search(folder, stop, problem)
-    (folder / "hill.py").write_text((folder / "hill.py").read_text() + UNEVEN, encoding="utf-8")
-    path.write_text(path.read_text().replace(":Hill", f":{name}"))
-    return path
-
-
-def gathered(out, *where):
-    told = ask("history", *where, "--out", out)
-    with out.open(newline="", encoding="utf-8") as file:
-        rows = list(csv.DictReader(file))
-    assert told["rows"] == len(rows)
-    return rows, told
-
-
-def without_checks(rows):
-    return [row for row in rows if row["purpose"] != "check"]
-
-
-def rows_of(peer, folder):
-    """That count."""
-    found = find(folder / HISTORY, f"{peer}-*.rows").values()
-    return sum(row.purpose != "check" for each in found for row in rows_in(in_order(frames_in(each))))
 
 
 def copies(ring, peers):

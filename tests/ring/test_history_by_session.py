@@ -4,8 +4,8 @@ import shutil
 from dataclasses import replace
 
 from evoring.host.history.folder import HISTORY
+from tests.ring.fixtures.history import gathered, rows_of, without_checks
 from tests.ring.harness import ask, until, write_search
-from tests.ring.test_history import gathered, rows_of, without_checks
 
 
 def test_rows_that_a_restore_took_back_stand_in_for_none_that_are_lost(tmp_path, new_ring):

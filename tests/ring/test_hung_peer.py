@@ -9,8 +9,8 @@ from evoring.launch import silence
 from evoring.launch.folder import RingFolder
 from evoring.launch.supervisor import Plan, Supervisor
 from tests.host.support import a_run
+from tests.ring.fixtures.changes import ANYWHERE
 from tests.ring.harness import evoring, until, write_search
-from tests.ring.test_changes import ANYWHERE
 
 
 def test_launch_names_a_hung_peer(tmp_path, launch):

@@ -7,8 +7,8 @@ from dataclasses import replace
 from evoring.client import Client
 from evoring.host.history.folder import HISTORY
 from evoring.model.errors import EvoringError
+from tests.ring.fixtures.history import gathered, search_of
 from tests.ring.harness import evoring, until
-from tests.ring.test_history import gathered, search_of
 
 
 def test_a_peer_that_has_not_joined_is_passed_over_and_lost_causes_are_counted(tmp_path, new_ring):

@@ -13,13 +13,10 @@ from pathlib import Path
 import pytest
 
 from evoring.launch.folder import RingFolder
+from tests.ring.fixtures.install import pip
 from tests.ring.harness import Launcher, until
 
 CHECKOUT = Path(__file__).parents[2]
-
-
-def pip(*arguments):
-    subprocess.run([sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check", *arguments], check=True)
 
 
 @pytest.mark.usefixtures("package_index")

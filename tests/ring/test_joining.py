@@ -16,9 +16,8 @@ from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Snapshot
 from evoring.web.project import PART_BYTES, Wanted, key_of, read_part
+from tests.ring.fixtures.joining import HERE
 from tests.ring.harness import Launchers, ask, evoring, refusal, until, write_search
-
-HERE = "--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1
 
 
 def install(folder, version):

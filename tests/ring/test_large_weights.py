@@ -1,67 +1,14 @@
 """Large weights and folders come out of a ring as they went in, by every way there is."""
 
-import json
-import random
 import shutil
 
 import pytest
 
 from evoring import Float, Result, minimize
 from evoring.model.files import load_run
-from tests.host.test_bundles import flip
-from tests.ring.harness import evoring, refusal, write_search
-
-PROBLEM = """
-import random, time, evoring
-
-def model(x):
-    return random.Random(x).randbytes(1_100_000)
-
-class Hill:
-    def random(self, rng):
-        return {"x": rng.randrange(10**6)}
-
-    def breed(self, parents, rng):
-        return {"x": parents[0].structure["x"] + rng.randrange(-10**5, 0)}
-
-    def evaluate(self, structure, parents):
-        time.sleep(0.1)
-        assert all(self.read(each) == model(each.structure["x"]) for each in parents)
-        return self.result(structure["x"], model(structure["x"]))
-
-    def rescore(self, candidate):
-        x = candidate.structure["x"]
-        return self.result(x if self.read(candidate) == model(x) else -1, self.read(candidate))
-
-    def read(self, candidate):
-        return (candidate.files / "model").read_bytes() if candidate.structure["x"] % 2 else candidate.weights
-
-    def result(self, x, weights):
-        (evoring.trial().dir / "model").write_bytes(weights)
-        return evoring.Result(x, files=evoring.trial().dir) if x % 2 else evoring.Result(x, weights)
-"""
-
-
-def model(x):
-    return random.Random(x).randbytes(1_100_000)
-
-
-def search_in(folder, stop=""):
-    search = write_search(folder, stop, population=4)
-    (folder / "hill.py").write_text(PROBLEM)
-    return search
-
-
-def exported(out, *source):
-    """The ids, once their weights have been found right."""
-    evoring("export", *source, "--out", out, "--top", 6)
-    entries = json.loads((out / "export.json").read_text())["candidates"]
-    for entry in entries:
-        x = entry["structure"]["x"]
-        content = (out / str(entry["rank"]) / ("files/model" if x % 2 else "weights.bin")).read_bytes()
-        assert (content == model(x)) is True and entry["rescored"] == x
-    assert len(entries) == 6
-    return [entry["id"] for entry in entries]
+from tests.host.fixtures.bundles import flip
+from tests.ring.fixtures.large_weights import PROBLEM, exported, model, search_in
+from tests.ring.harness import evoring, refusal
 
 
 def test_a_live_ring_gives_them_from_any_peer_and_past_a_damaged_copy(tmp_path, new_ring):

@@ -2,7 +2,7 @@
 
 import os
 
-from tests.ring.test_noisy_inputs import PROBLEM, boot_a_copy, project
+from tests.ring.fixtures.noisy_inputs import PROBLEM, boot_a_copy, project
 
 STAGING = """\
         if "STAGE" in os.environ and not Path("..", "late", "a").exists():

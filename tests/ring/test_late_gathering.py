@@ -4,9 +4,8 @@ from contextlib import suppress
 
 from evoring.launch.folder import RingFolder
 from evoring.results import gathered
+from tests.ring.fixtures.late_gathering import HERE
 from tests.ring.harness import evoring, until, write_search
-
-HERE = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1)
 
 
 def test_a_joined_machine_stays_for_a_launcher_that_is_paused_at_the_finish(tmp_path, launch):

@@ -1,67 +1,19 @@
 """A noisy run without a snapshot is held to the code and data that Python is seen to read, and to no output."""
 
 import os
-import shutil
 
 import pytest
-from msgspec.structs import replace
 
 from evoring.cli.init import new_run
 from evoring.evaluate.checks.check import Passes
 from evoring.evaluate.checks.memory import recall
 from evoring.evaluate.protocol import OUTPUT
-from evoring.model.files import load_search, write_run
+from evoring.model.files import load_search
 from evoring.results import reference
+from tests.ring.fixtures.noisy_inputs import boot_a_copy, project
 from tests.ring.harness import ask, evoring, until, write_search
 
-PROBLEM = """\
-import os, subprocess, sys, time
-from pathlib import Path
-import evoring
-
-class Hill:
-    def __init__(self):
-        self.outside = [each.read_text() for each in Path("..", "sets").iterdir()]
-
-    def random(self, rng):
-        return {"x": rng.uniform(1, 9)}
-
-    def breed(self, parents, rng):
-        return self.random(rng)
-
-    def evaluate(self, structure, parents):
-        time.sleep(float(os.environ.get("SLEEP", 0.05)))
-        while os.path.exists(os.environ.get("GATE", "")):
-            time.sleep(0.01)
-        if "INFEASIBLE" in os.environ:
-            raise evoring.Infeasible("no")
-        import late
-        subprocess.run([sys.executable, "-S", "train.py", "epochs.log"], check=True)
-        [each.read_text() for each in sorted(Path("data").iterdir())]
-        with open("results.csv", "a") as file:
-            print(structure, file=file)
-        return evoring.Result(structure["x"])
-"""
-SCRIPT = """\
-import model, sys
-open(sys.argv[1], "a").write(".")
-open("labels.txt").read()
-open("train.log", "a").write(".")
-"""
-FILES = ("late.py", "train.py", "model.py", "labels.txt", "data/45", "../sets/a")
 LOGS = ("results.csv", "train.log", "epochs.log")
-
-
-def project(tmp_path, *others):
-    home = tmp_path / "home" / "project"
-    (home / "data").mkdir(parents=True)
-    (home.parent / "sets").mkdir()
-    search = write_search(home, problem="noisy = true")
-    for name in (*FILES, *others, *(f"data/{n:02}" for n in range(50))):
-        (home / name).write_text(SCRIPT if name == "train.py" else "1\n")
-        os.utime(home / name, (1e9, 1e9))
-    (home / "hill.py").write_text(PROBLEM)
-    return search
 
 
 def slow_ring(tmp_path, new_ring, monkeypatch, *others, peers=1):
@@ -74,16 +26,6 @@ def slow_ring(tmp_path, new_ring, monkeypatch, *others, peers=1):
     if peers == 1:
         ring.start()
     return ring
-
-
-def boot_a_copy(ring, peer, tmp_path, edited, env=None):
-    copy = shutil.copytree(tmp_path / "home", tmp_path / f"copy-{peer}") / "project"
-    if edited:
-        (copy / edited).write_text("2\n")
-    write_run(replace(ring.run, problem=replace(ring.run.problem, directory=str(copy))), copy / "run.toml")
-    ours, ring.run_file = ring.run_file, copy / "run.toml"
-    ring.boot(peer, env=env)
-    ring.run_file = ours
 
 
 def join_from_a_copy(ring, tmp_path, edited):

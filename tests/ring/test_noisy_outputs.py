@@ -1,38 +1,9 @@
 """What a noisy problem writes in its folder has no machine refused, however late it writes that."""
 
-import os
-
 import pytest
 
-from tests.ring.harness import ask, evoring, until, write_search
-
-PROBLEM = """\
-import os, time
-from pathlib import Path
-import evoring
-
-class Hill:
-    def __init__(self):
-        {loading}
-
-    def random(self, rng):
-        return dict(x=rng.uniform(1, 9))
-
-    def breed(self, parents, rng):
-        return self.random(rng)
-
-    def evaluate(self, structure, parents):
-        {line}
-        return evoring.Result(structure["x"])
-"""
-
-
-def project(home, line, loading="pass"):
-    search = write_search(home, "evaluations = 10", "noisy = true")
-    (home / "hill.py").write_text(PROBLEM.format(line=line, loading=loading))
-    (home / "file").write_text("1")
-    os.utime(home / "file", (1e9, 1e9))
-    return search
+from tests.ring.fixtures.noisy_outputs import project
+from tests.ring.harness import ask, evoring, until
 
 
 @pytest.mark.parametrize("is_read", [False, True])

@@ -1,14 +1,9 @@
 """How a machine's notice reaches the launcher. The clouds are played by a server on this machine."""
 
-import json
 import os
 import re
-import select
 import signal
 import subprocess
-import threading
-import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
@@ -18,69 +13,21 @@ from evoring.client import Client
 from evoring.host.zone import zone_label
 from evoring.launch.folder import RingFolder
 from evoring.launch.supervisor import KILLED_WITHIN_S
+from tests.ring.fixtures.changes import ANYWHERE
+from tests.ring.fixtures.notice import (
+    cloud,  # noqa: F401
+)
 from tests.ring.harness import Launcher, argv, ask, evoring, until, write_search
-from tests.ring.test_changes import ANYWHERE
+
+# ruff: noqa: F811
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 NOTICE_S = {"aws": 120, "azure": 30, "gcp": 30}
 KILL_WAIT_S = 30  # Slurm's default
 POLL_S = 1 + 2 * 2  # the script's pause, and two slow requests
 PRINTS_ITS_OPTIONS = ("sh", "-c", 'trap "exit 7" TERM; echo "$@"; while :; do sleep 0.05; done', "sh")
-
-AWS, AZURE, GCP = "/latest/meta-data/", "/metadata/instance/compute/", "/computeMetadata/v1/instance/"
-LABELS = {
-    "aws": {"placement/availability-zone-id": "use1-az4", "instance-type": "c7i.8xlarge"},
-    "azure": {"location": "westeurope", "zone": "2", "vmSize": "Standard_F8s_v2", "platformFaultDomain": "0"},
-    "gcp": {"zone": "projects/7/zones/us-central1-a", "machine-type": "projects/7/machineTypes/c3-highcpu-8"},
-}
 ZONES = {"aws": "use1-az4/c7i.8xlarge", "azure": "westeurope-2/Standard_F8s_v2-0", "gcp": "us-central1-a/c3-highcpu-8"}
 GKE_NOTICE_S = 15
-
-
-class Metadata(BaseHTTPRequestHandler):
-    def do_PUT(self):
-        is_right = self.path == "/latest/api/token" and self.headers["X-aws-ec2-metadata-token-ttl-seconds"]
-        self._answer(*((200, "t0ken") if is_right else (400, "")))
-
-    def do_GET(self):
-        path, notice = self.path.partition("?")[0], self.server.notice
-        events = [{"EventType": "Preempt", "Resources": ["vm_10"]}, {"EventType": "Freeze", "Resources": ["vm_1"]}]
-        events += [{"EventType": self.server.kind, "Resources": ["vm_1"]}] * notice
-        action = json.dumps({"action": self.server.kind}) if notice else ""
-        if path == "/metadata/scheduledevents" and not self.server.has_events:
-            time.sleep(2.5)
-            self.server.has_events = not select.select([self.connection], [], [], 0)[0]  # unless the caller has gone
-        header, value, code, body = {
-            **{AWS + key: ("X-aws-ec2-metadata-token", "t0ken", 200, each) for key, each in LABELS["aws"].items()},
-            **{AZURE + key: ("Metadata", "true", 200, each) for key, each in LABELS["azure"].items()},
-            **{GCP + key: ("Metadata-Flavor", "Google", 200, each) for key, each in LABELS["gcp"].items()},
-            AWS + "placement/partition-number": ("X-aws-ec2-metadata-token", "t0ken", 404, "Not Found"),
-            AWS + "spot/instance-action": ("X-aws-ec2-metadata-token", "t0ken", 200 if notice else 404, action),
-            "/computeMetadata/v1/instance/preempted": ("Metadata-Flavor", "Google", 200, str(notice).upper()),
-            "/metadata/instance/compute/name": ("Metadata", "true", 200, "vm_1"),
-            "/metadata/scheduledevents": ("Metadata", "true", 200, json.dumps({"Events": events}, indent=1)),
-        }[path]
-        self._answer(*((code, body) if self.headers[header] == value else (401, "")))
-        self.server.polls += path.endswith(("/instance-action", "/preempted", "/scheduledevents"))
-
-    def _answer(self, code, body):
-        self.send_response(503 if self.server.is_away else code)
-        self.end_headers()
-        self.wfile.write(body.encode())
-
-    def log_message(self, *_):
-        pass
-
-
-@pytest.fixture
-def cloud():
-    with ThreadingHTTPServer(("127.0.0.1", 0), Metadata) as server:
-        server.notice, server.is_away, server.polls = False, False, 0
-        server.kind, server.has_events = "Preempt", True
-        server.url = f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
-        yield server
-        server.shutdown()
 
 
 @pytest.mark.parametrize("name", NOTICE_S)

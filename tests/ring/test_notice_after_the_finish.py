@@ -5,8 +5,8 @@ import signal
 
 import pytest
 
+from tests.ring.fixtures.changes import ANYWHERE
 from tests.ring.harness import evoring, until, write_search
-from tests.ring.test_changes import ANYWHERE
 
 
 def finished_ring(tmp_path, launch, peers, grace_s):

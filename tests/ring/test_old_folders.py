@@ -5,8 +5,8 @@ import shutil
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
+from tests.ring.fixtures.forks import entries, write_search
 from tests.ring.harness import evoring, refusal, until
-from tests.ring.test_forks import entries, write_search
 
 
 def test_a_fork_goes_on_once_the_old_path_is_emptied_and_another_run_has_it(tmp_path):

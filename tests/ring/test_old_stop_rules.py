@@ -7,7 +7,7 @@ from collections import deque
 
 from evoring.client import Client
 from evoring.launch.addresses import reserve
-from tests.optimize.test_listen import HERE
+from tests.optimize.fixtures.listen import HERE
 from tests.ring.harness import PATIENCE_S, until, write_search
 
 MOST_UNDER_WAY = 100  # evaluations, which take 5 s

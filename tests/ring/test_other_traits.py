@@ -2,19 +2,10 @@
 
 import os
 
+from tests.ring.fixtures.fitness import PROBLEM, edit, search_of
+from tests.ring.fixtures.other_traits import AIMS, EVALUATE
 from tests.ring.harness import evoring, refusal, until
-from tests.ring.test_fitness import PROBLEM, edit, search_of
 
-EVALUATE = """
-def evaluate(self, structure, parents):
-    time.sleep(0.05)
-    x, wrong = structure["x"], os.environ.get("STALE", shape.WRONG)
-    figures = x, (wrong == "objective 2") - x, time.time_ns() % 999_983
-    return Result(figures, niche=[int(wrong == "niche.0")], violation=float(wrong == "the violation"))
-
-Hill.evaluate = evaluate
-"""
-AIMS = '[problem]\nobjectives = { a = "maximize", b = "maximize", c = "minimize" }\nniches = [2]'
 FIGURES = "objective 2", "niche.0", "the violation"
 
 

@@ -8,8 +8,8 @@ import pytest
 from evoring import Result
 from evoring.evaluate.seeding import rescored
 from evoring.model.candidate import Candidate
+from tests.ring.fixtures.large_weights import PROBLEM, exported, search_in
 from tests.ring.harness import evoring
-from tests.ring.test_large_weights import PROBLEM, exported, search_in
 
 ONLY_A_SCORE = """
 import msgspec

@@ -12,9 +12,9 @@ from evoring.model.errors import Unsure
 from evoring.results.backup.folder import Backup
 from evoring.results.seal.folders import Folders
 from tests.disks import from_disks
-from tests.results.test_backup import flip_a_bit
+from tests.results.fixtures.backup import flip_a_bit
+from tests.ring.fixtures.forks import PROBLEM, entries, write_search
 from tests.ring.harness import ask, evoring, refusal, until
-from tests.ring.test_forks import PROBLEM, entries, write_search
 
 SOME_FAIL = """
 import itertools

@@ -4,9 +4,9 @@ import os
 
 import pytest
 
-from tests.ring import test_noisy_outputs
+from tests.ring.fixtures import noisy_outputs as noisy_outputs_fixtures
+from tests.ring.fixtures.noisy_inputs import boot_a_copy, project
 from tests.ring.harness import evoring, until
-from tests.ring.test_noisy_inputs import boot_a_copy, project
 
 
 @pytest.mark.parametrize("edited", ["data/45", "model.py", "labels.txt"])
@@ -20,7 +20,7 @@ def test_a_right_founder_stays_though_a_wrong_one_starts_first(tmp_path, new_rin
 
 def test_a_cache_that_another_peer_is_rebuilding_stops_nobody(tmp_path, new_ring):
     line = '"REBUILDS" in os.environ and (Path("file").write_text("2"), time.sleep(600)); Path("file").read_text()'
-    ring = new_ring(test_noisy_outputs.project(tmp_path / "home", line), 1)
+    ring = new_ring(noisy_outputs_fixtures.project(tmp_path / "home", line), 1)
     ring.drop_the_snapshot()
     ring.boot(0, env=os.environ | {"REBUILDS": "1"})
     evoring("start", *ring.at, "--wait", 60)

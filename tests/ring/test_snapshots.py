@@ -6,8 +6,9 @@ import sys
 
 import pytest
 
+from tests.ring.fixtures.fitness import EDITS, PROBLEM, edit, search_of
+from tests.ring.fixtures.snapshots import LEAVES, rescored_wrongly
 from tests.ring.harness import ask, events, evoring, refusal, until, write_search
-from tests.ring.test_fitness import EDITS, PROBLEM, edit, search_of
 
 SCRATCH = """
 import subprocess
@@ -111,26 +112,6 @@ def evaluate(self, structure, parents, seen={!r}):
 
 Hill.evaluate = evaluate
 """
-LEAVES = """
-def evaluate(self, structure, parents):
-    import os
-    is_used = hasattr(self, "is_spent") or os.path.exists("left") or "USED" in os.environ
-    {}
-    return Result(structure["x"] + 100 * is_used)
-
-Hill.evaluate = evaluate
-"""
-
-
-def rescored_wrongly(tmp_path, mark):
-    search, ring = write_search(tmp_path, "evaluations = 5"), ("--dir", tmp_path / "ring")
-    edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + LEAVES.format(mark))
-    evoring("run", search, "--peers", 1, *ring)
-    entries = ask("export", *ring, "--out", tmp_path / "out", "--top", 3)["candidates"]
-    assert len(entries) == 3
-    return [
-        (each["structure"]["x"], each["rescored"]) for each in entries if each["rescored"] != each["structure"]["x"]
-    ]
 
 
 @pytest.mark.parametrize("mark", ["self.is_spent = True", "os.environ['USED'] = '1'"])

@@ -5,8 +5,9 @@ import os
 import pytest
 
 from evoring.launch.folder import RingFolder
+from tests.ring.fixtures.forks import PROBLEM, entries, write_search
+from tests.ring.fixtures.troubled_forks import write_noisy_search
 from tests.ring.harness import evoring
-from tests.ring.test_forks import PROBLEM, entries, write_search
 
 # The outage is counted in calls, so that it lasts as long on any machine.
 AWAY = """
@@ -37,12 +38,6 @@ def rescore(self, candidate):
 
 Hill.rescore = rescore
 """
-
-
-def write_noisy_search(folder, **options):
-    search = write_search(folder, **options)
-    search.write_text(search.read_text().replace("[problem]\n", "[problem]\nnoisy = true\n"))
-    return search
 
 
 def test_the_fork_of_a_noisy_search_goes_on_after_a_result_has_failed(tmp_path):

@@ -2,7 +2,7 @@
 
 import subprocess
 
-from tests.host.test_checkpoint_folders import ordinary  # noqa: F401
+from tests.host.fixtures.checkpoint_folders import ordinary  # noqa: F401
 from tests.ring.harness import until, write_search
 
 

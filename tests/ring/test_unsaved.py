@@ -1,16 +1,15 @@
 """Nothing says that results are saved, or that none was lost, without evidence. A limit on files is a full disk."""
 
 import os
-import resource
 import signal
 import subprocess
 import sys
 
 import pytest
 
-from evoring.client import Client
 from evoring.host.witness import Witness
 from evoring.launch.folder import RingFolder
+from tests.ring.fixtures.unsaved import fill, fill_and_await_unsaved_results
 from tests.ring.harness import PATIENCE_S, events, evoring, until, write_search
 
 MINIMIZE = """
@@ -20,18 +19,6 @@ def slow(point):
     return point["x"]
 evoring.minimize(slow, {"x": evoring.Float(0, 1)}, dir="search", workers=1, evaluations=10**6)
 """
-
-
-def fill_and_await_unsaved_results(pid, run_file, http, room_bytes=20_000):
-    """The database has outgrown the limit."""
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, (room_bytes, resource.RLIM_INFINITY))
-    with Client(run_file, http) as peer:
-        until(lambda: "unsaved" in [each.kind for each in peer.status().obstacles], "results that no disk takes")
-
-
-def fill(folder):
-    where = until(lambda: (where := folder.whereabouts(0)) and where.pid and where, "the peer's process")
-    fill_and_await_unsaved_results(where.pid, folder.run_file, where.http)
 
 
 @pytest.mark.parametrize("how", ["run", "launch", "adopted", "killed"])

@@ -14,9 +14,9 @@ from evoring.launch.fetching import fetch_project
 from evoring.model.errors import Unsure
 from evoring.model.files import load_run, with_directory, write_run
 from evoring.model.search import configured
+from tests.ring.fixtures.fitness import PROBLEM, edit, search_of
+from tests.ring.fixtures.joining import HERE
 from tests.ring.harness import Launchers, contents, evoring, refusal, until
-from tests.ring.test_fitness import PROBLEM, edit, search_of
-from tests.ring.test_joining import HERE
 
 
 def test_updates_by_folder_run_file_and_invitation_each_reach_the_peer(tmp_path):

@@ -2,8 +2,8 @@
 
 import re
 
+from tests.ring.fixtures.upgrade_steps import edit, goes_further
 from tests.ring.harness import evoring, until, write_search
-from tests.ring.test_upgrade_steps import edit, goes_further
 
 
 def test_a_run_that_is_refused_for_room_goes_on_after_the_step(tmp_path, release, launch):

@@ -12,31 +12,9 @@ from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_run
 from evoring.pitch import PitchProblem
-from evoring.results.seal.folders import Folders
 from tests.pitch.support import cells, text, write_logs
+from tests.ring.fixtures.upgrade_steps import LAUNCH, SMALL, edit, evaluations, goes_further
 from tests.ring.harness import ask, contents, evoring, refusal, until, write_search
-
-LAUNCH = ("--host", "127.0.0.1", "--port", 0, "--http-port", 0, "--evaluators", 1, "--ids", 0)
-SMALL = "[islands]\ncount = 1\npopulation = 12\n[archive]\nsize = 5\n[stop]\nevaluations = 14\n"
-
-
-def edit(path, old, new):
-    assert old in path.read_text()
-    path.write_text(path.read_text().replace(old, new, 1))
-
-
-def evaluations(ring):
-    with Folders(RingFolder(ring).load_run(), RingFolder(ring).all_data()) as source:
-        return source.seal.progress.totals.evaluations
-
-
-def goes_further(search, ring):
-    before = ask("best", "--dir", ring)["fitness"], evaluations(ring)
-    search.write_text(re.sub(r"evaluations = \d+", f"evaluations = {before[1] + 10}", search.read_text()))
-    evoring("run", search, "--dir", ring)
-    assert ask("best", "--dir", ring)["fitness"] >= before[0]
-    assert evaluations(ring) >= before[1] + 10
-    return RingFolder(ring).load_run()
 
 
 def test_a_pitch_run_goes_on_from_its_search_file(tmp_path, old):

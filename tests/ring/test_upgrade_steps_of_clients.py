@@ -15,8 +15,8 @@ from evoring.client import Client
 from evoring.model.errors import Conflict, InvalidInput, NoRoom
 from evoring.model.files import load_run
 from evoring.web.link import Endpoint, Link, Request
+from tests.ring.fixtures.upgrade_steps import edit
 from tests.ring.harness import PATIENCE_S, ask, evoring, refusal, until, write_search
-from tests.ring.test_upgrade_steps import edit
 
 
 def test_rules_that_end_the_run_at_once_are_confirmed(tmp_path, new_ring):

@@ -4,8 +4,8 @@ import csv
 
 import evoring as library
 from tests.pitch.support import cells, text
+from tests.ring.fixtures.upgrade_steps import SMALL, edit, goes_further
 from tests.ring.harness import Ring, ask, contents, evoring, refusal, write_search
-from tests.ring.test_upgrade_steps import SMALL, edit, goes_further
 
 LAST = "c58b34c"
 SUBCLASS = """

@@ -11,10 +11,10 @@ from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.pitch import PitchProblem
 from evoring.results.ending import has_finished
-from tests.pitch.test_misreadings import flight
-from tests.pitch.test_splits import LENGTHS, as_released, begin, split, write
+from tests.pitch.fixtures.misreadings import flight
+from tests.pitch.fixtures.splits import LENGTHS, as_released, begin, split, write
+from tests.ring.fixtures.upgrade_steps import SMALL, edit
 from tests.ring.harness import PATIENCE_S, ask, evoring, write_search
-from tests.ring.test_upgrade_steps import SMALL, edit
 
 PROGRAM = """
 import evoring, json, sys

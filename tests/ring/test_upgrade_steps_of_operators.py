@@ -13,10 +13,10 @@ import pytest
 from evoring.client import Client
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import Unsure
+from tests.ring.fixtures.history import gathered
+from tests.ring.fixtures.unsaved import fill
+from tests.ring.fixtures.upgrade_steps import LAUNCH, edit, evaluations, goes_further
 from tests.ring.harness import PATIENCE_S, Ring, ask, evoring, refusal, until, write_search
-from tests.ring.test_history import gathered
-from tests.ring.test_unsaved import fill
-from tests.ring.test_upgrade_steps import LAUNCH, edit, evaluations, goes_further
 
 
 def test_before_the_start_the_run_file_and_min_peers_stand_for_the_commands(tmp_path, release, request):

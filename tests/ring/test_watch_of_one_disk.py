@@ -6,8 +6,8 @@ import signal
 import subprocess
 
 from evoring.client import Client
+from tests.ring.fixtures.disks_of_some_machines import finished, one_machine  # noqa: F401
 from tests.ring.harness import PATIENCE_S, argv, ask, evoring, write_search
-from tests.ring.test_disks_of_some_machines import finished, one_machine  # noqa: F401
 
 
 def test_a_finish_on_one_disk_of_three_does_not_end_a_watch_that_never_saw_the_run(one_machine):  # noqa: F811

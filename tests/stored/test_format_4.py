@@ -8,8 +8,8 @@ import pytest
 from evoring.peer.ports import DiskDamaged
 from evoring.peer.storage import meta, schema
 from tests.ring.harness import contents
-from tests.stored import test_migration
-from tests.stored.test_migration import damage, opened, rows, viewed
+from tests.stored.fixtures import migration as migration_fixtures
+from tests.stored.fixtures.migration import damage, opened, rows, viewed
 
 
 @pytest.fixture
@@ -49,7 +49,7 @@ def flip_the_number(connection, file):
 
 
 @pytest.mark.parametrize(
-    "how", [test_migration.zero_the_index_of_the_entries, flip_the_number, test_migration.zero_the_number]
+    "how", [migration_fixtures.zero_the_index_of_the_entries, flip_the_number, migration_fixtures.zero_the_number]
 )
 def test_a_damaged_database_gives_up_every_intact_row(data, how):
     wanted = without_the_format(viewed(data))

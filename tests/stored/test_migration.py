@@ -6,32 +6,39 @@ import signal
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, contextmanager
-from functools import partial
+from contextlib import closing
 
 import msgspec
 import pytest
 
-from evoring.host.database import Database
-from evoring.host.folder import DATABASE, DataFolder
-from evoring.host.owner import owned, owner_of, source_of
+from evoring.host.folder import DATABASE
+from evoring.host.owner import owner_of
 from evoring.host.stopped import untouched
-from evoring.migrate.database import rescue
 from evoring.migrate.steps import STEPS
 from evoring.model.errors import InvalidInput
-from evoring.model.files import load_run
 from evoring.peer.island_replication.manifest import Head
 from evoring.peer.ports import DiskDamaged, DiskError, PeerStopped
 from evoring.peer.search.retries import Retries
 from evoring.peer.storage import archive, blobs, meta, schema
 from tests.ring.harness import contents
-from tests.stored.conftest import RELEASED
+from tests.stored.fixtures.migration import (
+    damage,
+    data,  # noqa: F401
+    opened,
+    rows,
+    run_of,
+    viewed,
+    zero_the_index_of_the_entries,
+    zero_the_number,
+)
+
+# ruff: noqa: F811
 
 # Opens a folder as a peer does, with a step that first writes more than SQLite's cache holds and then kills it.
 KILLED = """
 import os, pathlib, sys
 from evoring.migrate.steps import STEPS
-from tests.stored.test_migration import opened
+from tests.stored.fixtures.migration import opened
 
 def die(connection, source):
     connection.execute("CREATE TABLE spilled AS SELECT zeroblob(8000000)")
@@ -41,36 +48,6 @@ STEPS.append((3, die))
 with opened(pathlib.Path(sys.argv[1])) as database:
     database.read(print)
 """
-
-
-@pytest.fixture(params=[each for each in RELEASED if each < schema.READABLE_SINCE])
-def data(sample, request):
-    """In formats 2 and 3 its peer was killed, so it has a log and a spool."""
-    return sample(request.param) / ("data" if request.param == 1 else "peer-1")
-
-
-def run_of(data):
-    return load_run(data.parent / "run.toml")
-
-
-@contextmanager
-def opened(data):
-    with closing(DataFolder(data, "stored", None)) as folder:
-        database = Database(data / DATABASE, folder.claim, hooks=owned(folder, run_of(data)))
-        database.rescue = partial(database.rebuild, partial(rescue, source_of(folder, run_of(data))))
-        with closing(database):
-            yield database
-
-
-def rows(connection):
-    tables = [name for (name,) in connection.execute("SELECT name FROM sqlite_master WHERE type = 'table'")]
-    found = {(table, *row) for table in tables for row in connection.execute(f"SELECT * FROM {table}")}
-    return {row for row in found if row[:2] not in (("meta", "owner"), ("meta", meta.MARK))}
-
-
-def viewed(data):
-    with untouched(data / DATABASE, run_of(data)) as view:
-        return rows(view)
 
 
 def as_stored(data, scratch):
@@ -115,23 +92,8 @@ def test_a_full_disk_at_any_step_leaves_the_old_database_until_there_is_room(dat
         assert database.read(rows).value == wanted
 
 
-def zero_the_index_of_the_entries(connection, file):
-    (root,) = connection.execute("SELECT rootpage FROM sqlite_master WHERE name LIKE '%index_archive%'").fetchone()
-    os.pwrite(file.fileno(), bytes(4096), (root - 1) * 4096)
-
-
 def flip_the_number(connection, file):
     os.pwrite(file.fileno(), b"\x04", 63)
-
-
-def zero_the_number(connection, file):
-    os.pwrite(file.fileno(), bytes(4), 60)
-
-
-def damage(data, how):
-    with closing(sqlite3.connect(data / DATABASE)) as connection, (data / DATABASE).open("r+b") as file:
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        how(connection, file)
 
 
 @pytest.mark.parametrize("how", [zero_the_index_of_the_entries, flip_the_number, zero_the_number])

@@ -12,7 +12,7 @@ from evoring.model.syncing import whole_file
 from evoring.model.views import Sample
 from evoring.results import figures
 from evoring.system.bundles.unread import save_weights
-from tests.results.test_unreadable_weights import damaged
+from tests.results.fixtures.unreadable_weights import damaged
 from tests.ring.harness import argv, ask, evoring
 from tests.stored.write import data_folders
 

@@ -17,44 +17,21 @@ from evoring.model import views
 from evoring.model.candidate import Origin
 from evoring.model.errors import Unsure
 from evoring.web.access import viewing_key
-from tests.web.browser import PHONE, WIDE, chromium, contrasts, heights, needs_chromium, new_page, overflowing
+from tests.web.browser import PHONE, WIDE, contrasts, heights, needs_chromium, new_page, overflowing
 from tests.web.fakes import FakeApi, make_run, serving
+from tests.web.fixtures.dashboard import (
+    browser,  # noqa: F401
+    obstacle,
+    page,  # noqa: F401
+    refresh,
+    small,  # noqa: F401
+    visit,
+)
+
+# ruff: noqa: F811
 
 MARKUP = '</script><img src=x onerror="document.title=1">'
 pytestmark = needs_chromium
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with chromium() as browser:
-        yield browser
-
-
-@pytest.fixture
-def page(browser):
-    with new_page(browser) as page:
-        yield page
-
-
-@pytest.fixture
-def small():
-    with serving(FakeApi(peers=12), make_run(12)) as served:
-        yield served
-
-
-def visit(page, served, fragment=""):
-    page.goto(dashboard_link(served.run, served.address) + fragment)
-    expect(page.locator("#source")).to_contain_text(served.run.run_id)
-    refresh(page)
-
-
-def refresh(page):
-    """One more whole refresh, without the wait."""
-    page.evaluate("async () => { await refresh(); render(); }")
-
-
-def obstacle(kind, peers=()):
-    return views.Obstacle(kind, "It is so.", list(peers), "Run `this`.")
 
 
 def add(api, structure, fitness, metrics=None, **fields):

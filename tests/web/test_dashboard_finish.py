@@ -7,26 +7,15 @@ from concurrent.futures import ThreadPoolExecutor
 from playwright.sync_api import expect
 
 from tests.web.browser import needs_chromium
-from tests.web.fakes import FakeApi, make_run, serving
-from tests.web.test_dashboard import browser, page, visit  # noqa: F401
+from tests.web.fakes import make_run, serving
+from tests.web.fixtures.dashboard import browser, page, visit  # noqa: F401
+from tests.web.fixtures.dashboard_finish import Finishing
 
 HOLD_TOP = """() => {
   const usual = leaders.refresh.bind(leaders);
   const hold = (answer) => new Promise((resolve) => (window.deliver = () => resolve(answer)));
   leaders.refresh = (question) => usual(() => question().then(hold));
 }"""
-
-
-class Finishing(FakeApi):
-    def __init__(self):
-        super().__init__(peers=3)
-        self.is_awaited, self.has_finished = threading.Event(), threading.Event()
-
-    async def wait_for_finish(self, timeout_s):
-        self.is_awaited.set()
-        while not self.has_finished.is_set():
-            await asyncio.sleep(0.01)
-        self.changes = {"state": "finished"}
 
 
 @needs_chromium

@@ -9,7 +9,7 @@ from evoring.model import views
 from evoring.model.errors import Unsure
 from tests.web.browser import heights, needs_chromium
 from tests.web.fakes import FakeApi, make_run, serving
-from tests.web.test_dashboard import browser, obstacle, page, refresh, small, visit  # noqa: F401
+from tests.web.fixtures.dashboard import browser, obstacle, page, refresh, small, visit  # noqa: F401
 
 # ruff: noqa: F811
 

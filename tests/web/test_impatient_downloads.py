@@ -7,7 +7,7 @@ import pytest
 
 from evoring.web import limits
 from tests.web.fakes import read_answer
-from tests.web.test_limits import get, wait_until
+from tests.web.fixtures.limits import get, wait_until
 
 
 @pytest.mark.parametrize(("method", "path"), [("weights", "/{id}/weights"), ("full_page", "?full=true")])

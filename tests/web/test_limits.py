@@ -15,17 +15,13 @@ from evoring.web import limits
 from evoring.web.access import PEER_NAME
 from evoring.web.connections import Connection
 from tests.web.fakes import FakeApi, make_run, read_answer, serving
+from tests.web.fixtures.limits import (
+    connect,  # noqa: F401
+    get,
+    wait_until,
+)
 
-
-def wait_until(condition):
-    deadline = time.monotonic() + 20
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
-
-
-def get(served, path=b"/v1/best"):
-    return b"GET %b HTTP/1.1\r\n%b\r\n" % (path, served.head)
+# ruff: noqa: F811
 
 
 def is_cut_off(sock):
@@ -39,12 +35,6 @@ def loop_cpu_s(served):
         return time.thread_time()
 
     return asyncio.run_coroutine_threadsafe(read(), served.loop).result()
-
-
-@pytest.fixture
-def connect(served):
-    with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(served.connect())
 
 
 class Costly(FakeApi):

@@ -1,10 +1,7 @@
 """A process that takes the port of an open dashboard gets nothing that reads the ring."""
 
 import contextlib
-import http.client
-import threading
 import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from playwright.sync_api import expect
@@ -13,44 +10,19 @@ from evoring.client import dashboard_link
 from evoring.launch.addresses import reserve
 from evoring.web.access import signature, viewing_key
 from tests.web.browser import needs_chromium
-from tests.web.fakes import FakeApi, make_run, serving
-from tests.web.test_dashboard import browser, page, visit  # noqa: F401
+from tests.web.fakes import FakeApi, serving
+from tests.web.fixtures.dashboard import browser, page, visit  # noqa: F401
+from tests.web.fixtures.relayed_dashboard import (
+    live,  # noqa: F401
+    relay,
+)
+
+# ruff: noqa: F811
 
 pytestmark = needs_chromium
 
 
-@pytest.fixture
-def live():
-    with serving(FakeApi(peers=3), make_run(3)) as served:
-        yield served
-
-
-@contextlib.contextmanager
-def relay(to, port=0):
-    """Gives its address, and each request that it has passed on."""
-    heard = []
-
-    class Relay(BaseHTTPRequestHandler):
-        def do_GET(self):
-            heard.append((self.path, dict(self.headers)))
-            with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(to.address)) as peer:
-                peer.request("GET", self.path, headers=dict(self.headers))
-                answer = peer.getresponse()
-                self.send_response_only(answer.status)
-                for header in answer.getheaders():
-                    self.send_header(*header)
-                self.end_headers()
-                self.wfile.write(answer.read())
-
-    with ThreadingHTTPServer(("127.0.0.1", port), Relay) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield f"127.0.0.1:{server.server_port}", heard
-        finally:
-            server.shutdown()
-
-
-def test_a_relay_to_another_peer_is_asked_only_for_proofs_and_the_page_goes_on_when_its_peer_is_back(page, live):  # noqa: F811
+def test_a_relay_to_another_peer_is_asked_only_for_proofs_and_the_page_goes_on_when_its_peer_is_back(page, live):
     with contextlib.ExitStack() as held:
         port = reserve("127.0.0.1", 0, held)
         with serving(FakeApi(peers=3), live.run, port) as stopped:
@@ -64,7 +36,7 @@ def test_a_relay_to_another_peer_is_asked_only_for_proofs_and_the_page_goes_on_w
             expect(page.locator("#state")).to_contain_text("running")
 
 
-def test_the_page_works_through_a_tunnel_and_what_it_sends_there_reads_nothing_else(page, live):  # noqa: F811
+def test_the_page_works_through_a_tunnel_and_what_it_sends_there_reads_nothing_else(page, live):
     with relay(live) as (address, heard), serving(FakeApi(peers=3), live.run) as other:
         page.goto(dashboard_link(live.run, address))
         expect(page.locator("#top tbody tr").first).to_contain_text("0.38")

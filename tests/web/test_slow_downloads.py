@@ -5,7 +5,7 @@ import asyncio
 from evoring.model.candidate import Result
 from evoring.model.record import Bundle, seal
 from evoring.web import limits
-from tests.web.test_limits import connect, get, wait_until  # noqa: F401
+from tests.web.fixtures.limits import connect, get, wait_until  # noqa: F401
 
 
 def test_streams_of_large_weights_leave_room_for_small_ones(served, connect, monkeypatch):  # noqa: F811

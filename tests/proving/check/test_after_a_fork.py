@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from evoring.proving import history as h
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.members import _unfinished_changes
+from tests.proving.check.fixtures.excuses import admit, decide, recover, with_size
 from tests.proving.check.story import Story, key
-from tests.proving.check.test_excuses import admit, decide, recover, with_size
 
 
 @pytest.mark.parametrize(("time", "is_breach"), [(70, False), (81, True)])

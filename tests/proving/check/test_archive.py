@@ -6,15 +6,8 @@ from hypothesis import strategies as st
 
 from evoring.proving import history as h
 from evoring.proving.check import check
+from tests.proving.check.fixtures.archive import ID, archived
 from tests.proving.check.story import Story, key
-
-ID = key(1)
-
-
-def archived():
-    story = Story()
-    story.archive(10, ID, story.order[:3])
-    return story, *story.order[:4]
 
 
 def test_a_run_that_tests_nothing_keeps_nothing():

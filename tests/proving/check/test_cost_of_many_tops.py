@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from evoring.proving.check import archive
 from evoring.proving.check.facts import Facts
 from evoring.proving.faults import Kill
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, watch
 
 

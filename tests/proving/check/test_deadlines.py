@@ -10,8 +10,8 @@ from evoring.proving.faults import Kill
 from evoring.proving.sim.disk import Medium
 from evoring.proving.workload import Shape
 from tests.peer.watched import calm, watch
+from tests.proving.check.fixtures.excuses import recover
 from tests.proving.check.story import Story, key
-from tests.proving.check.test_excuses import recover
 
 
 @pytest.mark.parametrize("is_mended", [True, False])

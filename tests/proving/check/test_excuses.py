@@ -1,6 +1,5 @@
 """An injected fault excuses only what it can have caused."""
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -9,24 +8,8 @@ from evoring.peer.membership.config import Leaving
 from evoring.proving import history as h
 from evoring.proving.check.archive import acknowledgements
 from evoring.proving.check.facts import Facts
+from tests.proving.check.fixtures.excuses import admit, decide, recover, with_size
 from tests.proving.check.story import Story, key
-
-
-def decide(story, time, config, *known_to):
-    story.event(time, known_to[0], "decided", config=msgspec.to_builtins(config))
-    for peer in known_to:
-        story.event(time, peer, "epoch", epoch=config.epoch, digest=config.version[1], members=7, joint=False)
-    return config
-
-
-def with_size(config, size):
-    return replace(config, settings={"archive.size": size}).succeeding(config)
-
-
-def recover(story, time, *given_up):
-    story.call(time, 0, "recover", took_s=1, down=given_up)
-    stay = [peer for peer in range(story.peers) if peer not in given_up]
-    return decide(story, time + 0.5, story.config.without(given_up).succeeding(story.config), *stay)
 
 
 def restart_everyone(story, time, disk):
@@ -89,14 +72,6 @@ def test_a_mistaken_recover_does_not_excuse_forgetting_what_its_own_side_had():
     recover(story, 20, 3, 4, 5, 6)
     story.call(40, 1, "best", [(key(2), 1.0)])
     assert story.outcome("P4") == "breached"
-
-
-def admit(story, time, config, place, *known_to):
-    """The process at this place becomes a newcomer."""
-    story.event(time - 1, place, "applying", life=(nonce := 1000 + place))
-    config = decide(story, time, config.joined([(None, nonce, nonce)]).succeeding(config), *known_to, place)
-    story.event(time + 0.1, place, "boot", life=nonce, boot=1, peer=config.next_id - 1)
-    return config
 
 
 def test_an_id_that_both_sides_gave_out_is_the_one_that_the_acknowledging_peer_means():

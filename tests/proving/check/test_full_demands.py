@@ -15,9 +15,9 @@ from evoring.proving.check.facts import Facts
 from evoring.proving.check.quorum import awaits_an_operator, may_have_lost_all_copies
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate
+from tests.proving.check.fixtures.archive import ID, archived
+from tests.proving.check.fixtures.excuses import decide
 from tests.proving.check.story import Story, key
-from tests.proving.check.test_archive import ID, archived
-from tests.proving.check.test_excuses import decide
 
 
 @pytest.mark.parametrize(

@@ -10,8 +10,8 @@ from evoring.proving import history as h
 from evoring.proving.check.extent import early_exhaustion
 from evoring.proving.check.facts import Facts
 from evoring.proving.check.quorum import awaits_an_operator
+from tests.proving.check.fixtures.excuses import decide
 from tests.proving.check.story import Story, key
-from tests.proving.check.test_excuses import decide
 
 
 def leave(story, time, *peers):

@@ -4,7 +4,7 @@ import asyncio
 
 from evoring.peer.replication.bundles import Fetcher
 from evoring.proving.faults import Join, Stop
-from tests.peer.test_bundles import heavy
+from tests.peer.fixtures.bundles import heavy
 from tests.peer.watched import watch
 
 

@@ -6,37 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.peer.archive.repair import Repair
-from evoring.proving.check import measure, tables
 from evoring.proving.drill.variant import Variant
-from evoring.proving.faults import Leave, Pause, Preempt
+from evoring.proving.faults import Pause
 from evoring.proving.scenario import load
-from evoring.proving.sim import simulate
-
-SMALL = load("zone-destroyed")
-FAULTS = Leave(at_s=15, victims=(0, 1, 2, 3)), Preempt(at_s=35, victims=(4, 5, 8))
-FALCON = replace(
-    SMALL,
-    name="falcon-small",
-    duration_s=50,
-    ring=replace(SMALL.ring, evaluators=((1, 2), (3, 1)), shuffle=0),
-    workload=replace(SMALL.workload, rediscover_share=0),
-    clients=replace(SMALL.clients, status=0.1),
-    faults=FAULTS,
-)
-
-
-def outcomes(scenario):
-    rows = tables.rows(measure(simulate(scenario).history))
-    return {row.name: (row.outcome, row.value) for row in rows if row.target}
-
-
-def missed_targets(seed):
-    found = outcomes(replace(FALCON, seed=seed))
-    names = [name for name in found if name.startswith(("Zone lost", "Wave", "Counts"))]
-    assert len(names) == 7
-    for name in (name for name in names if "goodput" in name or "Counts" in name):
-        assert found[name][1] < (5 if "goodput" in name else 7), f"no near miss: {name}, {found[name]}"
-    return [name for name in names if found[name][0] != "met"]
+from tests.proving.check.fixtures.outage import FALCON, FAULTS, missed_targets, outcomes
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -5,32 +5,19 @@ from msgspec.structs import replace
 
 from evoring.model import elites
 from evoring.model.record import Record, Traits
-from evoring.model.search import ArchiveSettings, IslandSettings, ProblemSettings, Search
+from evoring.model.search import IslandSettings
 from evoring.peer.archive.editions import Editions, Shown
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.search.pooled import PooledIslands
 from evoring.peer.storage.archive import Retention
-from evoring.proving.faults import Kill, Partition
-from evoring.proving.scenario import Load, RingSettings, Scenario
+from evoring.proving.faults import Kill
+from evoring.proving.scenario import RingSettings
 from evoring.proving.workload import Shape
+from tests.proving.check.fixtures.planted_elites import SPLIT
 from tests.proving.check.planted import Bugs
 
-SPLIT = Scenario(
-    warm_up=4.0,
-    duration_s=24.0,
-    settle_s=12.0,
-    ring=RingSettings(peers=7),
-    search=Search(
-        problem=ProblemSettings(objectives={"a": "maximize", "b": "minimize"}, niches=(10, 10)),
-        islands=IslandSettings(count=1, population=4),
-        archive=ArchiveSettings(size=3, disk_mb=0.1),
-    ),
-    workload=Shape(cost_s=0.8, weights_bytes=40, violation_share=0.2, noise=0.3, rediscover_share=0.6, pool_size=30),
-    clients=Load(per_second=1, elites_per_second=2),
-    faults=(Partition(at_s=2, for_s=12, victims=(0, 1, 2)), Kill(at_s=17, for_s=1, victims=(1,), disk="empty")),
-)
 RETURN = replace(
     SPLIT,
     duration_s=12.0,

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.proving import history as h
+from tests.proving.check.fixtures.excuses import decide
 from tests.proving.check.story import Story
-from tests.proving.check.test_excuses import decide
 
 
 @pytest.mark.parametrize("was_asked", [True, False])

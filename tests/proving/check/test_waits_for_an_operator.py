@@ -9,7 +9,7 @@ from evoring.proving.check.facts import Facts
 from evoring.proving.check.quorum import awaits_an_operator
 from evoring.proving.faults import Kill, Leave, Recover, Retire, Stop
 from evoring.proving.history import Call
-from tests.peer.test_lost_disks import ring
+from tests.peer.fixtures.lost_disks import ring
 from tests.peer.watched import watch
 
 

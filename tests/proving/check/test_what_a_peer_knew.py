@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from evoring.model.search import StopRules
 from evoring.proving import history as h
 from evoring.proving.check.facts import Facts
+from tests.proving.check.fixtures.excuses import decide, with_size
 from tests.proving.check.story import Story
-from tests.proving.check.test_excuses import decide, with_size
 
 
 @pytest.mark.parametrize("stops_first", [True, False])

@@ -4,16 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.model.errors import InvalidInput
-from evoring.proving import describe, history, workload
+from evoring.proving import history, workload
 from evoring.proving.drill import packing
-from evoring.proving.drill.layout import Layout
 from evoring.proving.drill.logs import PACK, MachineLog, collect
 from evoring.proving.drill.outside import OutsideFault, OutsideFaults
-from evoring.proving.drill.plan import Plan
-from evoring.proving.scenario import RingSettings, Scenario
-
-NOW = 1.8e9
-SCENARIO = Scenario(ring=RingSettings(peers=4))
+from tests.proving.drill.fixtures.logs import NOW, plan, write_log
 
 
 def fitness_log(shape, children):
@@ -54,18 +49,6 @@ def test_a_pack_is_refused_under_another_fitness_function():
     shape = workload.Shape(weights_bytes=0)
     with pytest.raises(ValueError, match="another fitness function"):
         packing.unpack(packing.pack(fitness_log(shape, 50), shape), replace(shape, enter_share=0.5))
-
-
-def plan(machine, key=b"k" * 16):
-    return Plan(scenario=SCENARIO, layout=Layout(SCENARIO.ring, 7000, ("a", "b"), machine), start_at=NOW, key=key)
-
-
-def write_log(plan, folder, *items):
-    log = MachineLog(plan, folder)
-    for item in (describe.setup(SCENARIO, "slept"), *items):
-        log.add(item)
-    log.close()
-    return log
 
 
 def test_machines_derive_the_same_run_from_the_same_command(tmp_path):

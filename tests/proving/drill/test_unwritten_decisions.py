@@ -9,9 +9,9 @@ from evoring.proving.drill.logs import collect, unwritten_decisions
 from evoring.proving.drill.outside import OutsideFaults
 from evoring.proving.faults import Kill
 from evoring.proving.history import Event, Exit, History, Launch
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
-from tests.proving.drill.test_logs import plan, write_log
+from tests.proving.drill.fixtures.logs import plan, write_log
 
 
 @pytest.fixture(scope="module")

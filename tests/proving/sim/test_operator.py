@@ -3,7 +3,7 @@
 from evoring.proving.faults import Join, Kill, Leave, Retire, Stop, Twin
 from evoring.proving.history import OK, Call, Exit, Mark
 from evoring.proving.workload import Shape
-from tests.peer.test_history_copies import SMALL
+from tests.peer.fixtures.history_copies import SMALL
 from tests.peer.watched import calm, events, watch
 
 

@@ -8,33 +8,11 @@ import pytest
 from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluate, Failed
 from evoring.peer.ports import DiskDamaged, DiskError
 from evoring.proving.faults import BadNetwork, FullDisk
-from evoring.proving.scenario import Machines, RingSettings
 from evoring.proving.sim.disk import Disk, Health, Medium
 from evoring.proving.sim.evaluator import Evaluator
-from evoring.proving.sim.loop import Clock, Stuck
-from evoring.proving.sim.network import Network, Socket
+from evoring.proving.sim.loop import Stuck
 from evoring.proving.workload import Landscape, Shape
-
-
-class World:
-    def __init__(self):
-        self.clock = Clock()
-        self.errors = []
-        self.loop = self.new_loop()
-        self.network = Network(self.clock, Machines(bandwidth_mb_s=1), RingSettings(peers=3), Random(1))
-
-    def new_loop(self):
-        return self.clock.new_loop(self.errors.append)
-
-    def run(self, seconds):
-        self.clock.halted = False
-        self.clock.post(self.clock.now + seconds, self.new_loop(), setattr, self.clock, "halted", True)
-        self.clock.run()
-
-    def socket(self, peer):
-        socket, heard = Socket(self.network, self.new_loop(), peer, f"at{peer}", "host"), []
-        socket.attach(heard.append, heard.append)
-        return socket, heard
+from tests.proving.sim.fixtures.ports import World
 
 
 @pytest.fixture

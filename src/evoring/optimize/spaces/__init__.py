@@ -1,1 +1,1 @@
-"""Maps the structures of a space to points of the unit cube and back: an `encoding`, made of `parts` and `constants`."""
+"""Maps structures to points of the unit cube and back: an `encoding`, made of `parts` and `constants`."""

@@ -1,8 +1,8 @@
 """Decides which parts of the old run a peer imports, and when they may be deleted.
 
-The ring knows which parts it owes (`peer/consensus/owed.py`), and a hub shares them out (`sharing.py`). A peer imports all
-that a part's seal lists, the copies of other peers' islands included. Importing a result twice changes nothing. So it
-does not matter which folders are stale, damaged or missing, or in which order they are read.
+The ring knows which parts it owes (`peer/consensus/owed.py`), and a hub shares them out (`sharing.py`). A peer imports
+all that a part's seal lists, the copies of other peers' islands included. Importing a result twice changes nothing. So
+it does not matter which folders are stale, damaged or missing, or in which order they are read.
 """
 
 import asyncio
