@@ -19,7 +19,7 @@ test: $(VENV)/.installed-dev
 test-all: $(VENV)/.installed-dev
 	$(PYTEST) $(ARGS)
 
-# Each shows a bug that the README lists, and is expected to fail. They run apart, since some overload the machine.
+# Each shows a bug that docs/known-issues.md lists, and is expected to fail. They run apart, since some overload the machine.
 known-issues: $(VENV)/.installed-dev
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 -rxX tests/known_issues
 

@@ -1,6 +1,6 @@
 # The known faults of 0.4.0
 
-After 0.4.0, a model listed every fault that the README and this journal admitted. This page says what became of each. Faults that were found later are in [bugs](bugs/README.md) and the [known issues](../README.md#known-issues).
+After 0.4.0, a model listed every fault that the README and this journal admitted. This page says what became of each. Faults that were found later are in [bugs](bugs/README.md) and the [known issues](../docs/known-issues.md).
 
 "Not tried" means that nobody has reported an attempt to reproduce or fix it since, so it may be gone. The reasons for "no bug" and "no fix possible" are arguments from the earlier records and the manual, unless the row names a run or a test. "Not reproduced" closes nothing: it says what was tried.
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open. "Partly open" marks a bug of which a part has an expected-to-fail test, or is open among the [known issues](../../README.md#known-issues) or the [known faults](../known-faults.md).
+One file for each bug, worst kind first. [An earlier list](../bugs.md) has those that testing found before, and [another page](../open-failures.md) the failures that are open. "Partly open" marks a bug of which a part has an expected-to-fail test, or is open among the [known issues](../../docs/known-issues.md) or the [known faults](../known-faults.md).
 
 ## Lost data and leaked secrets
 
