@@ -390,3 +390,14 @@ The checks of P9, of the least `exact_to` and complete lists, and of the budget 
 ## A planted mistake on Python 3.14
 
 None of the three seeds of `test_planted_archive.py` met the planted `order_by_score` on Python 3.14 any more, though they still do on 3.11. Seed 40 does, and was added. That the fixes only shifted the timing was not traced, and the change has had no second reader.
+
+## Two excuses that had no bound
+
+An audit of 0.5.0 scripted two histories without faults that the checker passed: a finished archive that holds 5.0 for a best of 9.0, and twice the budget beside a full disk.
+
+| Excuse | Was | Is |
+|---|---|---|
+| The finished archive may lack the best | Always, since the register remembers a best whose copies are gone | Only if every holder's disk was lost, or the finder's before there were copies |
+| A result that waits for a full disk spends no budget | For as long as the disk is full, and for any number of results | For 2 minutes, after which the peer gives it up, and only if its peer soon ran out of work, as it does while a result waits |
+
+`tests/proving/check/test_bounded_excuses.py` plants both. Eleven of its 16 cases fail on the earlier checker. The first excuse had been as wide in 0.4.0 for a best that was not listed at all.

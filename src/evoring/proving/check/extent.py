@@ -17,6 +17,8 @@ from evoring.proving.history import Evaluation, Inherited
 SURE_SPACE = 150
 HAND_OVER_S = 0.3  # from an evaluator to its peer
 HEARD_S = 10.0  # for a count to reach every peer, or for a peer to learn that it was taken for dead
+REFUSED_S = 120.0  # the longest that a result waits for its disk
+QUEUED = 4  # evaluations for each evaluator, which may be made while a result waits
 
 
 def overshot_budgets(facts: Facts) -> Iterator[Breach]:
@@ -58,7 +60,10 @@ def _unheard_from(facts: Facts, evaluation: Evaluation, process: Process) -> flo
     stalled_s = facts.conditions.stalled_s(process.peer, evaluation.end, process.end)
     if facts.setup.bundle_bytes and facts.score(evaluation) > -inf:  # it counts only once its weights are synced
         full = facts.conditions.on(process.peer, evaluation.end, evaluation.end, "full_disk")
-        stalled_s += max((each.end - evaluation.end for each in full), default=0.0)
+        until = min(max((each.end for each in full), default=evaluation.end), evaluation.end + REFUSED_S)
+        later = sum(evaluation.end + HEARD_S < each.end < until for each in process.evaluations) if full else 0
+        if later < QUEUED * facts.setup.slots_of(process.peer):  # or the peer has gone on, so the result did not wait
+            stalled_s += until - evaluation.end
     return process.end if process.end < evaluation.end + HEARD_S + stalled_s else inf
 
 

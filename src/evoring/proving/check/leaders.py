@@ -56,7 +56,7 @@ def check_leaders(facts: Facts) -> Verdict:
     return verdict(
         "P8",
         "top gives the true best",
-        [*breaches, *_left_out_of_the_archive(facts), *_archived_after_the_finish(facts)],
+        [*breaches, *_left_out_of_the_archive(facts, truth), *_archived_after_the_finish(facts)],
         exercised=ranks > 0,
         summary=f"{ranks:,} exact ranks in {len(tops):,} lists",
     )
@@ -71,7 +71,7 @@ def absent(facts: Facts, call: Call, results: list[Evaluation]) -> Iterator[Eval
         yield from (each for each in better if shown.get(each.id, -inf) < facts.score(each))
 
 
-def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
+def _left_out_of_the_archive(facts: Facts, truth: "Truth") -> Iterator[Breach]:
     """At the finish the whole leaderboard is archived. The audit reads the weights of what is listed."""
     listed = {id for listing in facts.history.all(Listing) for id, _ in listing.candidates}
     for call in facts.answered("top"):
@@ -81,8 +81,11 @@ def _left_out_of_the_archive(facts: Facts) -> Iterator[Breach]:
         # The head is the best that the ring remembers (P4), even if every copy of that result is gone.
         head, best = call.candidates[0]
         kept = (fitness for each in facts.history.all(Listing) for id, fitness in each.candidates if id == head)
-        is_gone = all(fitness * facts.sign < best * facts.sign for fitness in kept)
-        leaders = [id for id, _ in call.candidates[: call.exact_to]][is_gone:]
+        is_absent = all(fitness * facts.sign < best * facts.sign for fitness in kept)
+        if is_absent and call.exact_to and not truth.may_be_lost(head, best, call):
+            message = f"showed {head} as a leader after the finish, but the archive lacks its {best}"
+            yield facts.breach(call.end, call.peer, message)
+        leaders = [id for id, _ in call.candidates[: call.exact_to]][is_absent:]
         for id in [id for id in leaders if id not in listed or (is_due and id not in call.archived)][:1]:
             what = "archived" if id in listed else "listed"
             yield facts.breach(call.end, call.peer, f"showed {id} as a leader after the finish, but it is not {what}")
@@ -418,6 +421,15 @@ class Truth:
         first = min((of_id[0].time for of_id in self._copied.values()), default=inf)
         is_refilled = sum(of_id[0].time < self.as_of(call) for of_id in self._copied.values()) >= self.size
         return not is_refilled and any(each.first("boot") < min(first, call.end) for each in self._facts.stand_ins)
+
+    def may_be_lost(self, id: str, fitness: float, call: Call) -> bool:
+        """With the disks of all its holders, or with its finder's before it had copies."""
+        facts = self._facts
+        made = [each for each in facts.results_of(id) if each.fitness == fitness]
+        lost = facts.disks_lost(min((each.end for each in made), default=facts.began), call.end)
+        if copied := [each for each in self._copied.get(id[: facts.id_digits], ()) if each.fitness == fitness]:
+            return bool(lost) and self._is_gone(copied, call)
+        return bool(lost) and all(each.peer in (NOWHERE, *lost) for each in made)
 
     def _is_gone(self, copied: list[Acknowledgement], call: Call) -> bool:
         return next(self._holders(copied, call), None) is None

@@ -1,0 +1,53 @@
+"""Planted breaches at the edge of two excuses: a best that is lost, and a result that waits for a full disk."""
+
+import pytest
+
+from evoring.model.search import StopRules
+from evoring.proving import history as h
+from tests.proving.check.story import Story, key
+
+ID, OTHER = key(1), (key(2), 4.0)
+
+
+@pytest.mark.parametrize("listed", [[(ID, 5.0), OTHER], [OTHER]])
+@pytest.mark.parametrize(
+    ("holders", "wiped", "is_excused"),
+    [
+        ((), (), False),
+        ((), (4,), False),
+        ((), (0,), True),
+        ((0, 1, 2), (), False),
+        ((0, 1, 2), (0, 1), False),
+        ((0, 1, 2), (0, 1, 2), True),
+    ],
+)
+def test_the_finished_archive_lacks_the_best_only_if_its_disks_were_lost(listed, holders, wiped, is_excused):
+    story = Story(archive_size=2)
+    story.evaluate(10, 3, *OTHER)
+    story.evaluate(10, 3, ID, 5.0)
+    story.evaluate(20, 0, ID, 9.0)
+    if holders:
+        story.event(21, 0, "replicated", id=ID, fitness=9.0, holders=list(holders))
+    story.wipe(22, *wiped)
+    story.event(50, 3, "finished", declared=True)
+    story.add(h.Mark(50.5, "audit"))
+    story.add(h.Listing(52, 3, tuple(listed), 0))
+    story.call(51, 3, "top", [(ID, 9.0), OTHER], exact_to=2, archived=(OTHER[0],))
+    assert (f"showed {ID} as a leader after the finish" in story.evidence("P8")) != is_excused
+
+
+@pytest.mark.parametrize(
+    ("made", "every_s", "killed_after_s", "is_excused"),
+    [(3, 1, 100, True), (3, 1, 140, False), (300, 1, 1, False), (300, 0.2, 1, False)],
+)
+def test_a_full_disk_hides_few_results_from_the_budget_and_not_for_long(made, every_s, killed_after_s, is_excused):
+    story = Story(stop=StopRules(evaluations=made), bundle_bytes=10**6)
+    story.fault(5, 1000, "full_disk", peers=(0,))
+    for number in range(made):
+        story.evaluate(last := 10 + number * every_s, 0, cost_s=every_s)
+    life, killed = story.pid[0], int(last + killed_after_s)
+    story.kill(killed, 0)
+    story.work(killed + 1, killed + 1 + made, 1)
+    story.launch(1001, 0)
+    story.report(1002, 0, "resumed", {str(life): made}, state_time=killed)
+    assert (f"of a budget of {made}" in story.evidence("P5")) != is_excused
