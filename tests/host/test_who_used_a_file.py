@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from evoring.evaluate.project.workspace import products_of
-from evoring.evaluate.watch.project import HELD
+from evoring.evaluate.watch.working_folder import HELD
 from tests.host.fixtures.evaluator import collect, job
 from tests.host.fixtures.fork_server import scores
 from tests.host.fixtures.other_data import a_machine, put

@@ -11,7 +11,7 @@ import tempfile
 import pytest
 
 from evoring.evaluate.project import snapshot
-from evoring.evaluate.watch.project import HELD
+from evoring.evaluate.watch.working_folder import HELD
 from evoring.model.errors import InvalidInput
 from tests.host.fixtures.evaluator import evaluate
 from tests.host.fixtures.fork_server import FAIL, scores

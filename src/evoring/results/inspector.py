@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from evoring.evaluate.problem import describe, identity_of, load
 from evoring.evaluate.seeding import without_seeds
 from evoring.evaluate.watch.inputs import Inputs
-from evoring.evaluate.watch.project import HELD, Kind
+from evoring.evaluate.watch.working_folder import HELD, Kind
 from evoring.evaluate.workers.probe import check_identity
 from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.evaluate.workers.writers import Writers, appending_to_logs

@@ -34,9 +34,10 @@ from evoring.evaluate.watch.declared import Declared
 from evoring.evaluate.watch.fingerprints import VOLATILE, fingerprint, last_states, versions
 from evoring.evaluate.watch.fingerprints import Fingerprints as Fingerprints
 from evoring.evaluate.watch.names import HIDDEN, Names, above
-from evoring.evaluate.watch.project import Kind, Project, Verdict
+from evoring.evaluate.watch.project import Project
 from evoring.evaluate.watch.scripts import Scripts, changed_since_read
 from evoring.evaluate.watch.unread import UnreadFiles
+from evoring.evaluate.watch.working_folder import Kind, Verdict, WorkingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.record import SETUP
 from evoring.model.search import ProblemSettings
@@ -97,7 +98,7 @@ class Inputs:
         self._files = Names(settings, plan)
         self._declared = Declared(settings, plan, self._note_declared)
         os.chdir(folder := os.fsdecode(plan.project) or self._project)
-        self.project = Project(settings, plan) if plan.project else None
+        self.project: WorkingFolder | None = Project(settings, plan) if plan.project else None
         self._ledger = (os.path.join(os.fsdecode(plan.ledger), ""),) * bool(plan.ledger)  # each import asks it
         self._foreign: list[str] = []
         self._declared.look()
@@ -123,8 +124,7 @@ class Inputs:
     def enter(self, kind: Kind, subject: bytes = b"") -> None:
         """Before a call of the problem. It may wait for long."""
         if self.project:
-            self.project.subject = subject
-            self.project.begin(kind)
+            self.project.begin(kind, subject)
 
     def leave(self, has_failed: bool) -> Verdict | None:
         """After that call. None if it counts."""
@@ -369,7 +369,7 @@ class Inputs:
 
     def _note_file(self, use: Use, path: str, is_chosen: Callable[[str], bool]) -> None:
         if self.project and self._loading is not None and ("/." not in path or is_chosen(path)):  # no library's cache
-            self.project.preparations.note(use, path)
+            self.project.note_preparation(use, path)
         if self._files.is_machines(path, is_chosen) or not (name := self._files.name_of(path)):
             return
         if use in (Use.WRITE, Use.APPEND, Use.REPLACE):

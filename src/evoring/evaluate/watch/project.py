@@ -9,14 +9,12 @@ Calls work in the real folder, as plain ones would, and evoring changes nothing 
 Any other is made again. That takes a new process if it has read something wrong, which it may have kept in memory.
 """
 
-import enum
 import os
 import resource
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
-from typing import NamedTuple
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from evoring.evaluate.project.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of, state_of
 from evoring.evaluate.project.plan import Plan
@@ -31,10 +29,11 @@ from evoring.evaluate.watch.preparations import Preparations
 from evoring.evaluate.watch.stale import StaleFiles
 from evoring.evaluate.watch.tree import Tree
 from evoring.evaluate.watch.turns import Claim, Turns
+from evoring.evaluate.watch.working_folder import HELD as HELD
+from evoring.evaluate.watch.working_folder import Kind, Verdict, WorkingFolder
 from evoring.evaluate.workers import writers
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
-HELD = "evaluations wait, since "  # so begins the error of a call that no repeat can mend
 QUIET_TURNS = 20  # in a row, or as many as take SLOW_REFERENCE_S, after which calls run side by side again
 GLANCE_S = 2.0  # of quiet turns, with the waits for them, end those that are only for a look at a log
 FOREIGN_FILES, MOST_LOOKS = 8, 100_000
@@ -53,26 +52,10 @@ _NO_TURNS = (
 )
 
 
-class Kind(enum.Enum):
-    LOAD = ledger.LOADS_IN_TURN
-    EVALUATION = ledger.TURNS
-    BREEDING = ""  # it gives no score, so it needs no turn
-
-
-class Verdict(NamedTuple):
-    """On a call that does not count."""
-
-    needs_a_new_process: bool
-    error: str = ""  # if a repeat would fare no better
-    is_a_failure: bool = False  # of the structure
-
-
-class Project:
+class Project(WorkingFolder):
     def __init__(self, settings: ProblemSettings, plan: Plan) -> None:
-        self.waiting: Callable[[], AbstractContextManager[object]] = nullcontext  # for a turn
-        self.on_edit: Callable[[], None] | None = None  # called once, as soon as this call has read an edited file
-        self.foreign: set[str] = set()  # files that the problem has read, and that the user may have added
-        self.subject = b""  # the id of the structure that is being evaluated
+        super().__init__()
+        self._subject = b""  # the id of the structure that is being evaluated
         self._store = os.path.join(os.fsdecode(plan.store), "")
         self._tree, self._ledger = Tree(settings, plan), ledger.Ledger(os.fsdecode(plan.ledger))
         self._turns, self._claim = Turns(self._tree.root), Claim.of_this_machine(self._tree.root)
@@ -80,10 +63,10 @@ class Project:
         self._activity = Activity(self._tree)
         self._pins = Pins(plan, self._tree, self._ledger)
         self._stale = StaleFiles(plan, self._ledger)
-        self.preparations = Preparations(self._tree.root, settings.factory)
+        self._preparations = Preparations(self._tree.root, settings.factory)
         self._call: Call | None = None
         self._kind, self._pid = Kind.LOAD, os.getpid()
-        self.runs_programs = self._wants_a_turn = False
+        self._wants_a_turn = False
         self._takes_turns: bool | None = None  # None: the ledger knows
         self._quiet_turns = 0.0  # as a share of those that end the turns
         self._queued_at = 0.0
@@ -98,13 +81,12 @@ class Project:
         self._helpers, self._is_watching = Helpers(), False
         audit.listen_to_stat(self._note_look)
 
-    def begin(self, kind: Kind) -> None:
-        """Waits until the call may run."""
-        self._queued_at = time.monotonic()
+    def begin(self, kind: Kind, subject: bytes) -> None:
+        self._queued_at, self._subject = time.monotonic(), subject
         while True:
             if self._takes_turns is None and kind is Kind.EVALUATION:
                 self._takes_turns = bool(self._ledger.read(ledger.TURNS))
-            loads_in_turn = kind is Kind.LOAD and (self._ledger.read(kind.value) or self.preparations.are_expected)
+            loads_in_turn = kind is Kind.LOAD and (self._ledger.read(kind.value) or self._preparations.are_expected)
             self._kind, self._wants_a_turn = kind, bool(self._takes_turns if kind is Kind.EVALUATION else loads_in_turn)
             if has_lock := kind is Kind.EVALUATION and self._is_first() and self._turns.try_alone():
                 self._wants_a_turn = True
@@ -160,6 +142,9 @@ class Project:
             else:
                 self._helpers.note(use, path)
 
+    def note_preparation(self, use: Use, path: str) -> None:
+        self._preparations.note(use, path)
+
     def _note_look(self, path: str) -> None:
         if (call := self._call) and path.startswith(self._tree.root) and len(call.looked_at) < MOST_LOOKS:
             call.looked_at.add(name := self._tree.name_of(path))
@@ -175,7 +160,6 @@ class Project:
             call.runs_programs = call.has_started_one = True
 
     def look(self) -> None:
-        """During a call."""
         if self.on_edit and os.getpid() == self._pid:
             with self._activity.lock:
                 tell, call = self.on_edit, self._call
@@ -184,7 +168,6 @@ class Project:
                     tell()
 
     def end(self, has_failed: bool) -> Verdict | None:
-        """None if the call counts."""
         if self._call is None or os.getpid() != self._pid:
             return None
         if not (self.runs_programs or self._call.is_a_load) and _ended_programs() != self._programs:
@@ -198,7 +181,6 @@ class Project:
                 self._turns.leave()
 
     def pinned_name(self, path: str) -> str | None:
-        """If it is a file of the snapshot that the problem does not write."""
         name = self._name_of(path) or ""
         return name if name in self._tree.entries and self._ledger.note_on(name).role != ledger.Role.OWN else None
 
@@ -209,7 +191,7 @@ class Project:
         return name if tree.is_watched(name) else None
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
-        if self._kind is Kind.EVALUATION and self.preparations.may_have_been_read():
+        if self._kind is Kind.EVALUATION and self._preparations.may_have_been_read():
             self._ledger.write(ledger.LOADS_IN_TURN, "yes")
             return Verdict(needs_a_new_process=True)
         self._find_held(call, traffic)
@@ -221,7 +203,7 @@ class Project:
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
             if not self._wants_a_turn:  # the reader may have been another evaluator
                 return self._ask_for_turns(stale, needs_a_new_process=True)
-            if not self._stale.is_proved(call, stale, self.subject, self._pins.is_swept):
+            if not self._stale.is_proved(call, stale, self._subject, self._pins.is_swept):
                 return Verdict(True)
             return Verdict(True, _STALE.format(_in_words(stale)), is_a_failure=True)
         if found.edited:
@@ -295,16 +277,16 @@ class Project:
 
     def _judge_load(self, call: Call, written: set[str], used: set[str], has_failed: bool) -> Verdict | None:
         shared = written | used if has_failed else used
-        files = {path for path in self.preparations.files() if self._name_of(path) is None}
+        files = {path for path in self._preparations.files() if self._name_of(path) is None}
         prepared = {path for path in files if (state_of(path) or (0,))[0]}  # the rest are locks, or being written anew
         if self._wants_a_turn:
             if not has_failed:
-                self.preparations.expect(bool(prepared))
+                self._preparations.expect(bool(prepared))
             if shared and not call.is_alone:
                 return Verdict(True, HELD + _NO_TURNS.format(_in_words(shared)))
             if not (written or prepared):
                 self._ledger.remove(ledger.LOADS_IN_TURN)
-        elif shared or (prepared and (has_failed or call.runs_programs)) or not self.preparations.watch(files):
+        elif shared or (prepared and (has_failed or call.runs_programs)) or not self._preparations.watch(files):
             return self._ask_for_turns(shared | files, needs_a_new_process=True)
         return None
 

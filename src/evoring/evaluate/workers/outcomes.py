@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from evoring.evaluate.protocol import Children, Loaded, Raised, Scored
-from evoring.evaluate.watch.project import HELD
+from evoring.evaluate.watch.working_folder import HELD
 from evoring.evaluate.workers.common import Common
 from evoring.evaluate.workers.replies import evaluated, failure_of
 from evoring.evaluate.workers.verdicts import Verdicts

@@ -32,8 +32,8 @@ from evoring.evaluate.protocol import (
 )
 from evoring.evaluate.trial import Interrupted, Trials
 from evoring.evaluate.watch.inputs import Fingerprints, Inputs
-from evoring.evaluate.watch.project import Kind, Verdict
 from evoring.evaluate.watch.scratch import NoisyScratch, Scratch
+from evoring.evaluate.watch.working_folder import Kind, Verdict
 from evoring.evaluate.workers import blame
 from evoring.evaluate.workers.channel import Channel, Taker
 from evoring.evaluate.workers.leaks import LeakWatch

@@ -20,7 +20,7 @@ from evoring.evaluate.project.contents import family
 from evoring.evaluate.trial import note_signal
 from evoring.evaluate.trials.provenance import repeating
 from evoring.evaluate.watch.inputs import Inputs
-from evoring.evaluate.watch.project import Kind
+from evoring.evaluate.watch.working_folder import Kind
 from evoring.evaluate.workers import nursery, sharing
 from evoring.evaluate.workers.channel import Channel, read_settings
 from evoring.evaluate.workers.leaks import resident_bytes
