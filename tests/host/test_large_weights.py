@@ -9,8 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.evaluate.checks.check import Check, Passes
+from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.samples import Samples
+from evoring.evaluate.checks.state import Passes
 from evoring.evaluate.protocol import DATA
 from evoring.evaluate.workers.child import WorkerProcess
 from evoring.evaluate.workers.pool import WorkerPool

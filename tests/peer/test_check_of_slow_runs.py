@@ -2,7 +2,7 @@
 
 import pytest
 
-from evoring.evaluate.checks import check
+from evoring.evaluate.checks import admission
 from evoring.proving.faults import Join, Kill, Partition
 from tests.peer.fixtures.evaluator_check import Flat, evaluations, ring  # noqa: F401
 from tests.peer.watched import events
@@ -10,7 +10,7 @@ from tests.peer.watched import events
 
 @pytest.fixture
 def very_slow(monkeypatch):
-    monkeypatch.setattr(check, "AFFORDABLE_S", 11.0)
+    monkeypatch.setattr(admission, "AFFORDABLE_S", 11.0)
 
 
 def test_a_newcomer_is_tested_however_long_it_takes(ring, very_slow):  # noqa: F811
@@ -23,12 +23,12 @@ def test_a_newcomer_is_tested_however_long_it_takes(ring, very_slow):  # noqa: F
 def test_a_member_that_returns_in_another_environment_is_tested(ring, request, monkeypatch, is_spared):  # noqa: F811
     if is_spared:
         request.getfixturevalue("very_slow")
-    admit = check.Check.admit
+    admit = admission.Admission.admit
 
     def in_another_environment(own, worker, inputs):
-        return admit(own, worker, (inputs[0] + b"!" * bool(own._passes.hashes), *inputs[1:]))
+        return admit(own, worker, (inputs[0] + b"!" * bool(own._state.passes.hashes), *inputs[1:]))
 
-    monkeypatch.setattr(check.Check, "admit", in_another_environment)
+    monkeypatch.setattr(admission.Admission, "admit", in_another_environment)
     run, stopped = ring(
         lambda peer, time, _: 0.01 * (peer == 2 and time > 45),
         peers=3,

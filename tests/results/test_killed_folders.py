@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from evoring.evaluate.checks.check import Passes, Standing
 from evoring.evaluate.checks.memory import Memory
+from evoring.evaluate.checks.state import Passes, Standing
 from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.workers.spool import Spool, SpoolWriter
 from evoring.launch.folder import RingFolder

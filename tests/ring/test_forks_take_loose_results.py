@@ -6,8 +6,8 @@ from contextlib import closing
 import msgspec
 
 from evoring import Result
-from evoring.evaluate.checks.check import Passes, Standing
 from evoring.evaluate.checks.memory import Memory
+from evoring.evaluate.checks.state import Passes, Standing
 from evoring.evaluate.protocol import Scored
 from evoring.evaluate.workers.spool import Spool, SpoolWriter
 from evoring.host.folder import DATABASE, SPOOL

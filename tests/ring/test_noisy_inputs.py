@@ -5,8 +5,8 @@ import os
 import pytest
 
 from evoring.cli.init import new_run
-from evoring.evaluate.checks.check import Passes
 from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.state import Passes
 from evoring.evaluate.protocol import OUTPUT
 from evoring.model.files import load_search
 from evoring.results import reference

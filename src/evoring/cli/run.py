@@ -15,9 +15,9 @@ from evoring.cli.init import new_run, warn_of_edits, write_new_run
 from evoring.cli.launch import Port
 from evoring.cli.reading import repeat_assumptions
 from evoring.client import Client, dashboard_link
-from evoring.evaluate.checks.check import DIFFERS, Passes, Standing
 from evoring.evaluate.checks.hashing import lacks_hashes
 from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.state import DIFFERS, Passes, Standing
 from evoring.evaluate.watch.project import HELD
 from evoring.host.footprint import describe, fitted
 from evoring.launch import resume

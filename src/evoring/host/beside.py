@@ -3,8 +3,8 @@
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.evaluate.checks.check import Passes
 from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.state import Passes
 from evoring.evaluate.project.contents import digest
 from evoring.evaluate.watch.fingerprints import fingerprint
 from evoring.evaluate.watch.inputs import DECLARED, FOREIGN, NOTHING_FOREIGN

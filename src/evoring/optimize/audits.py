@@ -9,7 +9,9 @@ import statistics
 from collections.abc import Callable
 from contextlib import suppress
 
-from evoring.evaluate.checks.check import AFFORDABLE_S, LARGEST_SCALE, VARYING_ADVICE
+from evoring.evaluate.checks.admission import AFFORDABLE_S
+from evoring.evaluate.checks.reproduction import LARGEST_SCALE
+from evoring.evaluate.checks.state import VARYING_ADVICE
 from evoring.host.folder import ids_in
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound

@@ -20,8 +20,8 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
-from evoring.evaluate.checks.check import ADVICE
 from evoring.evaluate.checks.clashes import CLASH, IF_NOISY, REMEDY
+from evoring.evaluate.checks.state import ADVICE
 from evoring.evaluate.project.contents import file_clock_ns, some_of
 from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.evaluate.workers.probe import check_identity

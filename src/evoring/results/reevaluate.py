@@ -14,10 +14,11 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from evoring.evaluate.checks.check import LARGEST_SCALE, Passes, Repeat, Subject, other_traits
 from evoring.evaluate.checks.hashing import advice_for, hash_for, require_hashes, which_files
 from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.reproduction import LARGEST_SCALE, Repeat, Subject, other_traits
 from evoring.evaluate.checks.samples import BEST
+from evoring.evaluate.checks.state import Passes
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Values

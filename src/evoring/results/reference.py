@@ -9,8 +9,9 @@ from contextlib import closing, suppress
 
 from msgspec.structs import replace
 
-from evoring.evaluate.checks.check import TRIES, VARYING_ADVICE
 from evoring.evaluate.checks.figures import VIOLATION, unrepeated, without_violation
+from evoring.evaluate.checks.reproduction import TRIES
+from evoring.evaluate.checks.state import VARYING_ADVICE
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import Hash
 from evoring.evaluate.watch.project import HELD

@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from evoring.evaluate import problem
-from evoring.evaluate.checks.check import Check, Standing
+from evoring.evaluate.checks.check import Check
+from evoring.evaluate.checks.state import Standing
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
 from evoring.peer.api import PeerApi
 from evoring.peer.archive import listing, poll
@@ -231,7 +232,7 @@ def holding_each_result_for_10_s(patch):
 @bug("P2", "long-evaluations-interrupted", "on a disk that worked")
 def losing_the_results_that_are_kept_back_for_a_check(patch):
     async def unless_a_check_was_under_way(check):
-        return check._began_as == Standing.PASSED
+        return check.state.began_as == Standing.PASSED
 
     patch(Check, "limit", float("-inf"))
     patch(Check, "trusts_spool", unless_a_check_was_under_way)

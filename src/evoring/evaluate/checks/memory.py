@@ -12,8 +12,8 @@ from typing import TypeVar
 
 import msgspec
 
-from evoring.evaluate.checks.check import Passes
 from evoring.evaluate.checks.samples import Samples
+from evoring.evaluate.checks.state import Passes
 from evoring.evaluate.workers.culprits import Attempts
 
 T = TypeVar("T", Passes, Samples, Attempts)

@@ -10,9 +10,9 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from evoring.evaluate import protocol
-from evoring.evaluate.checks.check import Check, Repeat
 from evoring.evaluate.checks.drafts import LACKS_WEIGHTS, Drafts
 from evoring.evaluate.checks.repeats import Repeats
+from evoring.evaluate.checks.reproduction import Repeat, Works
 from evoring.evaluate.checks.samples import Sample
 from evoring.evaluate.workers.replies import failure_of
 from evoring.model.candidate import Result
@@ -59,11 +59,11 @@ class Requests:
         answer = await self._ask(protocol.Inspect())
         return answer if isinstance(answer, protocol.Values) else None
 
-    async def new_one_works(self, check: Check) -> bool:
+    async def new_one_works(self, works: Works) -> bool:
         new = await self._ask(protocol.Invent(random.getrandbits(63)))
         if not isinstance(new, protocol.Children):
             return False
-        return await check.works(self, (seal(new.ids[0], new.structures[0], (), Result(0.0)),))
+        return await works(self, (seal(new.ids[0], new.structures[0], (), Result(0.0)),))
 
     async def passes(self, test: Coroutine[Any, Any, bool]) -> bool:
         """Not if the worker dies of it."""

@@ -81,7 +81,7 @@ class WorkerPool:
         self.has_passed = check.has_passed if check else asyncio.Event()
         self._check = check
         if check:
-            check.pass_on = self._emit
+            check.state.pass_on = self._emit
         self._keep_looking()
 
     @property

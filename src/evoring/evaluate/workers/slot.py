@@ -184,7 +184,7 @@ class Slot:
         if self._check is None or not self.is_ready:
             return self.is_ready
         requests, check = self.requests, self._check
-        return await requests.passes(requests.new_one_works(check) if with_new else check.works(requests))
+        return await requests.passes(requests.new_one_works(check.works) if with_new else check.works(requests))
 
     def _run_control(self) -> None:
         if self._verdicts and self._check and not self._judging:

@@ -11,9 +11,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.evaluate.checks.check import Passes
 from evoring.evaluate.checks.hashing import comparable
 from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.state import Passes
 from evoring.evaluate.project import contents
 from evoring.evaluate.project.contents import SUBFOLDERS, Digests, is_listing, state_of
 from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, UNSURE

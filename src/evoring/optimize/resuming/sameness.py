@@ -15,9 +15,10 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from evoring.evaluate.checks.check import AFFORDABLE_S, VARYING_ADVICE
+from evoring.evaluate.checks.admission import AFFORDABLE_S
 from evoring.evaluate.checks.figures import VIOLATION, beside_repeats, steady_change, without_violation
 from evoring.evaluate.checks.hashing import comparable
+from evoring.evaluate.checks.state import VARYING_ADVICE
 from evoring.evaluate.problem import is_close
 from evoring.evaluate.project.contents import differing, some_of
 from evoring.evaluate.project.snapshot import with_snapshot

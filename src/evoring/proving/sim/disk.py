@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, TypeVar
 
-from evoring.evaluate.checks.check import Passes
 from evoring.evaluate.checks.samples import Samples
+from evoring.evaluate.checks.state import Passes
 from evoring.host.disk import LOOK_S, STALLED_LOOKS
 from evoring.peer.orders import Spooled
 from evoring.peer.ports import DiskDamaged, DiskError

@@ -13,7 +13,8 @@ from typing import Any, Protocol, cast
 import msgspec
 
 from evoring.evaluate import problem as user_code
-from evoring.evaluate.checks.check import Check, Repeat
+from evoring.evaluate.checks.check import Check
+from evoring.evaluate.checks.reproduction import Repeat, Works
 from evoring.evaluate.checks.samples import Sample
 from evoring.evaluate.protocol import (
     BREEDS,
@@ -194,7 +195,7 @@ class Evaluator:
         self.settings = checked.settings
         self.has_passed = self.check.has_passed if self.check else asyncio.Event()
         if self.check:
-            self.check.pass_on = lambda failure: self.emit([failure], at_once=True)
+            self.check.state.pass_on = lambda failure: self.emit([failure], at_once=True)
         self.medium = medium
         self.loop = loop
         self.call_after = loop.call_after_burning if burnt else loop.call_later
@@ -352,7 +353,7 @@ class _Worker:
     async def hash(self, request: Hash) -> Hashed:
         return Hashed(self._pool.installation.hash)
 
-    async def new_one_works(self, check: Check) -> bool:
+    async def new_one_works(self, works: Works) -> bool:
         raise AssertionError("a simulated machine lacks no file")
 
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:

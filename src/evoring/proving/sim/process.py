@@ -8,8 +8,9 @@ from typing import Any, Protocol
 
 import msgspec
 
-from evoring.evaluate.checks.check import Check, Passes
+from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.samples import Samples
+from evoring.evaluate.checks.state import Passes
 from evoring.model.errors import EvoringError
 from evoring.model.record import Record
 from evoring.peer.api import PeerApi

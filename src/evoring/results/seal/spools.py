@@ -3,8 +3,8 @@
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from evoring.evaluate.checks.check import Passes, Standing
 from evoring.evaluate.checks.memory import recall_or_raise
+from evoring.evaluate.checks.state import Passes, Standing
 from evoring.evaluate.protocol import Raised, Scored
 from evoring.evaluate.workers.replies import spooled
 from evoring.evaluate.workers.spool import Spool, Stalled
