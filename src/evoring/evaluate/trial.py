@@ -5,6 +5,7 @@ report costs no message.
 """
 
 import atexit
+import hashlib
 import math
 import os
 import resource
@@ -53,6 +54,7 @@ class Trial:
         self, settings: ProblemSettings, shared: TrialFields, subject: Subject, kin: Kin | None = None
     ) -> None:
         self._kin = kin
+        self._name = kin.name if kin else os.urandom(8).hex()
         root = os.environ.get(protocol.TRIALS) if subject.name else None
         self._root = Path(root) if root else None
         self._settings, self._shared, self._subject = settings, shared, subject
@@ -71,6 +73,11 @@ class Trial:
     def slot(self) -> int:
         """This evaluator's number on its machine, from 0. A restart keeps it."""
         return int(os.environ.get(SLOT, 0))
+
+    @property
+    def seed(self) -> int:
+        """A number below 2**31 for this evaluation's noise. Its threads and forks share it; a repeat has another."""
+        return int.from_bytes(hashlib.sha256(self._name.encode()).digest()[:4]) >> 1
 
     @property
     def dir(self) -> Path:
@@ -108,7 +115,7 @@ class Trial:
     def _temporary(self) -> Path:
         with self._alone():
             if self._scratch is None:
-                name = protocol.SCRATCH_PREFIX + (self._kin.name if self._kin else os.urandom(8).hex())
+                name = protocol.SCRATCH_PREFIX + self._name
                 scratch = Path(os.getenv(protocol.SCRATCH) or tempfile.gettempdir(), name)
                 scratch.mkdir(0o700, exist_ok=True)
                 self._scratch = scratch
