@@ -1,7 +1,5 @@
 """`evoring.trial().seed`."""
 
-import asyncio
-
 import evoring
 from evoring.model.search import ProblemSettings, Run
 from evoring.results.reevaluate import evaluators
@@ -22,7 +20,7 @@ class Seeded:
 """
 
 
-async def test_every_evaluation_of_one_structure_has_a_seed_of_its_own_in_fresh_evaluators_too(tmp_path):
+def test_every_evaluation_of_one_structure_has_a_seed_of_its_own_in_fresh_evaluators_too(tmp_path):
     (tmp_path / "seeded.py").write_text(PROBLEM)
     problem = ProblemSettings(factory="seeded:Seeded", directory=str(tmp_path), noisy=True)
 
@@ -30,7 +28,7 @@ async def test_every_evaluation_of_one_structure_has_a_seed_of_its_own_in_fresh_
         with evaluators(Run(run_id="a", api_token="a", problem=problem), 2) as evaluate:
             return [each.fitness[0] for each in evaluate([(bytes(16), 0)] * 10)]
 
-    drawn = await asyncio.to_thread(seeds) + await asyncio.to_thread(seeds)
+    drawn = seeds() + seeds()
     assert len(set(drawn)) == 20 and all(0 <= seed < 2**31 for seed in drawn)
 
 
