@@ -12,7 +12,7 @@ from evoring.host.footprint import describe, with_fitted
 from evoring.launch.creation import create_run
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, load_search, refuse_existing, settings_in, write_run
-from evoring.model.search import Run, Search
+from evoring.model.search import Fork, Run, Search
 from evoring.system.terminal import say, warn
 
 
@@ -64,6 +64,8 @@ def new_run(search: Search, peers: int | None, old: Run | None = None, file: Pat
             run = replace(run, operator=operator_key().public_key().public_bytes_raw().hex())
         except InvalidInput as error:
             warn(f"{error}. So `evoring update` cannot change this run's code")
+    if old:  # it decides whether the problem is first tried in a copy
+        run = replace(run, fork=Fork(old.run_id, format_at_init=old.format_at_init))
     run = with_reference(run, say)
     if run.problem.has_project:  # for a fork to compare; `join` demands only those that an evaluation has imported
         run = with_packages(run, {}, requirements_of(imports_of(run)))

@@ -71,3 +71,11 @@ def upgrade_function(document: Document) -> None:
         read[name] = "00" if seen is None or path.endswith(".py") else seen.get("sha256") or "ff"
         if seen and seen["size"] < 0:
             document["mixture"] = f"the file {path} changed during the search, so its scores are of two functions"
+
+
+def began_in_private_folders(format_at_init: int) -> bool:
+    """Only 0.4.0 gave each evaluator a private copy of a run's snapshot, and undid what it did there."""
+    return format_at_init == 4
+
+
+BEGAN_IN_PRIVATE_FOLDERS = "began under evoring 0.4.0, which gave it a private copy of the project"

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from evoring.evaluate.project import snapshot, working_copy
+from evoring.evaluate.project import old_problems, snapshot, working_copy
 from evoring.evaluate.project.contents import Digests, differing, digest, own_cache, some_of, variable_digest
 from evoring.evaluate.project.plan import ADDED, VARIABLE, Plan
 from evoring.evaluate.watch.calls import is_text
@@ -70,10 +70,12 @@ class Workspace:
         files = {name: entry for name, entry in entries.items() if entry}
         folder = os.path.realpath(run.problem.path_of("."))
         is_the_project, lasting = self._is_the_project(folder, files), b""
+        if is_the_project or (place := self._place_for_a_copy(folder, data)) == folder:
+            old_problems.require_harmless(run, store, products_of)
         if is_the_project and data:
             lasting = os.fsencode(remember_the_project(run, store))
         if not is_the_project:
-            folder = self._place_for_a_copy(folder, data)
+            folder = place
             working_copy.fill(Path(folder), store, entries, run.run_id, self._held)
         for name in run.problem.outputs:
             os.makedirs(run.problem.path_of(os.path.dirname(name)), exist_ok=True)
