@@ -4,6 +4,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [A run of 0.4.0 overwrote and deleted a user's files when it went on](private-folder-runs.md)
 - [A file that was ignored later still went to joiners and forks](file-ignored-later-is-sent.md)
 - [`minimize` sent what the user had removed before any machine joined](removed-file-is-still-shipped.md)
 - [Room for large weights was measured on the wrong volume](room-is-measured-on-the-wrong-volume.md)
