@@ -58,6 +58,15 @@ def tmp_path(tmp_path, request):
 
 def pytest_addoption(parser):
     parser.addoption("--only-skips", metavar="REGEX", help="fail every test that skips for another reason")
+    parser.addoption("--without-quick", action="store_true", help="leave out what `make test` runs")
+
+
+def pytest_collection_modifyitems(config, items):
+    """`--deselect` would also leave out every test whose name merely begins with a listed one."""
+    if config.getoption("--without-quick"):
+        listed = re.findall(r"^tests/.*", Path(__file__).with_name("quick.txt").read_text(), re.MULTILINE)
+        quick = re.compile(rf"({'|'.join(map(re.escape, listed))})($|/|::|\[)")
+        items[:] = [item for item in items if not quick.match(item.nodeid)]
 
 
 def pytest_xdist_auto_num_workers():
