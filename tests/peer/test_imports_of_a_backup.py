@@ -10,6 +10,7 @@ from evoring.model.search import ArchiveSettings, Restored
 from evoring.peer import inventory
 from evoring.peer.archive.budget import floor_for
 from evoring.peer.consensus.run_state import Floor
+from evoring.peer.storage.archive import Retention
 from evoring.proving.faults import FullDisk, Kill
 from evoring.proving.history import Evaluation
 from evoring.proving.sim import stage
@@ -65,6 +66,20 @@ def test_a_restore_that_is_to_stop_does_not_wait_for_room_on_a_second_machine(mo
     scenario = fork(5, 6, FullDisk(at_s=0, for_s=90, victims=(4,)), duration_s=100)
     run = watch(replace(scenario, ring=replace(scenario.ring, hosts=(4, 1))))
     assert events(run, "finished")[0].time < run.zero_s + 90
+
+
+def test_nor_does_it_archive_its_entries_before_there_is_room(monkeypatch):
+    def look(staged, machines):
+        if staged.old and len(nodes := evolving(machines[5:])) == 5:
+            labels = {each for node in nodes.values() for each in node.archive.ranking}
+            alone = [each for each in labels if not nodes[4].archive.label(each.id)]
+            seen.update(each.retention for each in alone if staged.now() < 80)
+
+    seen = set()
+    monkeypatch.setattr(stage, "fork_of", lambda new: replace(fork_of(new), restores=Restored((), 0.0, 0)))
+    scenario = fork(5, 6, FullDisk(at_s=0, for_s=90, victims=(4,)), duration_s=100)
+    watch(replace(scenario, ring=replace(scenario.ring, hosts=(4, 1))), look)
+    assert max(seen) == Retention.PINNED
 
 
 @pytest.mark.parametrize("seed", range(14, 18))

@@ -65,6 +65,7 @@ class FileBundles(CheckedBundles):
             found = await self._on_thread(self._shelf.recover)
             if all(suffix for _, suffix, _ in found) and await self._on_thread(self._shelf.was_used):
                 self._bare_since, self._was_away = time.monotonic(), True
+                await self._on_thread(self._shelf.mark_as_away)
             self._left = {name for name, suffix, _ in found if suffix == DRAFT}
             self._whole |= {name for name, suffix, _ in found if not suffix and name not in self._turns}
 
@@ -79,7 +80,7 @@ class FileBundles(CheckedBundles):
 
     async def is_gone(self, name: bytes) -> bool:
         with contextlib.suppress(DiskError):
-            return not await self._on_thread(partial(self._shelf.holds, name))
+            return await self._on_thread(partial(self._shelf.is_gone, name))
         return False
 
     async def names(self) -> dict[bytes, int]:

@@ -34,6 +34,7 @@ LOCKED_WITHIN_S = 600.0
 BLOCK_BYTES = 4096
 USED = ".used"  # beside the folder: a file that says that the folder has had bundles
 VOLUME = ".volume"  # likewise: its real path and its mount point, if it had a volume of its own
+AWAY = ".away"  # likewise: the whole folder has been missing, and no operator has said that it is gone for good
 BATCH_THREADS = 256
 _syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4))  # each takes a descriptor
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
@@ -46,6 +47,7 @@ class Shelf:
         self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
         self._handle: int | None = None  # follows the folder if that is moved or unmounted
         self._is_marked = False  # as used
+        self._may_be_away = False  # and the disk has not taken the mark
         self._named: int | None = None  # the handle of the folder whose own name, and that mark's, are synced
 
     def survey(self) -> list[tuple[bytes, str, int]]:
@@ -78,7 +80,7 @@ class Shelf:
 
     def was_used(self) -> bool:
         """If so, a folder that is absent or empty may only have been moved or unmounted."""
-        return exists(self.folder.with_suffix(USED))
+        return exists(self.folder.with_suffix(USED)) or exists(self.folder.with_suffix(AWAY))
 
     def lacks_its_volume(self) -> bool:
         return bool(marked := self._marked_mount_point()) and marked != _mount_point_of(self.folder)
@@ -89,6 +91,21 @@ class Shelf:
             return True
         self._require_in_place()
         return exists(path)  # the folder may have only just come back
+
+    def is_gone(self, name: bytes) -> bool:
+        """A folder that was moved cannot be told from one that was deleted, so only an operator can give it up."""
+        self._take_the_handle()
+        return not (self.holds(name) or self._may_be_away or exists(self.folder.with_suffix(AWAY)))
+
+    def mark_as_away(self) -> None:
+        """A volume has a mark of its own, which also shows when it is back."""
+        self._may_be_away = True
+        with contextlib.suppress(OSError):
+            if not self.lacks_its_volume() and exists(used := self.folder.with_suffix(USED)):
+                used.replace(self.folder.with_suffix(AWAY))  # so a folder that is given up does not count as used
+                self._is_marked = False
+                sync(self.folder.parent)
+            self._may_be_away = False
 
     def holds_any(self) -> bool:
         """Unlike `survey`, it changes nothing."""
@@ -226,6 +243,8 @@ class Shelf:
     def _take_the_handle(self) -> None:
         with contextlib.suppress(OSError):
             if (self._handle is None or not os.fstat(self._handle).st_nlink) and not self.lacks_its_volume():
+                if self._handle is not None:  # a move to another file system ends by deleting the folder
+                    self.mark_as_away()
                 self._handle = handle = os.open(self.folder, os.O_RDONLY)
                 weakref.finalize(self, os.close, handle)
 

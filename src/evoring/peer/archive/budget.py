@@ -76,11 +76,11 @@ def budget_of(ctx: Context) -> Budget:
     return Budget(ctx.run.archive, len(ctx.config.spans), expected_elites(ctx.run) if ctx.has_elites else 0)
 
 
-def floor_for(ctx: Context, leaders: Sequence[Label], floor: Floor, most_segments: int) -> Floor | None:
+def floor_for(ctx: Context, leaders: Sequence[Label], floor: Floor, pooled_segments: int) -> Floor | None:
     """At the last of `archive.size` leaders, or the last that fits. They are given best first.
 
-    A leader cannot be computed again, so a ring that has shrunk keeps as many as before, though that takes more than
-    its budget.
+    A leader cannot be computed again. So a ring whose segments have been merged or drawn anew keeps as many as before,
+    within the room of `pooled_segments`, though that takes more than one segment's budget.
     """
     budget, used_bytes = budget_of(ctx), Counter[Span]()
     leaders = leaders[: budget.leaders]
@@ -91,8 +91,8 @@ def floor_for(ctx: Context, leaders: Sequence[Label], floor: Floor, most_segment
             if before and used_bytes[segment] > budget.leader_bytes:
                 count = before
                 break
-    if count < len(leaders) and len(ctx.config.spans) < most_segments:
-        room_bytes = most_segments * Budget(ctx.run.archive, most_segments).leader_bytes
+    if count < len(leaders) and pooled_segments:
+        room_bytes = pooled_segments * Budget(ctx.run.archive, pooled_segments).leader_bytes
         fitted = bisect.bisect(list(itertools.accumulate(each.size_bytes for each in leaders)), room_bytes)
         count = max(count, min(fitted, floor.leaders if floor.disk_mb >= ctx.run.archive.disk_mb else fitted))
     disk_mb = ctx.run.archive.disk_mb if count < budget.leaders else 0.0

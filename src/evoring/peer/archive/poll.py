@@ -299,13 +299,17 @@ class LeaderPoll:
         shown = self._index.ranking[
             : bisect.bisect(self._index.ranking, run_state.best_rank, key=lambda each: each[:2])
         ]
-        fork, segments = self._ctx.run.fork, self._index.coverage.most_segments
-        if fork.restores and run_state.imports.is_open(fork):
-            # One full segment must not shut out leaders that are yet to come. So room is pooled, as in a shrunk ring.
-            segments = max(segments, len(self._ctx.config.spans) + 1)
-        floor = floor_for(self._ctx, shown[::-1], run_state.floor, segments)
+        floor = floor_for(self._ctx, shown[::-1], run_state.floor, self._pooled_segments())
         if floor and len(shown) > floor.leaders * (1 + by):
             self._register.merge(RunState(floor=replace(floor, by_a_majority=self._ctx.members.is_majority(answered))))
+
+    def _pooled_segments(self) -> int:
+        """0 while segments have only been divided, which makes none of them fuller."""
+        fork, config, most = self._ctx.run.fork, self._ctx.config, self._index.coverage.most_segments
+        if fork.restores and self._register.run_state.imports.is_open(fork):  # with room for those yet to come
+            return max(most, len(config.spans) + 1)
+        is_redrawn = fork.restores or config.former.listed or len(config.spans) < most
+        return max(most, len(config.spans)) if is_redrawn else 0
 
     def _on_poll(self, query: PollLeaders, sender: int) -> Findings:
         index, archive, me = self._index, self._archive, self._ctx.me

@@ -120,9 +120,8 @@ class Promoter:
         """Enough pins are the acknowledgement. The run may finish once one holder has been told of them."""
         peers = self._repair.holders(span)
         holders = await self._writer.raise_retention(labels, peers, Retention.PINNED)
-        archived = [label for label in labels if self._repair.are_enough(span, holders.get(label.id, []))]
-        if self._register.awaited:  # the finish must not wait for room on another machine
-            archived = [each for each in archived if not self._ctx.members.placement.lack_a_machine(holders[each.id])]
+        copied = [label for label in labels if self._repair.are_enough(span, holders.get(label.id, []))]
+        archived = [each for each in copied if not self._ctx.members.placement.lack_a_machine(holders[each.id])]
         for score, id, *_ in (each for each in archived if not each.is_repeat):
             self._ctx.log("archived", id=id.hex(), fitness=score * self._ctx.sign + 0.0, holders=holders[id])
         if archived:

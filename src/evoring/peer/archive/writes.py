@@ -171,7 +171,10 @@ class Writer:
         return not members.span_two_zones(holders, [*holders, *willing])
 
     def _lacks_a_machine(self, request: Coordinate, holders: list[int]) -> bool:
-        """A restore goes on to its end after a stop, and the finish must not wait for room on another machine."""
+        """A restore goes on to its end after a stop, and the finish must not wait for room on another machine.
+
+        Its entries are then only pinned, and `promotion` archives them once there is room.
+        """
         state = self._register.run_state
         if self._ctx.run.fork.restores and self._register.owes_imports and (state.stop_asked or state.stop_reason):
             return False
@@ -293,7 +296,7 @@ class Writer:
         if self._lacks_a_zone(record, holders, refusing):
             return Kept([])
         self.offer(record)
-        if request.submitted and not self._lacks_a_machine(request, holders):
+        if request.submitted and not self._ctx.members.placement.lack_a_machine(holders):
             await self.raise_retention([label_of(record, self._ctx.sign)], holders, Retention.ARCHIVED, HEDGE_S)
         return Kept(sorted(holders), disk_s=disk_s, refusing=refusing)
 

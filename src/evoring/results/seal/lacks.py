@@ -34,7 +34,8 @@ def lacks_of(seal: Seal, held: Container[bytes], due: Container[bytes] | None = 
         yield f"no copy of the islands of peers {_some(absent)} was found"
     members = seal.members_of_islands() - seal.only_borrowed()
     if count := sum(ref not in held and (due is None or ref in due) for ref in members):
-        yield f"{count:,} members of islands have no intact copy in reach"
+        remedy = "if a peer has `bundles.away`, put its `bundles/` back, or delete that file and restart it"
+        yield f"{count:,} members of islands have no intact copy in reach ({remedy})"
     if seal.unread_history:
         yield f"some of the history could not be read: {_some(seal.unread_history)}"
     if seal.is_half_imported:
