@@ -23,4 +23,5 @@ Their tests are the last three of that file, and the last of `tests/peer/test_im
 
 **Cost.** While all other machines are down, cut off or full, submits get 503, leaders are not archived, and a fork's import of archived results waits.
 
-**What is left.** The finish still archives its leaders on one machine if no other has room, since the run could not end otherwise.
+**The finish.** At first the finish and a stopped restore still archived on one machine, since we thought that the run could not end otherwise. It can: it ends with those entries pinned but not archived, as it does when fewer than three disks have room, and archives them once there is room.
+That corrects the label, and adds no copy. The tests are `tests/peer/test_finish_on_one_machine.py` and `test_nor_does_it_archive_its_entries_before_there_is_room`.

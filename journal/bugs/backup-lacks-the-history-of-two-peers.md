@@ -8,4 +8,10 @@
 
 **What failed.** `36a647e6` refused a backup that any two peers had left. A backup is meant to outlast that, as the first test of `tests/ring/test_backups.py` demands. A repeat would also have exited with 0 without the same rows, since those peers are then down from the start.
 
-**Test.** `tests/known_issues/test_whole_backups.py`, which is expected to fail.
+Lowering the number of peers that may vanish to the history's two copies is the same rule, and fails that test likewise.
+
+**Fix.** A backup copies the history in its first round too, before anything else. So peers that die while it runs have given theirs. It names a lack once two members have never given their history, whether they were down from the start or their folders are missing.
+
+**Test.** `tests/results/test_whole_backups.py`.
+
+**Cost.** The segments that are still growing are copied twice. A backup with two peers down throughout now exits with 1, though those two may share no file. Nobody in reach knows the names of the files that only they have.

@@ -13,8 +13,9 @@ only the last round has listed came after the backup began.
 
 In the first round a few peers also give the keys of all acknowledged entries, as the ring takes a while to find a loss.
 
-The counts and the history are read between two rounds, and `cut.py` keeps the seal true to them. If leaders were
-displaced before they were fetched, a few more rounds fetch those that took their places.
+The history is copied first, so that its holders may die afterwards. The counts and the rest of the history are read
+between two rounds, and `cut.py` keeps the seal true to them. If leaders were displaced before they were fetched, a few
+more rounds fetch those that took their places.
 """
 
 import itertools
@@ -123,8 +124,11 @@ def _in_rounds(
             peers = [held.enter_context(each) for each in ring.peers()]
             if is_cutting := turn > 0 and cut is None:
                 progress = ring.progress  # older than the history, so that each evaluation which is counted has its row
+            if is_cutting or not turn:
                 stores = {peer: peer.history_files() for peer in peers}
                 files = writer.add_history(found := catalogue(stores.values()))
+                short = {*found.silent, *(store.label for name in files for store in found.holders[name])}
+                histories_read |= {peer.id for peer in peers if stores[peer].label not in short}
             offers, unsaved = {}, list[Rank]()
             for peer in () if turn else peers[:: len(peers) // PEERS_AT_ONCE + 1]:
                 peer.gives_all_keys = True
@@ -143,7 +147,7 @@ def _in_rounds(
             ring.look(offers)
         if is_cutting:
             files += [stores[peer].label for peer in offers if stores[peer].label in found.silent]
-            histories_read |= (read := {peer.id for peer in peers if stores[peer].label not in found.silent})
+            read = {peer.id for peer in peers if stores[peer].label not in found.silent}
             gone = heard.intersection(seal.members) - read
             if len(gone) >= ring.copies or 2 * len(gone) > len(seal.members):  # as if they had been down from the start
                 files += [f"peer {id}" for id in sorted(gone - answering)]
