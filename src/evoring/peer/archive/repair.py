@@ -124,7 +124,7 @@ class Repair(Keeper[Span, Version]):
     def has_enough_holders(self) -> bool:
         refusing = peerset.of(set().union(*self._refusing.values()))
         able = self._ctx.members.up & self._ctx.config.staying - refusing
-        return len(able) >= self._register.copies and not self._ctx.members.placement.lack_a_machine(able)
+        return len(able) >= self._register.copies and not self._ctx.members.placement.lack_a_machine([*able])
 
     def has_handed_over(self, heirs: PeerSet, until: float = math.inf) -> bool:
         """News that others have archived a leader keeps coming, so the pins that follow it are not waited for."""
