@@ -28,7 +28,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md) (partly open)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [Machines that waited to join took no large weights, and passed nothing on](waiting-machines-keep-too-little.md) (partly open)
-- [Entries were acknowledged with all their copies on one machine](acknowledged-on-one-machine.md) (partly open)
+- [Entries were acknowledged with all their copies on one machine](acknowledged-on-one-machine.md)
 - [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
@@ -187,9 +187,9 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Large weights were not copied where TCP was rejected or large packets vanished](rejected-tcp-stops-the-copies.md)
 - [Repair never reached the disks that had room](repair-stops-at-six-stand-ins.md)
 - [A restore dropped elites that were evaluated twice](restore-drops-elites-evaluated-twice.md)
-- [Weights in a moved folder pass for gone after a restart](moved-weights-pass-for-gone.md) (open)
-- [A backup exits with 0 without history whose two holders vanished meanwhile](backup-lacks-the-history-of-two-peers.md) (open)
-- [A restore to as many peers dropped leaders if `archive.disk_mb` was tight](restore-with-little-room-drops-leaders.md) (partly open)
+- [Weights in a moved folder pass for gone after a restart](moved-weights-pass-for-gone.md)
+- [A backup exits with 0 without history whose two holders vanished meanwhile](backup-lacks-the-history-of-two-peers.md)
+- [A restore to as many peers dropped leaders if `archive.disk_mb` was tight](restore-with-little-room-drops-leaders.md)
 - [The restore of a ring that had shrunk dropped leaders](restore-of-a-shrunk-ring-drops-leaders.md)
 - [A restored `minimize` lacked its points and its record of the function](restored-minimize-lacks-its-files.md)
 - [Restoring a private file overwrote the user's data](restoring-overwrites-a-hard-linked-input.md)
