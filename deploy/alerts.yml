@@ -78,6 +78,15 @@ groups:
         annotations:
           summary: Run {{ $labels.run }} has not had all its copies for 30 minutes; see `evoring status`.
 
+      - alert: EvoringCopiesLate
+        # The guarantees count on 30 s at most. Links that have slowed since they were measured show here first.
+        expr: min by (run) (evoring_ring_under_replicated_seconds unless on (job, instance) evoring:outsider_or_cut_off) > 30
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Work of run {{ $labels.run }} has lacked copies for {{ $value | humanizeDuration }}; check the links and disks.
+
       - alert: EvoringTokenMissing
         # A lost token is replaced within 20 s. It is missing if no scraped peer has heard of it since.
         expr: >

@@ -11,6 +11,7 @@ tests:
       - {series: 'evoring_ring_token_age_seconds{run="r",instance="cut off"}', values: 0+60x40}
       - {series: 'evoring_peer_missing_copies{run="r"}', values: 9x2 0 9x2 0 9x2 0 0x28}
       - {series: 'evoring_ring_missing_copies{run="r"}', values: 9x20 0 9x18}
+      - {series: 'evoring_ring_under_replicated_seconds{run="r"}', values: 2x5 35 2x5 12x28}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[40m])', eval_time: 40m, exp_samples: []}
 
@@ -23,6 +24,7 @@ tests:
       - {series: 'evoring_ring_token_age_seconds{run="r"}', values: 0+60x40 1x39}
       - {series: 'evoring_peer_missing_copies{run="r"}', values: 9x40 0x39}
       - {series: 'evoring_ring_missing_copies{run="r"}', values: 9x40 0x39}
+      - {series: 'evoring_ring_under_replicated_seconds{run="r"}', values: 0+60x40 2x39}
       - {series: 'evoring_ring_lost_state_timestamp_seconds{run="r"}', values: _ _ 100 stale}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -31,6 +33,7 @@ tests:
           - {labels: '{alertname="EvoringStateLost"}', value: 1}
           - {labels: '{alertname="EvoringCopiesMissing"}', value: 1}
           - {labels: '{alertname="EvoringRingCopiesMissing"}', value: 1}
+          - {labels: '{alertname="EvoringCopiesLate"}', value: 1}
           - {labels: '{alertname="EvoringTokenMissing"}', value: 1}
           - {labels: '{alertname="EvoringNoMajority"}', value: 1}
           - {labels: '{alertname="EvoringThinMargin"}', value: 1}

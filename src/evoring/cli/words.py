@@ -13,6 +13,8 @@ from evoring.model.health import NO_LABEL, health, pressing
 from evoring.model.search import StopRules
 from evoring.model.views import Member, Obstacle, Ranked, Status
 
+USUAL_LAG_S = 5  # of the copies of the latest results
+
 IDS_SHOWN = 200  # characters
 IN_FLIGHT_SHOWN = 8
 ZONES_SHOWN = 8
@@ -254,7 +256,9 @@ def _copies(status: Status) -> str:
         "" if lost and not status.missing_copies else missing + files + " that live peers know of" * bool(status.absent)
     )
     at_risk = f"every known copy of {status.entries_at_risk:,} is in one zone" if status.entries_at_risk else ""
-    return "; ".join(filter(None, (f"{status.copies} of each archive entry", lost, at_risk, rest)))
+    age_s = status.under_replicated_s
+    late = f"some work has lacked copies for {duration(age_s)}" if age_s > USUAL_LAG_S else ""
+    return "; ".join(filter(None, (f"{status.copies} of each archive entry", lost, at_risk, rest, late)))
 
 
 def _token(status: Status) -> str:

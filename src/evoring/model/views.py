@@ -297,6 +297,7 @@ class Status(View, frozen=True):
     zones: tuple[Zone, ...] = ()  # none if no member has a label
     lost_zone: LostZone | None = None
     entries_at_risk: int = 0  # acknowledged entries whose known copies are all in one zone
+    under_replicated_s: int = 0  # how long the oldest entry, result or history file that lacks copies has done so
 
     @property
     def absent(self) -> list[int]:

@@ -93,6 +93,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         missing_copies=signs.missing_copies + signs.missing_files,
         missing_files=signs.missing_files,
         entries_at_risk=signs.entries_at_risk,
+        under_replicated_s=signs.under_replicated_s,
         floor=floor,
         leaders=_leaders(node),
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),

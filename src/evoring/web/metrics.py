@@ -85,6 +85,8 @@ class _Families(Collector):
         yield self._family("ring_missing_copies", "Archive entries that lack a confirmed copy.", missing)
         yield self._family("ring_lost_entries", "Acknowledged entries that no member has.", status.lost_entries)
         yield self._family("ring_entries_at_risk", "Acknowledged entries in one zone only.", status.entries_at_risk)
+        oldest_s = status.under_replicated_s
+        yield self._family("ring_under_replicated_seconds", "The longest that anything has lacked copies.", oldest_s)
         yield self._family("ring_restarts", "Peers by the outcome of their last start.", by_outcome, by="outcome")
         yield self._family("ring_losses", "Starts in the whole run that reported lost work.", losses, by="outcome")
         yield self._family("ring_lost_state_timestamp_seconds", "The latest start that lost its state.", lost_at)

@@ -16,7 +16,7 @@ drop a copy on each other's word.
 import asyncio
 import contextlib
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from evoring.peer.archive.intake import ENTRIES, SMALL_BUNDLES, Intake, Offer
@@ -87,12 +87,13 @@ class Repair(Keeper[Span, Version]):
         transfer.serve(SMALL_BUNDLES, self._read_bundles, self._priority)
 
     def missing_copies(self) -> int:
-        missing = 0
-        for span, segment in self._archive.segments.items():
+        return sum(len(self._archive.segments[span].entries) for span in self.short_segments())
+
+    def short_segments(self) -> Iterator[Span]:
+        for span in self._archive.segments:
             willing = set(self._others(span)) - self._unable(span)
             if sum(self._confirmation(span, peer) is not None for peer in willing) + 1 < self._register.copies:
-                missing += len(segment.entries)
-        return missing
+                yield span
 
     def entries_at_risk(self) -> int:
         """Acknowledged entries whose known copies are in one zone. The first holder that has a segment counts it."""

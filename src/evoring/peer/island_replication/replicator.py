@@ -130,6 +130,7 @@ class Replicator:
         self._committing: asyncio.Future[bool] | None = None
         self._changed_at = now()
         self._uncopied_since = math.inf  # no holder has the results from then on
+        self._confined_since = math.inf  # likewise in another zone, where it has holders there
         self._dirty = AutoResetEvent()
         self._commit_waiters: list[asyncio.Future[bool]] = []
         self._confirmed: dict[int, _Confirmed] = {}
@@ -169,6 +170,11 @@ class Replicator:
     def keeps_up(self) -> bool:
         """Whether more work may be begun."""
         return now() - self._saved_at < UNSAVED_S
+
+    @property
+    def under_replicated_s(self) -> float:
+        """The age of the oldest result that the loss of this disk, or of this zone, would take."""
+        return max(0.0, now() - self._confined_since) if self._ctx.members.size > 1 else 0.0
 
     def copied_until(self) -> float:
         """Every healthy holder has the state as it was then, or is being sent that as its first."""
@@ -275,7 +281,8 @@ class Replicator:
     def changed(self) -> None:
         """Call when there are new results."""
         self._batches, self._changed_at = self._batches + 1, now()
-        self._uncopied_since = min(self._uncopied_since, now())
+        self._uncopied_since = min(self._uncopied_since, self._changed_at)
+        self._confined_since = min(self._confined_since, self._changed_at)
         if self._ctx.round_s != BEAT_S:
             self._dirty.set()
         elif now() > self._beat_at - RESULTS_S:
@@ -569,7 +576,10 @@ class Replicator:
             self._confirmed[holder] = _Confirmed(snapshot.manifest, taken.time, began, taken.batches)
             self._note_saved(taken)
             self._admission.is_proven |= taken.batches > 0
-            self._uncopied_since = max(self._uncopied_since, math.inf if taken.batches == self._batches else taken.time)
+            lacks_since = math.inf if taken.batches == self._batches else taken.time
+            self._uncopied_since = max(self._uncopied_since, lacks_since)
+            if self._ctx.is_remote(holder) or not any(map(self._ctx.is_remote, snapshot.manifest.head.stamp.holders)):
+                self._confined_since = max(self._confined_since, lacks_since)
             if self._last_room[1] <= 0 and now() - began > DELTA_S:
                 self.hurry.set()  # it has missed its turn
             self.settled_claims = max(self.settled_claims, snapshot.settled_claims)

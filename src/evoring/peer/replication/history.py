@@ -123,6 +123,10 @@ class HistoryCopies(Keeper[str, int]):
         """Of the files here. A holder that is down, and may yet return, is not missed."""
         return len(self._doubted)
 
+    @property
+    def short_files(self) -> frozenset[str]:
+        return frozenset(self._doubted)
+
     def is_falling_behind(self) -> bool:
         """Whether this peer's latest rows are about to be 15 s late at a healthy holder."""
         if not self._new_rows_since:

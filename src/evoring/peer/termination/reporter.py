@@ -14,6 +14,7 @@ from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.island_replication.replicator import Replicator
 from evoring.peer.replication.history import HistoryCopies
+from evoring.peer.replication.shortfalls import Shortfalls
 from evoring.peer.restart.report import Reporter
 from evoring.peer.search.breeder import Breeder
 from evoring.peer.search.known import KnownIds
@@ -67,6 +68,7 @@ class ProgressReporter:
         self._history = history
         self._losses = losses
         self._rate = RateMeter()
+        self._shortfalls = Shortfalls()
         self._ticks = itertools.count()
         self._is_restored = False
 
@@ -105,6 +107,10 @@ class ProgressReporter:
             self._progress.record_sample(self.evaluations, run_state.best.score)
         await self._progress.save()
 
+    def _under_replicated_s(self) -> int:
+        short = itertools.chain(self._repair.short_segments(), self._history.short_files)
+        return int(max(self._shortfalls.oldest_s(short), self._replicator.under_replicated_s))
+
     def own_row(self) -> Row | None:
         ctx, state, breeder, report = self._ctx, self._state, self._breeder, self._reporter.latest
         if report is None or not self._is_restored:
@@ -130,6 +136,7 @@ class ProgressReporter:
             missing_copies=self._repair.missing_copies(),
             missing_files=self._history.missing_copies,
             entries_at_risk=self._repair.entries_at_risk(),
+            under_replicated_s=self._under_replicated_s(),
             disk_fails=ctx.store.trouble is not None,
             outcome=OUTCOMES.index(report.outcome),
             started=ctx.began,

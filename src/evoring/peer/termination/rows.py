@@ -61,6 +61,7 @@ class Row(Message, frozen=True, gc=False):
     limit: int = 0  # for this and the next, see `search.weights`
     given_up: int = 0
     forgotten: int = 0  # see `search.state`
+    under_replicated_s: int = 0  # the age of the oldest thing here that lacks copies
 
     @property
     def totals(self) -> Totals:

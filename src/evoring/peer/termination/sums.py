@@ -88,6 +88,7 @@ class Signs(Message, frozen=True):
     breeders: int = 0
     in_flight: tuple[InFlight, ...] = ()
     outliers: tuple[Obstacle, ...] = ()  # each peer is compared with its own group
+    under_replicated_s: int = 0
 
     @classmethod
     def of(cls, ctx: Context, peers: PeerSet, table: Mapping[int, Row]) -> "Signs":
@@ -107,6 +108,7 @@ class Signs(Message, frozen=True):
             missing_copies=sum(row.missing_copies for row in live),
             missing_files=sum(row.missing_files for row in live),
             entries_at_risk=sum(row.entries_at_risk for row in live),
+            under_replicated_s=max((row.under_replicated_s for row in live), default=0),
             heads=tuple(sorted({lineage for row in live for lineage in row.lineages})),
             successes=sum(successes),
             breeders=len(successes),
@@ -128,6 +130,7 @@ class Signs(Message, frozen=True):
             missing_copies=sum(each.missing_copies for each in groups),
             missing_files=sum(each.missing_files for each in groups),
             entries_at_risk=sum(each.entries_at_risk for each in groups),
+            under_replicated_s=max((each.under_replicated_s for each in groups), default=0),
             lineages=len({lineage for each in groups for lineage in each.heads}),
             successes=sum(each.successes for each in groups),
             breeders=sum(each.breeders for each in groups),
