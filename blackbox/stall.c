@@ -17,4 +17,5 @@ static int stalled(long call, int descriptor) {
 }
 
 int fsync(int descriptor) { return stalled(SYS_fsync, descriptor); }
+int syncfs(int descriptor) { return stalled(SYS_syncfs, descriptor); }
 int fdatasync(int descriptor) { return stalled(SYS_fdatasync, descriptor); }

@@ -15,12 +15,13 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
+from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from evoring.evaluate.checks.drafts import CheckedBundles
-from evoring.host.bundles.shelf import Shelf, is_sound
+from evoring.host.bundles.shelf import Settled, Shelf, is_sound
 from evoring.host.bundles.transfer import Carrier, Doubt, Download, Interrupted
 from evoring.host.network.transport import SocketNetwork
 from evoring.model.errors import Unsure
@@ -108,15 +109,14 @@ class FileBundles(CheckedBundles):
     async def fetch(
         self, bundle: Bundle, address: str, progress: Callable[[int], None], arrived: Callable[[], None] = lambda: None
     ) -> bool:
-        def receive() -> bool | None:
+        def receive() -> Settled | None:
             try:
                 with contextlib.closing(download):
                     if self.has(bundle.name):
                         return True
                     self._shelf.receive(bundle, download.stream_from, download.note)
                 self._carrier.call(arrived)
-                self._shelf.settle(bundle)
-                return True
+                return self._shelf.settle(bundle)
             except BundleDamaged:
                 self._carrier.tell(address, Doubt(bundle))
             except Interrupted:
@@ -143,7 +143,7 @@ class FileBundles(CheckedBundles):
             raise error
 
     async def take(self, bundle: Bundle, folders: Sequence[str]) -> bool:
-        def copy() -> bool | None:
+        def copy() -> Settled | None:
             with contextlib.suppress(BundleDamaged):
                 if not self.has(bundle.name):
                     copies = on_disks(bundle, [Path(folder, BUNDLES) for folder in folders])
@@ -151,7 +151,7 @@ class FileBundles(CheckedBundles):
                         self._shelf.receive(bundle, copies.from_offset, lambda: None)
                     except Unsure as error:
                         raise OSError(str(error)) from None
-                    self._shelf.settle(bundle)
+                    return self._shelf.settle(bundle)
                 return True
             return None
 
@@ -214,13 +214,17 @@ class FileBundles(CheckedBundles):
             self._bare_since = None
         self._unsure = {name: since for name, since in self._unsure.items() if time.monotonic() - since < UNSURE_S}
 
-    async def _outcome(self, bundle: Bundle, work: Callable[[], bool | None], is_fetch: bool = False) -> bool:
+    async def _outcome(self, bundle: Bundle, work: Callable[[], Settled | None], is_fetch: bool = False) -> bool:
         if error := await asyncio.shield(self._in_turn([bundle.name], work, is_fetch)):
             raise error
         return self.has(bundle.name)
 
     def _in_turn(
-        self, names: Collection[bytes], work: Callable[[], bool | None], is_fetch: bool = False, is_read: bool = False
+        self,
+        names: Collection[bytes],
+        work: Callable[[], Settled | None],
+        is_fetch: bool = False,
+        is_read: bool = False,
     ) -> Turn:
         """`work` gives whether the bundle is whole, or None if it has not found out."""
         earlier = {self._turns[name] for name in names if name in self._turns}
@@ -230,7 +234,8 @@ class FileBundles(CheckedBundles):
                 await asyncio.wait(earlier)
             try:
                 async with contextlib.nullcontext() if is_fetch else self._threads:
-                    is_whole = await self._on_thread(work)
+                    outcome = await self._on_thread(work)
+                is_whole = await _shared(outcome) if isinstance(outcome, Future) else outcome
             except DiskError as error:
                 for name in self._whole.intersection(names) if is_read else ():
                     self._whole.remove(name)
@@ -270,3 +275,10 @@ class FileBundles(CheckedBundles):
         except RuntimeError as error:
             raise DiskError(str(error)) from None
         return await done
+
+
+async def _shared(sync: Future[bool]) -> bool:
+    try:
+        return await asyncio.shield(asyncio.wrap_future(sync))
+    except OSError as error:
+        raise DiskError(str(error)) from None

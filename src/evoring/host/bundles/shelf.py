@@ -12,12 +12,13 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import Future
 from pathlib import Path
 
 from evoring.host.absence import exists
+from evoring.host.bundles.group_commit import GroupCommit
 from evoring.model.record import Bundle
 from evoring.model.syncing import sync
-from evoring.peer.replication.bundles import SYNCS
 from evoring.system.bundles import format
 from evoring.system.bundles.format import (
     DRAFT,
@@ -35,14 +36,17 @@ BLOCK_BYTES = 4096
 USED = ".used"  # beside the folder: a file that says that the folder has had bundles
 VOLUME = ".volume"  # likewise: its real path and its mount point, if it had a volume of its own
 AWAY = ".away"  # likewise: the whole folder has been missing, and no operator has said that it is gone for good
-BATCH_THREADS = 256
+SYNCS = 256  # of single files at once, each with a thread. Further files share their syncs
 _syncs = threading.Semaphore(min(SYNCS, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4))  # each takes a descriptor
 _FILE = re.compile(f"([0-9a-f]{{64}})({re.escape(DRAFT)}|{re.escape(PARTIAL)}|)")
+
+Settled = bool | Future[bool]  # the latter while it waits for syncs that it shares
 
 
 class Shelf:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self._group = GroupCommit(folder, self._sync_the_folders_name)
         self._volume_mark = folder.with_suffix(VOLUME)
         self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
         self._handle: int | None = None  # follows the folder if that is moved or unmounted
@@ -117,12 +121,11 @@ class Shelf:
             file.write(b"!")
             os.pread(file.fileno(), 1, 0)
 
-    def adopt(self, bundle: Bundle, may_be_torn: bool) -> bool:
+    def adopt(self, bundle: Bundle, may_be_torn: bool) -> Settled:
         draft = path_of(self.folder, bundle.name, DRAFT)
         if not exists(draft) or (may_be_torn and not _is_sound(draft, bundle)):
             return self.restore(bundle)
-        self._settle(draft)
-        return True
+        return self._settle(draft)
 
     def restore(self, bundle: Bundle) -> bool:
         """Verifies one that is not had. The sync of its name may be what failed."""
@@ -162,8 +165,8 @@ class Shelf:
             for chunk in head.chunks(stream, count):
                 format.append(file, chunk)
 
-    def settle(self, received: Bundle) -> None:
-        self._settle(path_of(self.folder, received.name, PARTIAL))
+    def settle(self, received: Bundle) -> Settled:
+        return self._settle(path_of(self.folder, received.name, PARTIAL))
 
     def contents(self, bundles: Iterable[Bundle]) -> dict[Bundle, bytes]:
         found = {}
@@ -172,14 +175,13 @@ class Shelf:
                 found[bundle] = path_of(self.folder, bundle.name).read_bytes()
         return found
 
-    def keep(self, contents: Mapping[bytes, bytes]) -> bool:
+    def keep(self, contents: Mapping[bytes, bytes]) -> Settled:
         """Whole files, by name. Their syncs overlap, so that the disk can serve many with one commit."""
         format.require_room(self.folder, sum(len(each) + BLOCK_BYTES for each in contents.values()))
         paths = [path_of(self.folder, name, PARTIAL) for name in contents]
         for path, content in zip(paths, contents.values(), strict=True):
             path.write_bytes(content)
-        self._settle(*paths)
-        return True
+        return self._settle(*paths)
 
     def read(self, bundle: Bundle, offset: int, size: int) -> bytes | None:
         """None if it is damaged."""
@@ -206,12 +208,21 @@ class Shelf:
                 with contextlib.suppress(OSError):
                     path_of(self.folder, name, suffix).unlink()
 
-    def _settle(self, *paths: Path) -> None:
+    def _settle(self, *paths: Path) -> Settled:
         """A file in a bare mount point is hidden once the volume is back."""
         self._take_the_handle()
         self._require_in_place()
         self._mark_as_used()
-        _settle(*paths)
+        with contextlib.ExitStack() as taken:
+            for _ in paths:
+                if not _syncs.acquire(blocking=False):
+                    return self._group.settle(paths)
+                taken.callback(_syncs.release)
+            _settle(*paths)
+            self._sync_the_folders_name()
+        return True
+
+    def _sync_the_folders_name(self) -> None:
         if (handle := self._handle) is None or handle != self._named:
             sync(self.folder.parent)
             self._named = handle if self._is_marked else None
@@ -280,15 +291,14 @@ def _settle(*paths: Path) -> None:
     def sync_some() -> None:
         for path in unsynced:
             try:
-                with _syncs:
-                    sync(path)
+                sync(path)
             except OSError as error:
                 errors.append(error)
                 if error.filename is None:  # it was opened
                     with contextlib.suppress(OSError):
                         path.unlink()
 
-    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:BATCH_THREADS]]
+    helpers = [threading.Thread(target=sync_some, name="bundles", daemon=True) for _ in paths[1:]]
     with contextlib.suppress(RuntimeError):  # the process may have no more threads
         for helper in helpers:
             helper.start()
