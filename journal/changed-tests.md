@@ -401,3 +401,9 @@ An audit of 0.5.0 scripted two histories without faults that the checker passed:
 | A result that waits for a full disk spends no budget | For as long as the disk is full, and for any number of results | For 2 minutes, after which the peer gives it up, and only if its peer soon ran out of work, as it does while a result waits |
 
 `tests/proving/check/test_bounded_excuses.py` plants both. Eleven of its 16 cases fail on the earlier checker. The first excuse had been as wide in 0.4.0 for a best that was not listed at all.
+
+## Tests that met isolation
+
+The eight tests of `known_issues/test_project_folder.py` are now `host/test_isolated_from_edits.py`. Each has gained `isolated = true`, has its `out/` above the project, and demands the one right score where it only forbade the wrong one. In one, the test started a helper in the real project. No copy can cover that, so the problem now starts it, and the other case is a [condition](../docs/guarantees.md#one-fitness-function).
+
+`test_noisy_evaluations_that_use_one_scratch_file_get_their_own_scores` and the fixtures `noisy_inputs` and `noisy_outputs` have gained `isolated = false`, so that they still test the watch.

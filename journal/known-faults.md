@@ -241,10 +241,10 @@ The models that made and tested the fixes named these.
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Not reproduced in one run |
 | `minimize` waits for joined machines that have vanished, and may go on under its earlier budget | [Fixed](bugs/first-machine-waits-for-ever.md): it stops evaluating and names `recover`. [So does `run`](bugs/run-overruns-rules-that-the-ring-cannot-take.md) |
 | The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
-| If the problem starts programs, some added files and edited modules reach its scores unnoticed | Open ([test](../tests/known_issues/test_project_folder.py)) |
-| Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Open: reproduced with a pipe ([test](../tests/known_issues/test_project_folder.py)) |
+| If the problem starts programs, some added files and edited modules reach its scores unnoticed | Closed by [isolation](isolation.md), which a noisy run of such a problem has by default |
+| Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Closed by [isolation](isolation.md) if the problem starts the helper. Otherwise that data must be declared |
 | `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless a program gets that copy and the code does not hold its name ([test](../tests/known_issues/test_unseen_edits.py)) |
-| During slow evaluations, a program's read of a shared `*.log` passes for the user's | Open: reproduced ([test](../tests/known_issues/test_project_folder.py)) |
+| During slow evaluations, a program's read of a shared `*.log` passes for the user's | Closed by [isolation](isolation.md), which a noisy run of such a problem has by default |
 | A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
 | A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md), also [during its first reader](bugs/edit-behind-the-first-reader.md) and [for a database](bugs/minimize-misses-native-reads.md). It is open for a file that the call made ([test](../tests/known_issues/test_edits_during_a_call.py)) |
 | A fork of a finished ring waits for the folders of machines that had joined it | [Fixed](bugs/fork-ignores-the-gathered-result.md) for `run --from`. `launch --from`, and a fork's run file with `--listen`, still need those folders |

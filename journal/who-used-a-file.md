@@ -29,7 +29,7 @@ fanotify cannot replace inotify, since it merges a file's events, which loses th
 ## What is still a guess
 
 With programs, a read of a README passes for the user's unless every evaluation has read it, and so does a read of a module if the last evaluation read none, and this one starts no Python with `-E`, `-I` or `-S`. A name that only a program looks for makes no event.
-`tests/known_issues/test_project_folder.py` shows the last two. Counting every read of a module would hold a run whose user is editing its code. Counting every read of a new file would hold one whose user is watching a plot.
+[Isolation](isolation.md) has since closed the last two. Counting every read of a module would hold a run whose user is editing its code. Counting every read of a new file would hold one whose user is watching a plot.
 
 A sought file that is added during the first evaluation passes for a cache, and has a test there too. During a slow evaluation, a read of a `*.log` or other text to which Python only appends passes for the user's, since `tail` would otherwise repeat every training.
 A helper that native code reaches through shared memory or a pipe is not noticed, nor is a module that a lasting program reads between two calls. That file has a test of each.

@@ -11,6 +11,7 @@ from random import Random
 
 import pytest
 
+from evoring.evaluate.isolation.leftovers import LEFT
 from tests.host.fixtures.evaluator import evaluate
 from tests.host.fixtures.other_data import put
 from tests.host.fixtures.working_folder import a_pool
@@ -134,3 +135,26 @@ async def test_three_evaluators_score_as_a_plain_python_does_and_spare_the_data(
     assert all((home / name).read_text() == FILES[name] for name in FILES.keys() - {"params", "results.csv"})
     assert set((home / "results.csv").read_text().split()) == set((twin / "results.csv").read_text().split())
     assert set(os.listdir(home / "out")) == set(os.listdir(twin / "out"))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@on_uvloop
+async def test_an_isolated_evaluator_scores_and_writes_as_a_plain_python_in_a_twin_folder(tmp_path, seed):
+    home, twin, other, calls = *(lay_out(tmp_path / name) for name in "abc"), draw(seed)
+    with a_pool(home, LOADING, isolated=True, inputs=DECLARED["inputs"], outputs=("../calls",)) as pool:
+        assert await outcomes(pool, calls) == await asyncio.to_thread(plainly, twin, calls)
+    (left,) = (home / LEFT).rename(tmp_path / LEFT).iterdir()
+    untouched = {name: each for name, each in tree(other).items() if name.startswith("project")}
+    assert untouched == {name: each for name, each in tree(home).items() if name.startswith("project")}
+    subprocess.run(["cp", "-a", "--no-preserve=timestamps", *left.iterdir(), home], check=True)
+    assert tree(home) == tree(twin)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@on_uvloop
+async def test_three_isolated_evaluators_score_as_a_plain_python_does_and_spare_the_data(tmp_path, seed):
+    home, twin, calls = lay_out(tmp_path / "a"), lay_out(tmp_path / "b"), draw(seed)
+    with a_pool(home, LOADING, slots=3, isolated=True, inputs=DECLARED["inputs"]) as pool:
+        assert await outcomes(pool, calls) == await asyncio.to_thread(plainly, twin, calls)
+    assert all((home / name).read_text() == FILES[name] for name in FILES)
+    assert {each.name for each in home.glob(f"{LEFT}/*/out/*")} == set(os.listdir(twin / "out"))

@@ -24,7 +24,8 @@ Hill.evaluate = evaluate
 
 @pytest.mark.parametrize("folder", ["None", "HERE"])
 def test_noisy_evaluations_that_use_one_scratch_file_get_their_own_scores(tmp_path, folder):
-    search, ring = write_search(tmp_path, "evaluations = 20", "noisy = true"), ("--dir", tmp_path / "ring")
+    search = write_search(tmp_path, "evaluations = 20", "noisy = true\nisolated = false")
+    ring = "--dir", tmp_path / "ring"
     edit(tmp_path, "hill.py", (tmp_path / "hill.py").read_text() + SCRATCH.replace("FOLDER", folder))
     said = evoring("run", search, "--peers", 1, "--evaluators", 4, *ring).stdout
     entries = ask("export", *ring, "--out", tmp_path / "out", "--top", 20)["candidates"]

@@ -18,7 +18,7 @@ from evoring.client import Client, dashboard_link
 from evoring.evaluate.checks.hashing import lacks_hashes
 from evoring.evaluate.checks.memory import recall
 from evoring.evaluate.checks.state import DIFFERS, Passes, Standing
-from evoring.evaluate.watch.project import HELD
+from evoring.evaluate.watch.working_folder import HELD
 from evoring.host.footprint import describe, fitted
 from evoring.launch import resume
 from evoring.launch.addresses import address
@@ -151,6 +151,8 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
 
 def _as_fitted(search: Search, file: Path | None, run: Run) -> Search:
     """The defaults that were fitted as the run began are no change to its search."""
+    if "problem.isolated" not in settings_in(file):
+        search = replace(search, problem=replace(search.problem, isolated=run.problem.isolated))
     for name, value in fitted(replace(run, islands=search.islands, archive=search.archive), settings_in(file)).items():
         section, key = name.split(".")
         if getattr(getattr(run, section), key) == value:

@@ -16,6 +16,7 @@ from evoring.launch.share import local_peers
 from evoring.model.errors import EvaluationFailed
 from evoring.model.files import load_search, settings_in
 from evoring.model.search import Run, Search
+from evoring.results.isolating import may_isolate
 from evoring.results.trial import Attempt, Trial, run_trial
 from evoring.system.terminal import print_json, say
 
@@ -43,7 +44,7 @@ def trial(
     """
     search = load_search(search_file) if search_file else Search()
     run = with_snapshot(create_run(search, local_peers(search) if peers is None else peers, {}))
-    found = run_trial(run, count, seed, (lambda _: None) if json else _show)
+    found = run_trial(run, count, seed, (lambda _: None) if json else _show, may_isolate(run, settings_in(search_file)))
     print_json(found) if json else say(_summary(found, run, settings_in(search_file)))
     if failed := [attempt for attempt in found.attempts if attempt.error]:
         raise EvaluationFailed(f"{len(failed)} of {count} failed; the first: {failed[0].error}")

@@ -135,7 +135,7 @@ def load(settings: ProblemSettings, folder: str = "") -> Problem:
     if hasattr(type(problem), "use_settings"):
         problem.use_settings(settings)  # type: ignore[attr-defined]
     if settings.seed_from:
-        return Seeded(problem, Path(settings.seed_from))
+        return Seeded(problem, Path(settings.path_of(settings.seed_from) if settings.isolated else settings.seed_from))
     return problem
 
 

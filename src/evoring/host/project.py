@@ -50,8 +50,10 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
                     if not (update := updates.later(run, in_use.serial)):  # a volume that is away shows none
                         continue
                     if (latest := update[0]).snapshot != workspace.snapshot:
-                        setup.later_workspaces.callback((workspace := Workspace(latest, setup.folder.path)).close)
+                        old, workspace = workspace, Workspace(latest, setup.folder.path, pool.slots)
+                        setup.later_workspaces.callback(workspace.close)
                         loop.call_soon_threadsafe(pool.reload, workspace.environment)
+                        loop.call_soon_threadsafe(old.release)
                         tell("updated", snapshot=latest.snapshot)
                     in_use.snapshot, in_use.serial = latest.snapshot, update[1]
                     is_noted = note_the_update()

@@ -74,7 +74,7 @@ def set_up(run: Run, options: PeerOptions, held: ExitStack) -> Setup:
     held.callback(endpoint.close)
     http = held.enter_context(listen_on(options.http, "--http"))
     trials = _trials_folder(run, folder.path)
-    workspace = Workspace(updates.latest(run), folder.path)
+    workspace = Workspace(updates.latest(run), folder.path, options.evaluators)
     held.callback(workspace.close)
     later_workspaces = held.enter_context(ExitStack())
     environment = workspace.environment | {

@@ -17,7 +17,8 @@ TAIL_BYTES = 256 * 1024
 LOG_BYTES = 16 * 1024 * 1024
 TAKING_TURNS = (
     "Evaluations here run one at a time, since {files} changed in the project while they ran. "
-    "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`."
+    "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`. "
+    "Or give each evaluator its own copy of the project, with `isolated = true` under [problem]."
 )
 _MILESTONES = {
     b'"event":"joined"': "Joined the ring.",

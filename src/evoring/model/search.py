@@ -51,6 +51,11 @@ class ProblemSettings(Section, frozen=True):
     outputs: Names = ()  # paths that evaluations share for writing
     environment: Names = ()  # variables that the fitness reads
     ignore: Names = ()  # patterns for what the snapshot leaves out
+    # On, each evaluator works in its own real copy of the snapshot, which no edit or other evaluator reaches. So those
+    # with scratch files take no turns. It is off since a copy costs disk, and shares no `outputs` in the project.
+    # `init` turns it on for a noisy problem that starts programs. Do so if evaluations take turns.
+    # See journal/isolation.md.
+    isolated: bool = False
     threads: Annotated[int, Meta(ge=1, le=4096)] = 1  # of BLAS and OpenMP, in each evaluator
     # On, two evaluations of one structure may differ, and machines are compared only by their hashes. That lets such a
     # function run at all, and `minimize` then repeats its leaders, for a true loss about 30% lower. It is off since
@@ -236,9 +241,11 @@ class Snapshot(Section, frozen=True, omit_defaults=True, kw_only=False):
     inputs: dict[str, str] = {}
     environment: dict[str, str] = {}
     left_out: tuple[str, ...] = ()  # these are no part of it, and workers reach them through links
+    links: dict[str, str] = {}  # in an isolated run: the symbolic links among its files, each with its target's name
 
     def __post_init__(self) -> None:
-        if outside := [name for name in (*self.files, *self.left_out) if not stays_inside(name)]:
+        names = *self.files, *self.left_out, *self.links, *self.links.values()
+        if outside := [name for name in names if not stays_inside(name)]:
             raise ValueError(f"{outside[0]!r} is no path inside the project")
 
 

@@ -190,8 +190,8 @@ def _sealed(each: Candidate, spool: Path) -> Record:
 
 async def _pool(run: Run, workers: int, spool: Path, held: ExitStack) -> WorkerPool:
     settings, identity = replace(run.problem, seed_from=""), without_seeds(run.identity)
-    workspace = held.enter_context(closing(Workspace(run)))
     environments = [environment_of(slot, settings.gpus) for slot in range(within_gpus(workers, settings.gpus))]
+    workspace = held.enter_context(closing(Workspace(run, evaluators=len(environments))))
     environments = [each | workspace.environment | {SCRATCH: str(spool)} for each in environments]
     processes = start_workers(settings, environments, held)
     for process in processes:

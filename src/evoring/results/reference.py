@@ -1,6 +1,7 @@
 """What `init` learns by evaluating a problem: its identity, the size of a candidate, and the run's reference."""
 
 import asyncio
+import os
 import secrets
 import tempfile
 import time
@@ -14,29 +15,49 @@ from evoring.evaluate.checks.reproduction import TRIES
 from evoring.evaluate.checks.state import VARYING_ADVICE
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import Hash
-from evoring.evaluate.watch.project import HELD
-from evoring.evaluate.watch.tree import changed_between
+from evoring.evaluate.watch import starts
+from evoring.evaluate.watch.working_folder import HELD
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.host.resources import peak_memory
 from evoring.model.errors import InvalidInput
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
 from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Output
-from evoring.results.trial import do, inputs_in_words, one_evaluator, reference_from
+from evoring.results import isolating
+from evoring.results.trial import do, inputs_in_words, one_evaluator, read_outside, reference_from
 
 STRUCTURES = 5
 QUICK_S = 0.5  # after which one result will do
 WEIGHTS_BYTES = 256_000
 
 
-def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None) -> Run:
+def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None, may_isolate: bool = False) -> Run:
     """Raises InvalidInput if the problem cannot be loaded, or is noisy and does not say so."""
+    isolating.require_a_copy(run)
     with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
+        workspace.environment[starts.REPORT] = report = f"{data}/starts" * may_isolate
         before = workspace.listing()
-        run = asyncio.run(_with_reference(run, workspace, data))
-        for line in inputs_in_words(run, changed_between(before, workspace.listing())):
-            tell(line)
-    return run
+        tried = asyncio.run(_with_reference(run, workspace, data))
+        lines, starts_programs = list(inputs_in_words(tried, workspace.written(before))), os.path.exists(report)
+    if starts_programs:
+        tried, lines = _isolated(run, tried)
+    for line in lines:
+        tell(line)
+    return tried
+
+
+def _isolated(run: Run, tried: Run) -> tuple[Run, list[str]]:
+    """It is tried once more, in a copy. What the first trial has seen decides where that lies."""
+    lines, found = [isolating.BY_DEFAULT], list(isolating.obstacles_of(tried, read_outside(tried)))
+    if not found:
+        try:
+            again = with_reference(isolating.isolated(replace(run, reference=tried.reference)), lines.append)
+        except InvalidInput as error:
+            raise InvalidInput(isolating.must_choose([str(error).replace(HELD, "")])) from None
+        if again.candidate_bytes or not tried.candidate_bytes:
+            return again, lines
+        found = ["its evaluations fail there. With `isolated = true`, `evoring try` shows why"]
+    raise InvalidInput(isolating.must_choose(found))
 
 
 async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:

@@ -14,12 +14,13 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
+from evoring.evaluate.isolation.leftovers import LEFT
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.packages import requirements_of
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import DATA, OUTPUT, SCRATCH, UNSURE, Hash, Hashed
+from evoring.evaluate.watch import starts
 from evoring.evaluate.watch.names import HIDDEN
-from evoring.evaluate.watch.tree import changed_between
 from evoring.evaluate.workers.child import WorkerProcess
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.host.resources import peak_memory
@@ -27,6 +28,7 @@ from evoring.model.record import Record
 from evoring.model.search import ProblemSettings, Reference, Run
 from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Job, Output
 from evoring.peer.search.merit import merit_of
+from evoring.results import isolating
 from evoring.system.bundles.format import BUNDLES, DRAFT, path_of, read_head
 
 NAMES_ADVISED = 20
@@ -84,9 +86,12 @@ async def _try_problem(
         for origin in ("breed", "random"):  # in another order, which shows state that leaks between evaluations
             for step in [step for step in steps if step.attempt.origin == origin][:_REPEATS]:
                 step.attempt.differences = await _differences(pool, step, data)
-    return Trial(
-        load_s, memory_bytes, attempts, list(inputs_in_words(run, changed_between(before, workspace.listing())))
-    )
+    lines = list(inputs_in_words(run, workspace.written(before)))
+    if os.path.exists(workspace.environment[starts.REPORT]):
+        found = list(isolating.obstacles_of(run, read_outside(run)))
+        lines = list(inputs_in_words(run, []))
+        lines.append(f"A new run is refused: {isolating.must_choose(found)}." if found else isolating.BY_DEFAULT)
+    return Trial(load_s, memory_bytes, attempts, lines)
 
 
 async def _attempt(pool: WorkerPool, attempt: Attempt, breeding: Breed, job: int) -> _Step | None:
@@ -149,8 +154,10 @@ async def one_evaluator(
             yield pool, process
 
 
-def run_trial(run: Run, count: int, seed: int, show: Callable[[Attempt], None]) -> Trial:
+def run_trial(run: Run, count: int, seed: int, show: Callable[[Attempt], None], may_isolate: bool = False) -> Trial:
+    isolating.require_a_copy(run)
     with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
+        workspace.environment[starts.REPORT] = f"{data}/starts" * may_isolate
         return asyncio.run(_try_problem(run, workspace, data, count, seed, show))
 
 
@@ -167,6 +174,10 @@ def undeclared_files(run: Run) -> list[str]:
     return data if run.problem.has_project else []
 
 
+def read_outside(run: Run) -> list[str]:
+    return [*undeclared_files(run), *run.reference.sources]
+
+
 def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
     """What the snapshot holds, what the problem was seen to use beside it, and the line that would declare each."""
     if not (run.snapshot and run.problem.has_project):
@@ -179,13 +190,15 @@ def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
         "was tried with": [" ".join(each).strip() for each in run.reference.packages.items()],
     }
     yield f"Snapshot {run.snapshot} {'; '.join(f'{verb} {some_of(each)}' for verb, each in parts.items() if each)}."
-    read = [*undeclared_files(run), *run.reference.sources]
+    read = read_outside(run)
     folders = [os.path.dirname(name) for name in read if "*" in name]
     if read := [*dict.fromkeys(folders), *(name for name in read if os.path.dirname(name) not in folders)]:
         yield _advice("The problem reads files outside the snapshot. If the fitness depends on them", "inputs", read)
     if variables := [name[1:] for name in run.reference.files if name.startswith("$")]:
         yield _advice("The problem reads variables. If the fitness depends on them", "environment", variables)
-    if written:
+    if written and problem.isolated:
+        yield f"The problem writes {some_of(written)} in its copy of the project. That is kept in {LEFT}/."
+    elif written:
         yield written_in_words(written)
 
 
@@ -193,8 +206,8 @@ def written_in_words(written: list[str]) -> str:
     names = list(dict.fromkeys(re.sub(r"^((?:\.\./)*+[^/]+/).*", r"\1", name) for name in written))
     return (
         f"The problem writes {some_of(names)} in the project, so a machine may run its evaluations one at a time. "
-        "Write scratch files in a `tempfile.TemporaryDirectory()`. "
-        + _advice("If they are logs or results that no score depends on", "outputs", names)
+        "Write scratch files in a `tempfile.TemporaryDirectory()`, or give each evaluator its own copy of the project "
+        "with `isolated = true`. " + _advice("If they are logs or results that no score depends on", "outputs", names)
     )
 
 

@@ -27,6 +27,15 @@ def redirect_imports(settings: ProblemSettings, plan: Plan) -> None:
     _forget_namesakes(places[1])
 
 
+def import_from_copy(homes: tuple[bytes, ...], copy: str) -> None:
+    """An editable install, or a search path, may lead into the real project."""
+    os.environ[sitecustomize.COPY] = places = "\n".join((copy, *map(os.fsdecode, homes)))
+    moved = sitecustomize.import_from_copy(*places.split("\n"))
+    for name in os.environ.keys() & {"PATH", "PYTHONPATH", "LD_LIBRARY_PATH"}:
+        os.environ[name] = os.pathsep.join(map(moved, os.environ[name].split(os.pathsep)))
+    _forget_namesakes(copy)
+
+
 def _may_be_code(pattern: str) -> bool:
     return not pattern.startswith("..") and os.path.splitext(pattern)[1] in ("", ".py", ".pyc", ".so", ".*")
 

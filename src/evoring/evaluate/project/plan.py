@@ -12,6 +12,14 @@ VARIABLE = "EVORING_WORKSPACE"  # the path of that file
 ADDED = ".evoring-"  # so begin the names of a snapshot's files that are not the project's
 
 
+class Layout(msgspec.Struct, frozen=True):
+    """What an isolated copy holds beside the snapshot's files."""
+
+    homes: tuple[bytes, ...]  # the paths of the real project, if this machine has it
+    inputs: tuple[str, ...]  # the declared ones that lie in the project
+    links: dict[str, bytes]  # the user's own, and where each leads
+
+
 class Plan(msgspec.Struct, frozen=True):
     """Paths are bytes, since they need not be valid Unicode."""
 
@@ -23,6 +31,7 @@ class Plan(msgspec.Struct, frozen=True):
     files: Digests = {}  # the snapshot's entries, without folders
     left_out: tuple[str, ...] = ()  # names and patterns
     lasting_ledger: bytes = b""  # for what must outlast the cache
+    copies: Layout | None = None  # of an isolated run. `ledger` then has their records, and `files` has folders
 
     def leaves_out(self, name: str) -> bool:
         if name == ".":

@@ -12,6 +12,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -60,7 +61,21 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None, old: Run | 
         draft.rename(draft.with_name(name_of(snapshot)))
     except OSError as error:
         raise InvalidInput(f"cannot take the run's snapshot: {error.strerror}: {error.filename}") from None
-    return replace(run, snapshot=name_of(snapshot), project=snapshot, folder=folder)
+    taken = replace(run, snapshot=name_of(snapshot), project=snapshot, folder=folder)
+    return with_links(taken) if settings.isolated else taken
+
+
+def with_links(run: Run) -> Run:
+    """For a snapshot that has just been taken. It follows links, but in a copy a write must reach both names."""
+    home, files = os.path.realpath(run.problem.path_of(".")), run.project.files
+    paths = {name: os.path.realpath(path) for name in files if os.path.islink(path := f"{home}/{name}")}
+    links = {name: target for name, path in paths.items() if (target := path.removeprefix(f"{home}/")) in files}
+    if not links:
+        return run
+    snapshot = replace(run.project, links=links)
+    with suppress(FileExistsError):
+        Path(run.folder, STORE, name_of(snapshot)).symlink_to(run.snapshot)
+    return replace(run, snapshot=name_of(snapshot), project=snapshot)
 
 
 def edited_files(run: Run) -> list[str]:
@@ -71,17 +86,18 @@ def edited_files(run: Run) -> list[str]:
 def edits_in_words(run: Run) -> str:
     """Tells a user who resumes a run after an edit that the edit has no effect. Empty if there is none."""
     edited = edited_files(run)
+    waiting = "" if run.problem.isolated else "Evaluations wait if they read such a file other than by an import. "
     return bool(edited) * (
-        f"the run keeps its snapshot of {some_of(edited)}, which you have changed since. Evaluations wait if they read "
-        "such a file other than by an import. `evoring update` takes up an edit that changes no score; for any other, "
-        "fork the run"
+        f"the run keeps its snapshot of {some_of(edited)}, which you have changed since. {waiting}"
+        "`evoring update` takes up an edit that changes no score; for any other, fork the run"
     )
 
 
 def name_of(snapshot: Snapshot) -> str:
     """Folders count only by their files, since a run adds one such as `runs` to its own project."""
     parts = {name: each for name, each in snapshot.files.items() if each}, snapshot.inputs, snapshot.environment
-    return hashlib.sha256(msgspec.json.encode(parts, order="sorted")).hexdigest()[:16]
+    named = (*parts, snapshot.links) if snapshot.links else parts
+    return hashlib.sha256(msgspec.json.encode(named, order="sorted")).hexdigest()[:16]
 
 
 def input_paths(settings: ProblemSettings, name: str) -> Iterator[str]:

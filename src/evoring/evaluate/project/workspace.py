@@ -1,7 +1,8 @@
 """Chooses the folder in which a machine's evaluators work, and tells them of it and of the run's snapshot.
 
 That folder is the project itself, wherever a machine has it. Any other machine works in a copy of the snapshot; see
-`working_copy`. No link stands for a file, and nothing that a problem writes is ever moved or removed.
+`working_copy`. No link stands for a file, and nothing that a problem writes is ever moved or removed. In an isolated
+run, each evaluator has a copy of its own instead; see `isolation`.
 """
 
 import glob
@@ -14,12 +15,13 @@ from pathlib import Path
 
 import msgspec
 
+from evoring.evaluate.isolation.copies import Copies
 from evoring.evaluate.project import old_problems, snapshot, working_copy
 from evoring.evaluate.project.contents import Digests, differing, digest, own_cache, some_of, variable_digest
 from evoring.evaluate.project.plan import ADDED, VARIABLE, Plan
 from evoring.evaluate.watch.calls import is_text
 from evoring.evaluate.watch.ledger import PRODUCTS, TURNS, UNTRIED, WHOLE, Ledger
-from evoring.evaluate.watch.tree import Listing, Tree
+from evoring.evaluate.watch.tree import Listing, Tree, changed_between
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.search import SLOW_REFERENCE_S, Run
 
@@ -27,10 +29,11 @@ COPIES = "working-copies"  # in a peer's folder
 
 
 class Workspace:
-    def __init__(self, run: Run, data: Path | None = None) -> None:
+    def __init__(self, run: Run, data: Path | None = None, evaluators: int = 1) -> None:
         """`data` is the peer's folder. Raises InvalidInput if this machine's files or variables are not the run's."""
         require_variables(run)
-        self.snapshot, self._run = run.snapshot, run
+        self.snapshot, self._run, self._evaluators = run.snapshot, run, evaluators
+        self._copies: Copies | None = None
         self.environment: dict[str, str] = {}  # for its workers
         self._plan, self._held = Plan(run.snapshot, run.project.inputs), ExitStack()
         if not run.snapshot:
@@ -50,7 +53,16 @@ class Workspace:
 
     def listing(self) -> Listing:
         """Of the undeclared files in that folder."""
-        return Tree(self._run.problem, self._plan).listing() if self._plan.project else {}
+        return Tree(self._run.problem, self._plan).listing() if self._plan.project and not self._copies else {}
+
+    def written(self, before: Listing) -> list[str]:
+        """The files there that have changed since that listing."""
+        return self._copies.written() if self._copies else changed_between(before, self.listing())
+
+    def release(self) -> None:
+        """Once its workers have been told to move to another, their copies may go."""
+        if self._copies:
+            self._copies.release()
 
     def taking_turns_for(self) -> str:
         """The files for whose sake this machine's evaluations run one at a time, in words. Empty if they do not."""
@@ -66,6 +78,10 @@ class Workspace:
             store = snapshot.store(run, Path(run.folder or self._temporary()))
         except OSError:  # the run file's folder is full or read-only
             store = snapshot.store(run, Path(self._temporary()))
+        if run.problem.isolated:
+            self._copies = Copies(run, store, data / COPIES if data else Path(tempfile.gettempdir()), self._evaluators)
+            self._held.callback(self._copies.close)
+            return self._copies.plan
         entries = {name: entry for name, entry in run.project.files.items() if not name.startswith(ADDED)}
         files = {name: entry for name, entry in entries.items() if entry}
         folder = os.path.realpath(run.problem.path_of("."))

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 
 VARIABLE = "EVORING_USES"  # the path of the log, its identity, and the path of the checkpoints' own log
 PLACES = "EVORING_PROJECT", "EVORING_SNAPSHOT", "EVORING_LEDGER"  # the arguments of `import_from_snapshot`
+COPY = "EVORING_COPY"  # the arguments of `import_from_copy`, one a line
 LEFT_OUT = "EVORING_LEFT_OUT"  # patterns, one a line, for the modules that the snapshot lacks on purpose
 IMPORT = "evoring.import"  # an audit event, with a module's real file and the time of its last change
 STAMPER = "numba.core.caching"  # it reads a module only to stamp a cache, of which each snapshot has its own
@@ -170,6 +171,26 @@ def import_from_snapshot(project: str, store: str, ledger: str) -> None:
     sys.path_importer_cache.clear()
 
 
+def import_from_copy(copy: str, *homes: str) -> Callable[[str], str]:
+    """Gives what leads a path from the project into the copy. Its modules have no bytecode, for the reason above."""
+    from importlib import machinery
+
+    def moved(path: str) -> str:
+        places = (copy + path[len(home) :] for home in homes if f"{path}/".startswith(f"{home}/"))
+        return next(filter(os.path.exists, places), path)
+
+    def get_code(loader: Any, module: str) -> Any:
+        source = moved(os.path.abspath(path := loader.get_filename(module)))
+        if not source.startswith(f"{copy}/"):
+            return plain_get_code(loader, module)
+        return loader.source_to_code(loader.get_data(source), path)
+
+    plain_get_code = machinery.SourceFileLoader.get_code
+    machinery.SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]
+    sys.path[:] = map(moved, sys.path)
+    return moved
+
+
 def _finder(folder: str, copy: str) -> Any:
     """It finds the snapshot's modules even if their files have been renamed since."""
     from importlib import machinery
@@ -225,6 +246,8 @@ def _hides_another(module: str, path: str, folder: str) -> bool:
 if __name__ == "sitecustomize":
     if all(each in os.environ for each in PLACES):
         import_from_snapshot(*(os.environ[each] for each in PLACES))
+    if COPY in os.environ:
+        import_from_copy(*os.environ[COPY].split("\n"))
     if VARIABLE in os.environ:
         report_to(*os.environ[VARIABLE].split(" "))
     sys.path[:] = [each for each in sys.path if each != os.path.dirname(__file__)]

@@ -12,8 +12,8 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from types import FrameType
 
+from evoring.evaluate.isolation.own_copy import OwnCopy
 from evoring.evaluate.project import contents
 from evoring.evaluate.project.contents import (
     FOLDER,
@@ -25,10 +25,10 @@ from evoring.evaluate.project.contents import (
     listing_of,
     state_of,
 )
-from evoring.evaluate.project.imports import redirect_imports
+from evoring.evaluate.project.imports import import_from_copy, redirect_imports
 from evoring.evaluate.project.plan import given_plan
 from evoring.evaluate.protocol import MISSING, OUTPUT, PASSING, UNSURE, Hash, Hashed
-from evoring.evaluate.watch import audit
+from evoring.evaluate.watch import audit, starts
 from evoring.evaluate.watch.audit import Use
 from evoring.evaluate.watch.declared import Declared
 from evoring.evaluate.watch.fingerprints import VOLATILE, fingerprint, last_states, versions
@@ -95,10 +95,11 @@ class Inputs:
         self._latest: Fingerprints = ()
         self._runs_programs = self._has_news = False
         self._began_ns = self._load_began_ns = file_clock_ns()
-        self._files = Names(settings, plan)
+        copy = OwnCopy(settings, plan) if plan.copies else None
+        self._files = Names(settings, plan, copy.path if copy else "")
         self._declared = Declared(settings, plan, self._note_declared)
-        os.chdir(folder := os.fsdecode(plan.project) or self._project)
-        self.project: WorkingFolder | None = Project(settings, plan) if plan.project else None
+        os.chdir(folder := copy.path if copy else os.fsdecode(plan.project) or self._project)
+        self.project: WorkingFolder | None = copy or (Project(settings, plan) if plan.project else None)
         self._ledger = (os.path.join(os.fsdecode(plan.ledger), ""),) * bool(plan.ledger)  # each import asks it
         self._foreign: list[str] = []
         self._declared.look()
@@ -107,11 +108,13 @@ class Inputs:
             raise InvalidInput(f"cannot read all of its inputs, {', '.join(settings.inputs)}")
         if self.project:
             os.environ["PWD"] = folder
-            redirect_imports(settings, plan)
+            import_from_copy(plan.copies.homes, folder) if plan.copies else redirect_imports(settings, plan)
         self._loader = os.getpid()
         self._scripts = Scripts(self._note_reported)
         self.keep_reads_in = self._scripts.keep_reads_in
         audit.listen(self._note)
+        if report := os.environ.pop(starts.REPORT, ""):
+            audit.listen(starts.reporter(report))
         if self.project:
             os.register_at_fork(before=self.project.note_fork, after_in_child=self._scripts.report_to_the_parent)
 
@@ -332,7 +335,7 @@ class Inputs:
             return
         if path.startswith(self._ledger):
             return
-        if self.project and not (_serves_an_import() if use is Use.RUN else audit.is_installed(path)):
+        if self.project and not (starts.serves_an_import() if use is Use.RUN else audit.is_installed(path)):
             self.project.note(_or_a_quote(use, path, audit.is_chosen), path)
         if use is Use.MAKE:
             name = os.path.isfile(path) and self._files.name_of(path)  # so a shell sends its output there
@@ -476,11 +479,3 @@ class Inputs:
 
 def _or_a_quote(use: Use, path: str, is_chosen: Callable[[str], bool]) -> Use:
     return Use.QUOTE if use is Use.READ and path.endswith(".py") and not is_chosen(path) else use
-
-
-def _serves_an_import() -> bool:
-    """Whether an installed package is being imported. Many ask a program about the machine then."""
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_code.co_name != "<module>":
-        frame = frame.f_back
-    return bool(frame and audit.is_installed(file := frame.f_code.co_filename) and not file.startswith(audit.OURS))

@@ -33,11 +33,13 @@ def above(name: str) -> Iterator[str]:
 
 
 class Names:
-    def __init__(self, settings: ProblemSettings, plan: Plan) -> None:
+    def __init__(self, settings: ProblemSettings, plan: Plan, copy: str = "") -> None:
+        """`copy` is the worker's own, in an isolated run."""
         self._project, self._plan, self._has_snapshot = settings.path_of("."), plan, bool(plan.project)
         self._folder = os.fsdecode(plan.project) or self._project  # where the problem works
         declared = map(settings.path_of, (*settings.inputs, *settings.outputs, contents.own_cache()))
         self._exempt = tuple(f"{each}/" for path in declared for each in (path, os.path.realpath(path)))
+        self._exempt += (f"{copy}/",) * bool(copy)
         self._chosen: set[str] = set()  # in hidden folders outside the project, by the problem's own code
 
     def exempt(self, paths: Iterable[str]) -> None:
@@ -66,7 +68,7 @@ class Names:
 
     def name_of(self, path: str) -> str | None:
         """None for a file that the run accounts for: `project` watches it, or it is declared or a checkpoint."""
-        for folder in (self._folder, self._project) if self._has_snapshot else ():
+        for folder in (self._folder, self._project) if self._has_snapshot and not self._plan.copies else ():
             if f"{path}/".startswith(f"{folder}/"):
                 if (name := os.path.relpath(path, folder)) in self._plan.files or not self._plan.leaves_out(name):
                     return None

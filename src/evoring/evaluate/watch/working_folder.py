@@ -13,6 +13,10 @@ from evoring.evaluate.watch import ledger
 from evoring.evaluate.watch.audit import Use
 
 HELD = "evaluations wait, since "  # so begins the error of a call that no repeat can mend
+STALE = (
+    "it read {} as an earlier evaluation had left it, so its program may have failed. Remove the old file first. If it "
+    "is meant to be used again, list it in `ignore` under [problem]"
+)
 
 
 class Kind(enum.Enum):

@@ -1,0 +1,44 @@
+# A real copy for each evaluator
+
+## The problem
+
+Evaluations work in the real project, and a watch decides whether each counts. inotify does not say who used a file, so for a problem that starts programs the watch [guesses](who-used-a-file.md). Eight tests showed edits that it took for a program's own work, and that changed a noisy run's scores with no error. Three releases had each added a guess, and each guess had made a new hole.
+
+The watch also costs time. Evaluations that share a scratch file take turns, so a machine uses one core.
+
+## The options
+
+| Option | Result |
+|---|---|
+| More guesses | A person's edit and a program's write leave the same events. No rule separates them |
+| Mount namespaces with an overlay | Ubuntu 24.04 and Docker's default profile refuse the mounts, so the fallback would be the design. In an unprivileged overlay, renaming a folder of the snapshot failed |
+| Landlock | Older enterprise kernels and gVisor lack it, and `cat a \|\| echo default` swallows a denial |
+| A folder of links that is tidied after each call, as in 0.4.0 | `cp -r` copies the links, and a program then deletes the user's files through them |
+| Real copies for every run | A throwaway prototype deleted the watch. It broke documented programs: `outputs` in the project, large inputs there, full paths and ignored files. It also costs each evaluator a project's worth of disk |
+| **Real copies where the watch is weakest, and on request** | Chosen |
+
+The first four were tried or read about before this work, and not again for it.
+
+An exact run repeats scores, so a missed edit is soon caught. A problem without programs is seen whole through Python's audit events. That leaves the noisy run that starts programs, and there copies are the default.
+
+## The choices
+
+**No link for `outputs`.** The prototype linked them at first, and `cp -r models work; rm work/*.bin` deleted the user's file during `try`. So an output in the project is refused, with the advice to write `../models`. The user's own links stay links, as they have the same hazard in a plain loop. Links within the snapshot are part of its name, but only in an isolated run. Otherwise a fork of an older run would take an unchanged project for a changed one.
+
+**`init` refuses rather than falls back.** A silent return to the watch would make the safe default depend on details that nobody sees. It tries the problem in the project first, as before, since only that shows which ignored files it reads, and then once more in a copy.
+
+**A worker that replaces another goes on in its copy.** A fresh copy for each process is simpler, and no killed evaluation could leave anything behind. But every failed evaluation replaces its worker, and nothing tells scratch from results. A run in which a tenth fail would keep a folder of scratch files for each failure, until the disk is full. Pipes and sockets are removed for the new worker. They hold nothing, and a problem that makes one for its solver could otherwise never start again.
+
+**What is left is not carried into the next process's copy.** That would bound the number of kept folders. But the user may be editing them, and after a power cut an unsynced copy would pass for the problem's work.
+
+**A janitor removes the copies of a killed process.** The prototype left that to the peer's next start, so a killed `try` or `export` left a copy for ever. The janitor is a shell that waits on a pipe, and becomes a Python only if there is work. It waits for a lock that the workers share, so it never removes a file under a living one. If it dies too, the next command in that project on that machine does the same.
+
+**Only unchanged files are removed:** those with the inode, size and times that evoring gave them, or with the snapshot's contents. A copy is made under a draft's name, so one that is half made holds nothing of the problem's.
+
+**One check of the watch stays.** A solver that fails leaves the last evaluation's output, which then gives a wrong score. In a copy every event is the evaluator's own, so that check needs no guess about the user.
+
+## What a copy gives up
+
+- A load that prepares a file outside its copy takes no turn.
+- A problem that edits its own template is not held. It scores as a plain loop does.
+- A server that the user has started in the real project reads the real files. A full path in a text file of the snapshot is refused, and one that Python or a command uses holds the run. One that a program computes is not seen.

@@ -1,0 +1,53 @@
+"""Why a real copy of the snapshot would not do for a problem, as far as that shows before it is loaded there."""
+
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from evoring.evaluate.isolation.copies import inside, users_links
+from evoring.evaluate.isolation.leftovers import LEFT
+from evoring.evaluate.project import snapshot
+from evoring.evaluate.project.contents import some_of
+from evoring.evaluate.project.selection import MOST_BYTES, MOST_FILES
+from evoring.evaluate.watch.calls import is_text
+from evoring.model.search import Run
+
+_HEAD_BYTES = 8192  # a file with a zero among these is no text
+
+
+def obstacles(run: Run) -> Iterator[str]:
+    """On the machine that has the project, and its stored snapshot."""
+    problem, links = run.problem, users_links(run)
+    if outputs := [name for name in inside(problem.outputs) if name not in links]:
+        yield (
+            f"its outputs {some_of(outputs)} lie in the project, of which each evaluator has its own copy. To share "
+            f"one, move it out and write `../{outputs[0]}`. Or take it out of `outputs`, and each evaluator's is "
+            f"kept in {LEFT}/"
+        )
+    inputs = [name for name in inside(problem.inputs) if name not in links]
+    files = [path for name in inputs for path in snapshot.input_files(problem, name)]
+    if len(files) > MOST_FILES or sum(map(os.path.getsize, files)) > MOST_BYTES:
+        yield (
+            f"its inputs {some_of(inputs)} lie in the project, and are too large to copy for each evaluator. Move "
+            f"them out, and write `../{inputs[0]}` or leave a link in their place"
+        )
+    if names := list(_with_full_paths(run)):
+        yield (
+            f"the project's full path is in {some_of(names)}, and would lead an evaluator out of its copy. Use "
+            "relative paths, or list a file that the problem does not need in `ignore`"
+        )
+
+
+def _with_full_paths(run: Run) -> Iterator[str]:
+    """Only Python's own use of one would be seen later. Prose and logs often quote them."""
+    files, homes = run.project.files, {run.problem.path_of("."), os.path.realpath(run.problem.path_of("."))}
+    spellings = b"|".join(re.escape(os.fsencode(each)) for each in homes)
+    pattern = re.compile(rb"(?:%b)(?![\w.-])([^\s'\"`:;,)<>|&]*)" % spellings)
+    for name in (name for name in files if files[name] and (name.endswith(".py") or not is_text(name))):
+        text = Path(run.folder, snapshot.STORE, run.snapshot, "files", name).read_bytes()
+        for found in pattern.finditer(text) if 0 not in text[:_HEAD_BYTES] else ():
+            is_whole = not re.match(rb"[\w.]", text[found.start() - 1 : found.start()])
+            if is_whole and os.fsdecode(found[1]).strip("/") in ("", *files):
+                yield name
+                break

@@ -1,0 +1,131 @@
+"""The copy in which one worker calls the problem.
+
+A worker that replaces another goes on in a copy that is free, as a restarted script would. A fresh one each time would
+cost each failure a copy, and fill the disk with the scratch files that must be kept.
+"""
+
+import fcntl
+import itertools
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from evoring.evaluate.isolation import copying, leftovers
+from evoring.evaluate.isolation.stale import StaleOutputs
+from evoring.evaluate.project.plan import Plan
+from evoring.evaluate.watch.audit import Use
+from evoring.evaluate.watch.ledger import Ledger
+from evoring.evaluate.watch.working_folder import HELD, STALE, Kind, Verdict, WorkingFolder
+from evoring.model.errors import InvalidInput
+from evoring.model.search import ProblemSettings
+
+_LEFT_OUT = (
+    "the problem reads {}, which the snapshot leaves out, and so its isolated copy lacks. List it in `inputs` under "
+    "[problem]"
+)
+_BYPASSED = (
+    "the problem uses {}, which is in the project and not in its isolated copy. Give a relative path, or one from "
+    "`__file__`"
+)
+
+
+class OwnCopy(WorkingFolder):
+    def __init__(self, settings: ProblemSettings, plan: Plan) -> None:
+        super().__init__()
+        assert plan.copies
+        self._plan, self._homes = plan, tuple(map(os.fsdecode, plan.copies.homes))
+        try:
+            self.path = str(_take(settings, plan, Path(os.fsdecode(plan.ledger))))
+        except OSError as error:
+            raise InvalidInput(f"cannot make an evaluator's copy of the project: {error}") from None
+        self._inside, self._pid = f"{self.path}/", os.getpid()
+        self._stale = StaleOutputs(self.path, plan, Ledger(os.fsdecode(plan.ledger)))
+        self._kind: Kind | None = None  # of the call under way
+        self._bypassed = ""
+        self._missed: set[str] = set()
+
+    def begin(self, kind: Kind, subject: bytes) -> None:
+        self._kind = kind
+        self._stale.begin_call()
+
+    def note(self, use: Use, path: str) -> None:
+        self.runs_programs |= use is Use.RUN
+        if path.startswith(self._inside):
+            name = path.removeprefix(self._inside)
+            if self._kind and os.getpid() == self._pid:
+                self._stale.note(use, name)
+                if use is Use.READ and name not in self._plan.files and not os.access(path, os.F_OK):
+                    self._missed.add(name)
+        elif use not in (Use.QUOTE, Use.MAKE):
+            for home in self._homes:
+                if path == home or (path.startswith(f"{home}/") and path[len(home) + 1 :] in self._plan.files):
+                    self._bypassed = path
+
+    def note_preparation(self, use: Use, path: str) -> None:
+        """A load takes no turn. Outside its copy it shares files as any program would."""
+
+    def look(self) -> None:
+        """Nobody edits a copy."""
+
+    def end(self, has_failed: bool) -> Verdict | None:
+        if self._kind is None or os.getpid() != self._pid:
+            return None
+        kind, self._kind, missed, self._missed = self._kind, None, self._missed, set()
+        stale = self._stale.end_call(kind is Kind.EVALUATION)
+        if self._bypassed:
+            return Verdict(True, HELD + _BYPASSED.format(_printable(self._bypassed)))
+        if has_failed and (lacking := sorted(filter(self._is_left_out, missed))):
+            return Verdict(True, HELD + _LEFT_OUT.format(_printable(lacking[0])))
+        return Verdict(True, STALE.format(_printable(stale)), is_a_failure=True) if stale else None
+
+    def pinned_name(self, path: str) -> None:
+        return None
+
+    def _is_left_out(self, name: str) -> bool:
+        is_there = any(os.path.isfile(f"{home}/{name}") for home in self._homes)
+        return is_there and self._plan.leaves_out(name) and not os.path.lexists(self._inside + name)
+
+
+def _printable(name: str) -> str:
+    return name if name.isprintable() else ascii(name)
+
+
+def _take(settings: ProblemSettings, plan: Plan, records: Path) -> Path:
+    """The first copy that is free, or a new one. The locks last as long as this process and its forks."""
+    records.mkdir(0o700, exist_ok=True)
+    fcntl.flock(os.open(records / leftovers.LOCK, os.O_RDWR | os.O_CREAT, 0o600), fcntl.LOCK_SH)
+    for number in itertools.count():
+        copy, record = leftovers.copy_of(records, number), records / f"{number}.placed"
+        lock = os.open(records / f"{number}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+        with suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if not os.path.lexists(copy):
+                _make(settings, plan, draft := leftovers.copy_of(records, f"{number}.draft"), record)
+                return draft.rename(copy)
+            if record.exists() and leftovers.is_own_folder(copy):
+                for pipe in filter(leftovers.is_a_pipe, leftovers.files_in(copy)):
+                    pipe.unlink()  # or a problem that makes one for its solver could never start again
+                return copy
+        os.close(lock)
+    raise AssertionError
+
+
+def _make(settings: ProblemSettings, plan: Plan, draft: Path, record: Path) -> None:
+    assert plan.copies
+    links, inputs = plan.copies.links, plan.copies.inputs
+    leftovers.remove_draft(draft)
+    draft.mkdir(0o700)
+    try:
+        files = {name: entry for name, entry in plan.files.items() if not (links and copying.is_under(name, links))}
+        copying.copy_files(Path(os.fsdecode(plan.store)), files, draft)
+        copying.copy_inputs(settings, inputs, draft)
+        copying.make_links(links, draft)
+        copying.require_inputs(settings, inputs, plan.inputs, draft)
+        names = {path: path.relative_to(draft) for path in leftovers.files_in(draft)}
+        placed = {bytes(n): (leftovers.identity_of(path), files.get(str(n), "")) for path, n in names.items()}
+        record.write_bytes(msgspec.msgpack.encode(placed))
+    except BaseException:
+        leftovers.remove_draft(draft)
+        raise

@@ -1,0 +1,136 @@
+"""Real rings whose evaluators each work in a copy of the project."""
+
+import os
+import subprocess
+
+import pytest
+
+from evoring.evaluate.isolation.leftovers import LEFT, PREFIX
+from evoring.model.files import load_run
+from tests.host.fixtures.checkpoint_folders import ordinary  # noqa: F401
+from tests.ring.fixtures.joining import HERE
+from tests.ring.harness import argv, ask, evoring, refusal, until
+
+PROBLEM = """\
+import os, platform, subprocess
+from evoring import Result
+
+class Solved:
+    def random(self, rng):
+        return {{"x": rng.randrange(10**9)}}
+
+    def breed(self, parents, rng):
+        return self.random(rng)
+
+    def evaluate(self, structure, parents):
+        x = structure["x"]
+        return Result(float({score}))
+"""
+SOLVE = "subprocess.check_output(['sh', 'solve.sh', str(x)])"
+SCRIPT = "echo $1 > in; sleep 0.05; echo $1 >> log; echo $1 >> $CALLS; echo $(( $(cat in) * $(cat ga?n) ))"
+
+
+@pytest.fixture
+def project(tmp_path, monkeypatch):
+    def write(keys="noisy = true", stop="evaluations = 20", score=SOLVE):
+        (home := tmp_path / "lab/project").mkdir(parents=True, exist_ok=True)
+        (home / "solved.py").write_text(PROBLEM.format(score=score))
+        (home / "solve.sh").write_text(SCRIPT)
+        (home / "gain").write_text("1")
+        (home / "search.toml").write_text(f'[problem]\nfactory = "solved:Solved"\n{keys}\n[stop]\n{stop}\n')
+        return home / "search.toml"
+
+    monkeypatch.setenv("CALLS", str(tmp_path / "calls"))
+    return write
+
+
+def copies(folder):
+    return [name for _, folders, _ in os.walk(folder) for name in folders if name.startswith(PREFIX)]
+
+
+def has_kept_every_row(tmp_path):
+    """A kill may fall between a program's two writes."""
+    rows = {row for log in tmp_path.rglob("log") for row in log.read_text().split()}
+    return rows >= set((tmp_path / "calls").read_text().split())
+
+
+def scores_its_own(*ring):
+    return all(each["fitness"] == each["structure"]["x"] for each in ask("top", *ring, "-k", 20)["candidates"])
+
+
+def test_a_noisy_run_that_starts_programs_is_isolated_through_edits_kills_and_a_join(tmp_path, project, launch):
+    search, ring = project(stop="duration_s = 600"), tmp_path / "ring"
+    first = launch("run", search, "--peers", 2, "--evaluators", 2, dir=ring)
+    first.await_evaluations(0, 10)
+    assert "each evaluator works in its own copy" in first.output and load_run(ring / "run.toml").problem.isolated
+    (search.parent / "gain").write_text("2")
+    first.kill(), first.kill_peers()
+    until(lambda: not copies(tmp_path), "the copies to go")
+    assert has_kept_every_row(tmp_path)
+
+    invitation = tmp_path / "far/invitation.toml"
+    second = launch("run", search, "--evaluators", 2, dir=ring)
+    second.await_evaluations(0, second.await_evaluations(0, 1) + 10)
+    assert "keeps its snapshot of gain" in second.output
+    invitation.parent.mkdir()
+    evoring("invite", "--dir", ring, "--out", invitation)
+    invitation.write_text(invitation.read_text().replace(str(search.parent), "/not/on/this/machine"))
+    joiner = launch("join", invitation, *HERE, "--exit-when-finished", dir=tmp_path / "far/ring")
+    until(lambda: any(len(each.read_text().split()) > 5 for each in invitation.parent.rglob("log")), "its evaluations")
+    evoring("stop", "--dir", ring)
+    second.wait(), joiner.wait()
+    entries = ask("export", "--dir", ring, "--out", tmp_path / "out", "--top", 20)["candidates"]
+    assert all(each["fitness"] == each["rescored"] == each["structure"]["x"] for each in entries) and entries
+    assert not copies(tmp_path) and has_kept_every_row(tmp_path) and list(invitation.parent.glob(f"{LEFT}/*/log"))
+
+
+def test_a_killed_try_leaves_no_copy(tmp_path, project, held):
+    search = project("isolated = true", score="os.system('echo 1 > made; sleep 600')")
+    held.callback((trying := held.enter_context(subprocess.Popen(argv("try", search)))).kill)
+    until(lambda: list(tmp_path.glob(f"lab/{PREFIX}*/made")), "the evaluation")
+    trying.kill()
+    until(lambda: not copies(tmp_path), "the copy to go")
+    assert [each.name for each in search.parent.glob(f"{LEFT}/*/*")] == ["made"]
+
+
+def test_an_ordinary_user_needs_no_right_to_the_folder_above_unless_a_path_leads_there(tmp_path, project, ordinary):  # noqa: F811
+    def run(search, ring):
+        command = *ordinary, *argv("run", search, "--peers", 1, "--evaluators", 3, "--dir", tmp_path / ring)
+        return subprocess.run(command, capture_output=True, text=True)
+
+    search = project("isolated = true\ninputs = ['sets']")
+    (search.parent / "sets").mkdir(), (search.parent / "sets/a").touch(), (tmp_path / "lab/data").touch()
+    (search.parent / "sets").chmod(0o555), (tmp_path / "lab").chmod(0o555)
+    assert (done := run(search, "ring")).returncode == 0, done.stderr
+    assert scores_its_own("--dir", tmp_path / "ring")
+    assert not copies(tmp_path) and has_kept_every_row(tmp_path) and not list(tmp_path.glob(f"lab/*/{LEFT}/*/sets"))
+    refused = run(project("isolated = true\ninputs = ['../data']"), "other")
+    assert refused.returncode == 2 and "is not writable. Give those paths in full" in refused.stderr
+
+
+@pytest.mark.parametrize(
+    ("keys", "score", "reason"),
+    [
+        ("outputs = ['log']", SOLVE, "its outputs log lie in the project"),
+        ("ignore = ['gain']", "subprocess.getoutput('cat gain || echo 2')", "it reads gain, which the snapshot"),
+        ("ignore = ['gain']", "subprocess.check_output('cat ga?n 2>&-', shell=True)", "its evaluations fail there"),
+    ],
+)
+def test_init_refuses_a_run_that_no_copy_can_serve_until_the_user_chooses(tmp_path, project, keys, score, reason):
+    init = "init", project(f"noisy = true\n{keys}", score=score), "--out", tmp_path / "run.toml"
+    assert reason in (said := refusal(*init)) and "`isolated = false`" in said
+    project(f"noisy = true\nisolated = false\n{keys}", score=score)
+    evoring(*init)
+    assert not load_run(tmp_path / "run.toml").problem.isolated
+
+
+@pytest.mark.parametrize(("keys", "score"), [("", SOLVE), ("noisy = true", "len(platform.processor()) + x")])
+def test_an_exact_run_or_a_librarys_look_at_the_processor_isolates_nothing(tmp_path, project, keys, score):
+    said = evoring("init", project(keys, score=score), "--out", tmp_path / "run.toml").stdout
+    assert not load_run(tmp_path / "run.toml").problem.isolated
+    assert ("with `isolated = true`" in said) == (score == SOLVE)
+
+
+def test_try_says_what_a_new_run_will_do(project):
+    assert "each evaluator works in its own copy" in evoring("try", project(), "-n", 2).stdout
+    assert "A new run is refused" in evoring("try", project("noisy = true\noutputs = ['log']"), "-n", 2).stdout
