@@ -15,7 +15,7 @@ from functools import partial
 from typing import Any
 
 import evoring
-from evoring.results.halving import Arm, field_for, successive_halving
+from evoring.model.halving import Arm, field_for, successive_halving
 
 EVALUATIONS, REPEATS, REPLAYS = 1000, 200, 50
 NOISES = (0.1, 1.0)

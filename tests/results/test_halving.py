@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from evoring.results.halving import field_for, successive_halving
+from evoring.model.halving import field_for, successive_halving
 
 
 @pytest.mark.parametrize("leaders", [1, 2, 3, 5, 17, 1000])

@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from evoring.results.halving import Arm, successive_halving
+from evoring.model.halving import Arm, successive_halving
 
 LARGEST = sys.float_info.max
 

@@ -126,6 +126,13 @@ class FakeApi:
         entry = max(self.entries.values(), key=lambda each: each.fitness)
         return views.Best(entry.id, entry.fitness, entry.structure)
 
+    async def winner(self):
+        best = await self.best()
+        return views.Winner(best.id, best.structure, best.fitness, 0.0, 0)
+
+    def with_best(self, status, best):
+        return msgspec.structs.replace(status, best=best and views.Ranked(best.id, best.fitness))
+
     async def top(self, k, partial=False):
         await self._note("top", k)
         return views.Top(self._ranked()[:k], 0, self.exact_to)

@@ -5,13 +5,13 @@ import sys
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from cyclopts import Parameter
 
 from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_partial, with_operand
-from evoring.cli.words import candidate
+from evoring.cli.words import SINGLE_DRAWS, candidate
 from evoring.client import Client
 from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput, NotFound, Unsure
@@ -20,18 +20,25 @@ from evoring.model.views import Entry, Lineages, Top
 from evoring.system.bundles.unread import save_current, save_files, save_weights
 from evoring.system.terminal import print_json, say, warn
 
+T = TypeVar("T")
+
 
 def best(run_file: RunFile = None, /, *, target: Target = ANY, json: Json = False) -> None:
     with target.read(run_file) as ring:
-        try:
-            found = ring.best()
-        except NotFound as error:
-            if not isinstance(ring, Client):
-                raise
-            if ring.status().state != "finished":
-                raise Unsure(f"{error} so far") from None
-            found = ring.best()  # the first result may have come just before the finish
-    print_json(found) if json else say(candidate(found))
+        found = once_there_is_one(ring, ring.best)
+    print_json(found) if json else say(candidate(found) + f"\n\n{SINGLE_DRAWS}" * ring.run.problem.noisy)
+
+
+def once_there_is_one(ring: object, read: Callable[[], T]) -> T:
+    """A running ring that has no result yet raises Unsure, so that the command is tried again."""
+    try:
+        return read()
+    except NotFound as error:
+        if not isinstance(ring, Client):
+            raise
+        if ring.status().state != "finished":
+            raise Unsure(f"{error} so far") from None
+        return read()  # the first result may have come just before the finish
 
 
 def top(
@@ -59,7 +66,7 @@ def top(
     elif found.exact_to < len(rows) or found.exact_to == len(rows) < k:
         sure = f"only the first {found.exact_to:,} ranks are" if found.exact_to else "incomplete: no rank is"
         warn(f"{sure} sure to be the true best")
-    say("\n".join([heading, *rows]) if rows else "The archive is empty.")
+    say("\n".join([heading, *rows, *["", SINGLE_DRAWS] * ring.run.problem.noisy]) if rows else "The archive is empty.")
     if found.unreachable:
         warn(f"{found.unreachable} of the peers did not answer; what only they hold may be missing")
 

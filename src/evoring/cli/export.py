@@ -14,15 +14,23 @@ from evoring.cli.target import ANY, Json, Partial, RunFile, Target, offering_par
 from evoring.launch.folder import RingFolder
 from evoring.model import limits
 from evoring.model.errors import InvalidInput, Unsure
-from evoring.model.export import MANIFEST, REEVALUATED, Averaged, Exported
+from evoring.model.export import MANIFEST, REEVALUATED, WINNER, Averaged, Exported
+from evoring.model.halving import field_for
 from evoring.model.search import Run, configured
 from evoring.results import gathered
 from evoring.results.backup.folder import Backup, warn_of_a_later_one
 from evoring.results.backup.mark import is_backup
-from evoring.results.collect import Collected, from_ring, from_seal, one_of_ring, one_of_seal
+from evoring.results.collect import (
+    Collected,
+    from_ring,
+    from_seal,
+    one_of_ring,
+    one_of_seal,
+    with_winner_of_ring,
+    with_winner_of_seal,
+)
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
-from evoring.results.halving import field_for
 from evoring.results.held import with_doubted_records, with_held_records
 from evoring.results.reevaluate import reevaluate
 from evoring.results.seal.folders import Folders
@@ -81,6 +89,9 @@ def export(
     else:
         which = id or f"the best {len(manifest.candidates)} of {manifest.archive_entries:,} archive entries"
         say(f"Wrote {out}: {which}.\n")
+        if run.problem.noisy and manifest.winner:
+            folder = out / (WINNER if collected.measured else str(manifest.candidates[0].rank))
+            say(f"The winner, in {folder}:\n{words.winner(manifest.winner)}\n\nThe best single draws:")
         say(_table(manifest.candidates))
         if ranking:
             say(f"\n{words.reevaluated(ranking)}\n{out / REEVALUATED} holds the first.")
@@ -91,7 +102,7 @@ def export(
             logs = "" if "data" in run.problem.options else "; `evoring data generate logs` writes some to try"
             say(f"\n`evoring predict {out} LOG.csv` applies the {used} to a flight log{logs}.")
     notes = [*manifest.notes, *(note for entry in manifest.candidates for note in entry.notes)]
-    if run.problem.noisy and not ranking:
+    if run.problem.noisy and not (ranking or collected.measured):
         notes.append("the fitness is noisy, so the best may only have been lucky; `--reevaluations N` finds out")
     for entry in manifest.candidates:
         is_same = entry.reproduces_as_a_share if run.is_pitch else entry.reproduces
@@ -109,10 +120,11 @@ def collect(
             disks = [each for each in source.folders if not is_backup(each)]
             collected = with_held_records(from_seal(run, source, with_weights), run, disks)
             collected = collected if disks else with_doubted_records(collected, run, source)
+            collected = with_winner_of_seal(collected, run, source)
             refuse_if_unread(source, partial)
             return collected
     with target.connect(run_file, usual_wait_s=10.0) as client, offering_partial(client):
-        return from_ring(client, with_weights, warn, partial)
+        return with_winner_of_ring(from_ring(client, with_weights, warn, partial), client)
 
 
 def _collect_one(run_file: str | None, target: Target, data: tuple[Path, ...], id: str, partial: bool) -> Collected:

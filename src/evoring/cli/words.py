@@ -11,14 +11,15 @@ from evoring.model import limits
 from evoring.model.export import Reevaluated
 from evoring.model.health import NO_LABEL, health, pressing
 from evoring.model.search import StopRules
-from evoring.model.views import Member, Obstacle, Ranked, Status
+from evoring.model.views import Member, Obstacle, Ranked, Status, Winner
+from evoring.model.winner import ONE_DRAW, estimate
 
 USUAL_LAG_S = 5  # of the copies of the latest results
-
 IDS_SHOWN = 200  # characters
 IN_FLIGHT_SHOWN = 8
 ZONES_SHOWN = 8
 UNSURE = ("no_majority", "unheard", "lost_disks")
+SINGLE_DRAWS = "The fitness is noisy, so each figure is a single draw. `evoring winner` has the best by repeats."
 
 
 def report(status: Status, members: list[Member], link: str) -> str:
@@ -26,6 +27,7 @@ def report(status: Status, members: list[Member], link: str) -> str:
         "Progress": progress(status) + _age(status),
         "In flight": _in_flight(status),
         "Ends": _end(status),
+        "Winner": _winner(status),
         "Best": _best(status),
         "Search": _search(status),
         "Peers": _peers(status),
@@ -65,6 +67,8 @@ def peer_table(members: list[Member]) -> str:
 def one_line(status: Status) -> str:
     """Progress for a log, where nothing can be redrawn."""
     best = f", best {status.best.fitness:.6g}" if status.best else ""
+    if status.winner and not status.winner.is_exact:
+        best = f", winner {estimate(status.winner)}"
     left = f", about {duration(status.remaining_s)} left" if status.remaining_s and not status.stop_reason else ""
     trouble = " ".join(each.message for each in pressing(status))
     if status.failures and status.failure_causes:
@@ -81,6 +85,15 @@ def candidate(view: Ranked) -> str:
     return _table(
         {name: value if name == "id" else json.dumps(value, ensure_ascii=False) for name, value in fields.items()}
     )
+
+
+def winner(found: Winner) -> str:
+    failed = f"; {found.failures:,} more failed, and are not in it" * bool(found.failures)
+    if found.repeats:
+        figure = f"{estimate(found)}, the mean and standard error of {found.repeats:,} fresh repeats{failed}"
+    else:
+        figure = repr(found.mean) if found.is_exact else f"{found.mean!r}. {ONE_DRAW}"
+    return _table({"id": found.id, "fitness": figure, "structure": json.dumps(found.structure, ensure_ascii=False)})
 
 
 def reevaluated(ranking: list[Reevaluated], shown: int = 10) -> str:
@@ -165,10 +178,19 @@ def _end(status: Status) -> str:
     return f"in about {duration(status.remaining_s)} (it stops {rules(status.stop)})"
 
 
+def _winner(status: Status) -> str:
+    if (found := status.winner) is None or found.is_exact:
+        return ""
+    of = f" from {found.repeats:,} fresh repeats" * bool(found.repeats)
+    return f"{estimate(found)}{of}  ({found.id}); {status.repeats:,} repeats in all, beside the evaluations"
+
+
 def _best(status: Status) -> str:
     if status.best:
         is_held = any(each.kind == "held_back" for each in status.obstacles)
-        return f"{status.best.fitness:.6g}  ({status.best.id})" + "; a better one is held back: see below" * is_held
+        notes = "; a single draw" * bool(status.winner and not status.winner.is_exact)
+        notes += "; a better one is held back: see below" * is_held
+        return f"{status.best.fitness:.6g}  ({status.best.id}){notes}"
     refused = status.state != "waiting" and any(each.kind in UNSURE for each in status.obstacles)
     if refused:
         return "cannot be read now: see below"

@@ -27,6 +27,7 @@ from evoring.model.files import is_invitation
 from evoring.model.search import Contacts, StopRules
 from evoring.model.views import Status
 from evoring.model.vitals import NOTHING_NEW
+from evoring.model.winner import reaches
 from evoring.web.link import Endpoint
 
 JOINING = "--dir DIR --host ITS_ADDRESS"
@@ -166,6 +167,8 @@ def _would_finish(client: Client, status: Status, stop: StopRules) -> bool:
         return True
     if stop.evaluations_per_peer and client.this_peer().evaluations >= stop.evaluations_per_peer:
         return True
+    if client.run.problem.noisy and status.winner and status.winner.repeats:
+        return stop.target_fitness is not None and reaches(status.winner, stop.target_fitness, sign)
     return stop.target_fitness is not None and (
         any(each.kind == "held_back" for each in status.obstacles)
         or any((each.fitness - stop.target_fitness) * sign >= 0 for one in client.islands().islands for each in one)

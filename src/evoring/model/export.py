@@ -4,7 +4,8 @@ export.json       the manifest
 archive.csv       every entry of the archive, best first
 1/, 2/, ...       the best candidates by rank: structure.json, weights.bin or files/, and what the problem adds
 average/          for pitch, several networks as one model
-reevaluated/      for a noisy fitness, the leader that did best when they were evaluated again
+winner/           for a noisy fitness, the leader that did best in the ring's repeats
+reevaluated/      the one that did best in those of `--reevaluations`
 """
 
 import hashlib
@@ -20,6 +21,7 @@ from evoring.migrate.documents import upgrade_options
 from evoring.model.candidate import Candidate, Metrics, Origin, Structure
 from evoring.model.errors import InvalidInput
 from evoring.model.search import ProblemSettings
+from evoring.model.views import Winner
 
 FORMAT = 4
 MANIFEST = "export.json"
@@ -27,6 +29,7 @@ WEIGHTS = "weights.bin"
 FILES = "files"
 AVERAGE = "average"
 REEVALUATED = "reevaluated"
+WINNER = "winner"
 _TOLERANCE = 1e-5  # another BLAS kernel moves a float32 result in about its seventh digit
 
 
@@ -93,14 +96,17 @@ class Manifest(msgspec.Struct):
     average: Averaged | None = None
     reevaluated: list[Reevaluated] = []  # a ranking of its own, the best first
     options_toml: str = ""  # the problem's options, if JSON cannot hold them: it has no inf or nan
+    winner: Winner | None = None  # without any repeats, it is the first of the candidates
+    winner_entry: Exported | None = None  # of winner/, with its own single draw and that draw's rank
 
 
 class _Version(msgspec.Struct):
     format: int
 
 
-def write_candidate(export: Path, rank: int, candidate: Candidate) -> Exported:
-    digest = write_files(export / str(rank), candidate)
+def write_candidate(export: Path, rank: int, candidate: Candidate, name: str = "") -> Exported:
+    """Into the folder of its rank, unless that has another name."""
+    digest = write_files(export / (name or str(rank)), candidate)
     return Exported(
         rank,
         candidate.id,
@@ -121,9 +127,9 @@ def write_files(folder: Path, candidate: Candidate) -> str:
     return digest
 
 
-def read_candidate(export: Path, entry: Exported) -> Candidate:
-    weights = read_weights(export / str(entry.rank), entry.weights_sha256)
-    files = _checked_files(export / str(entry.rank) / FILES, entry.files_sha256) if entry.files_sha256 else None
+def read_candidate(export: Path, entry: Exported, name: str = "") -> Candidate:
+    weights = read_weights(folder := export / (name or str(entry.rank)), entry.weights_sha256)
+    files = _checked_files(folder / FILES, entry.files_sha256) if entry.files_sha256 else None
     return Candidate(
         entry.id,
         entry.structure,

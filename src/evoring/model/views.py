@@ -23,6 +23,21 @@ class Best(Ranked, frozen=True):
     structure: Structure
 
 
+class Winner(View, frozen=True):
+    """The run's answer. In a noisy run it is the best by repeats, and its figure may fall. Otherwise it is the best."""
+
+    id: str
+    structure: Structure
+    mean: float  # of repeats that were made after it had been chosen. Without any, the best's fitness
+    standard_error: float | None  # None: the figure is one draw of a noisy fitness. 0 in an exact run
+    repeats: int  # in the mean
+    failures: int = 0  # of further repeats, which are in no mean
+
+    @property
+    def is_exact(self) -> bool:
+        return not self.repeats and self.standard_error is not None
+
+
 class Acknowledged(Ranked, frozen=True):
     holders: list[int]
 
@@ -298,6 +313,8 @@ class Status(View, frozen=True):
     lost_zone: LostZone | None = None
     entries_at_risk: int = 0  # acknowledged entries whose known copies are all in one zone
     under_replicated_s: int = 0  # how long the oldest entry, result or history file that lacks copies has done so
+    winner: Winner | None = None  # None whenever `best` is
+    repeats: int = 0  # that a noisy run has made to find its winner. They are not among the `evaluations`
 
     @property
     def absent(self) -> list[int]:

@@ -111,7 +111,8 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
     noisy, tolerance
         A function that scores one structure differently, by more than that share (1e-4), is refused unless `noisy`.
     reevaluations
-        Further evaluations of the leaders, whose means decide `best`. Default: a tenth of the search's if `noisy`.
+        If `noisy`, `best` comes from repeats of the leaders, 4% beside `evaluations`, or up to 10% if those are few.
+        With a number here, so many more are made after the search, and they decide `best`.
     version
         Stands for the function when a folder is resumed, instead of hashes of its code, data and files.
         If a call cannot tell whether the function is the same, it names a version by which you vouch for that.
@@ -210,7 +211,7 @@ def _optimize(
         failed = f", in which {result.failures:,} evaluations failed" if result.failures else ""
         bar.note(f"nothing new was searched: this is the result of the finished search in {result.dir}{failed}")
     else:
-        bar.show(Progress(result.evaluations, result.failures, result.best.fitness, None), is_last=True)
+        bar.show(Progress(result.evaluations, result.failures, result.best.fitness, None, result.standard_error), True)
     return result
 
 

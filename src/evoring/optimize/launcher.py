@@ -257,14 +257,14 @@ def _double_the_room(ring: LocalRing, run: Run) -> None:
 
 
 def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
-    """Once for each end of the search and each budget."""
+    """Once for each end of the search and each budget. By default, only if the ring had too little for a winner."""
     if request.reevaluations == 0 and not run.problem.noisy:
         return
     read = inputs.with_present_listings(outcome.saved_function(folder).read)
-    if request.reevaluations == 0:
+    result = outcome.stored(folder) if request.reevaluations != 0 else None
+    if result is None or (request.reevaluations is None and result.has_a_winner):
         _require_unchanged(read)
         return
-    result = outcome.stored(folder)
     budget = request.reevaluations or max(result.evaluations // EVALUATIONS_PER_REPEAT, LEAST_REPEATS)
     if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
         _let_caller_interrupt()
@@ -417,8 +417,8 @@ class _Follower:
         if not self._linked:
             self._linked = True
             _note(f"dashboard at {dashboard_link(client.run, client.address)}")
-        best = status.best.fitness if status.best else None
-        _send(Progress(status.evaluations, status.failures, best, status.remaining_s))
+        best, error = (status.winner.mean, status.winner.standard_error) if status.winner else (None, 0.0)
+        _send(Progress(status.evaluations, status.failures, best, status.remaining_s, error))
 
 
 class _Event(msgspec.Struct):

@@ -27,7 +27,7 @@ from evoring.optimize.resuming.prints import Prints
 from evoring.optimize.resuming.reads import Stamps, as_left
 from evoring.optimize.spaces.encoding import Encoding, space_of
 from evoring.results import gathered
-from evoring.results.collect import from_seal
+from evoring.results.collect import Collected, from_seal, with_winner_of_seal
 from evoring.results.elites import doubts_about, elites_of
 from evoring.results.held import with_held_records
 from evoring.results.history import COLUMNS, trait_cells
@@ -47,7 +47,7 @@ Scored = TypeVar("Scored", Candidate, Reevaluated)
 
 @dataclass(frozen=True)
 class SearchResult:
-    best: Candidate  # if the leaders were evaluated again, the winner, with its mean as its fitness
+    best: Candidate  # if `noisy`, the winner, with the mean of its repeats as its fitness
     evaluations: int
     failures: int  # among the evaluations
     dir: Path
@@ -58,13 +58,21 @@ class SearchResult:
     front: list[Candidate] = field(default_factory=list, repr=False)  # by the first objective, without weights
     niches: dict[tuple[int, ...], Candidate] = field(default_factory=dict, repr=False)  # likewise without weights
     objectives: tuple[str, ...] = field(default=(), repr=False)  # their names
+    standard_error: float | None = 0.0  # of the best's fitness; None if that is one draw of a noisy function
+    _winner: Candidate | None = field(default=None, repr=False, compare=False)  # the ring's, which `top` may lack
+
+    @property
+    def has_a_winner(self) -> bool:
+        """Whether the ring's own repeats have chosen one."""
+        return self._winner is not None
 
     def dataframe(self, of: Literal["top", "front", "niches"] = "top") -> "pandas.DataFrame":
         """A row for each candidate, with a column for each objective, parameter and metric, as `params.layers.0`.
 
         Leaders that were evaluated again come first, with their `mean` and `repeats`.
         """
-        lists = {"top": self.top, "front": self.front, "niches": list(self.niches.values())}
+        top = [*self.top, *filter(None, [self._winner])]
+        lists = {"top": top, "front": self.front, "niches": list(self.niches.values())}
         if of not in lists:
             raise InvalidInput(f"a data frame is of {', '.join(lists)}, not of {of!r}")
         means = {each.id: {"mean": each.mean, "repeats": each.repeats} for each in self.reevaluated}
@@ -195,23 +203,23 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
 
     best = typed(loaded(raw.best))
     top = [best, *map(typed, map(without_bundle, raw.top[1:]))]
+    beyond, error = [typed(without_bundle(raw._winner))] if raw._winner else [], raw.standard_error
     if raw.reevaluated:
         winner = raw.reevaluated[0]
-        best = next(each for each in top if each.id == winner.id)
+        best, error = next(each for each in (*top, *beyond) if each.id == winner.id), winner.standard_error
         whole = best if best is top[0] else next(gathered.candidates_in(folder, [(best.id, best.fitness)])) or best
         best = msgspec.structs.replace(best, fitness=winner.mean, weights=whole.weights, files=whole.files)
-    elif folder.load_run().problem.noisy:
-        warnings.warn(
-            "no leader of this noisy search was evaluated again, so `best` is the luckiest draw", stacklevel=3
-        )
+    elif error is None:
+        warning = "no leader of this noisy search was evaluated again, so `best` is one draw, the luckiest draw of all"
+        warnings.warn(warning, stacklevel=3)
     if WEIGHTS_NOT_KEPT in best.metrics:
         warnings.warn("`best` is from an earlier search that did not keep its weights; evaluate it again", stacklevel=3)
     structures = {each.id: each.structure for each in (*raw.top, *raw.front, *raw.niches.values())}
+    structures |= {each.id: each.structure for each in raw.reevaluated}
     leaders, front = list(map(typed, raw.reevaluated)), list(map(typed, raw.front))
     niches = {cell: typed(each) for cell, each in raw.niches.items()}
-    return SearchResult(
-        best, raw.evaluations, raw.failures, raw.dir, top, leaders, structures, encoding, front, niches, raw.objectives
-    )
+    lists = top, leaders, structures, encoding, front, niches, raw.objectives
+    return SearchResult(best, raw.evaluations, raw.failures, raw.dir, *lists, error, next(iter(beyond), None))
 
 
 def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
@@ -224,7 +232,7 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
     disks = folder.all_data()
     with gathered.source_of(run, folder) as source:
-        collected = from_seal(run, source, top=1)
+        collected = with_winner_of_seal(from_seal(run, source, top=1), run, source)
     run = configured(run, collected.settings)
     ranked, notes, *_ = with_held_records(completed(collected, run, folder), run, disks) if whole else collected
     warns = whole or not folder.contacts().peers
@@ -234,14 +242,22 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
         reason = nothing_feasible(gathered.history_in(run, folder))
         raise NotFound(f"in {dir}, {reason}" if reason else f"no evaluation has succeeded in {dir}")
     evaluations, failures = counts(folder)
-    reevaluated = saved.leaders if (saved := saved_ranking(folder, evaluations)) else []
+    reevaluated = saved.leaders if (saved := saved_ranking(folder, evaluations)) else _ranking_of(collected)
     names, top = tuple(run.problem.objectives), ranked[: run.archive.size]
     front = _elites(run, folder, "front", warns) if len(names) > 1 else []
     cells = _elites(run, folder, "niches", warns) if run.problem.niches else []
     niches = {each.niche: each for each in sorted(cells, key=lambda each: each.niche)}
-    return SearchResult(
-        top[0], evaluations, failures, dir, top, reevaluated, front=front, niches=niches, objectives=names
-    )
+    error = None if run.problem.noisy else 0.0
+    lists = top, reevaluated, dict[str, Structure](), None, front, niches, names
+    return SearchResult(top[0], evaluations, failures, dir, *lists, error, collected.winner)
+
+
+def _ranking_of(collected: Collected) -> list[Reevaluated]:
+    """The ring keeps only the winner of its repeats."""
+    if not ((found := collected.measured) and (entry := collected.winner)):
+        return []
+    figures = found.mean, found.standard_error, found.repeats, found.failures
+    return [Reevaluated(found.id, *figures, collected.rank_of(found.id), entry.fitness, found.structure)]
 
 
 def _elites(run: Run, folder: RingFolder, kind: Kind, warns: bool) -> list[Candidate]:

@@ -4,6 +4,7 @@ import shutil
 import sys
 import time
 
+from evoring.model.winner import with_error
 from evoring.optimize.reports import Progress
 from evoring.system.terminal import plain
 
@@ -29,7 +30,7 @@ class ProgressBar:
             bar = "#" * (BAR_WIDTH * min(progress.evaluations, self._total) // self._total)
             count = f"[{bar:{BAR_WIDTH}}] {progress.evaluations:,}/{self._total:,}"
         parts = [count, f"{now - self._began:.0f} s"]
-        parts += [f"best {progress.best:.6g}"] if progress.best is not None else []
+        parts += [f"best {with_error(progress.best, progress.standard_error)}"] if progress.best is not None else []
         parts += [f"{progress.failures:,} failed"] if progress.failures else []
         parts += [f"{progress.remaining_s:.0f} s left"] if progress.remaining_s else []
         self._write(", ".join(parts)[: shutil.get_terminal_size().columns - 1], stays=is_last or not self._redraws)

@@ -85,6 +85,7 @@ class Progress(msgspec.Struct, frozen=True, tag=True):
     failures: int
     best: float | None
     remaining_s: float | None
+    standard_error: float | None = 0.0  # of the best; None if that is one draw
 
 
 class Note(msgspec.Struct, frozen=True, tag=True):

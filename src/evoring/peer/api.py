@@ -15,6 +15,7 @@ from evoring.model.checks import check_k
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import StopRules
+from evoring.model.winner import winner_of
 from evoring.peer import status
 from evoring.peer.archive.listing import Entry
 from evoring.peer.archive.lookup import Found, Summary
@@ -223,6 +224,15 @@ class PeerApi:
             raise NotFound("the archive is empty")
         return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
 
+    async def winner(self) -> views.Winner:
+        """It may fall, so this peer's own copy of the register will do, once a majority has answered."""
+        return self._winner(await self.best())
+
+    def _winner(self, best: views.Best) -> views.Winner:
+        node = self._peer.node
+        contest = node.register.run_state.contest
+        return winner_of(contest.winner if contest else None, best, node.ctx.run.problem)
+
     @_in_the_node
     async def top(self, k: int, partial: bool = False) -> views.Top:
         check_k(k, self.node.ctx.run)
@@ -371,9 +381,14 @@ class PeerApi:
         if read_best and best is None and self.node.register.finished:  # the read may be waiting for slow syncs
             best = await within(min(FINAL_BEST_S, 2 * self.node.ctx.store.patience_s), _caught(self.best()))
         await self._refresh_the_counts()
-        ranked = views.Ranked(best.id, best.fitness) if isinstance(best, views.Best) else None
         node = self._present_member() if of_a_member or self.node.register.finished else self.node
-        return status.of_ring(node, ranked, best_refused=isinstance(best, Unsure))
+        found = status.of_ring(node, None, best_refused=isinstance(best, Unsure))
+        return self.with_best(found, best if isinstance(best, views.Best) else None)
+
+    def with_best(self, found: views.Status, best: views.Best | None) -> views.Status:
+        if best is None:
+            return found
+        return msgspec.structs.replace(found, best=views.Ranked(best.id, best.fitness), winner=self._winner(best))
 
     async def _refresh_the_counts(self) -> None:
         node = self.node

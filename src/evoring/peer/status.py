@@ -98,6 +98,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         leaders=_leaders(node),
         token=views.TokenSighting(token.seen.identity[0], token.seen.hops, token.last_holder, token.last_seen),
         best=best,
+        repeats=run_state.contest.repeats if run_state.contest else 0,
         infeasible=total.infeasible - total.pruned,
         failure_causes=node.progress.causes,
         obstacles=list(_obstacles(node, signs, best_refused)),

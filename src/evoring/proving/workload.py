@@ -97,6 +97,7 @@ class Landscape:
         self._clock = clock
         self.worked_s = 0.0  # the sum of what it has logged
         self._age = 0
+        self._noise_at, self._streams = math.nan, dict[str, Random]()
         new_share = 1 - shape.rediscover_share * (1 - _NEW_SHARE_OF_POOL)
         self._tau = shape.members / (shape.enter_share * new_share)
         self._pool_ticks = max(10, shape.members // 16)
@@ -130,7 +131,7 @@ class Landscape:
         id = structure_id(structure)
         fitness = self.fitness(id, structure)
         if fitness is not None and self.shape.noise:
-            fitness += Random(f"{id.hex()} {self._process} {begin}").gauss(0, self.shape.noise)
+            fitness += self._noise(f"{id.hex()} {self._process} {begin}", begin)
         traits = None if fitness is None else self._traits(id, fitness, begin)
         weights = weights_of(id, self.shape.weights_bytes)
         work_s = round(spend(), 6)
@@ -145,6 +146,12 @@ class Landscape:
         if traits:
             return Result(traits.objectives or fitness, weights, violation=traits.violation, niche=traits.niche)
         return Result(fitness, weights)
+
+    def _noise(self, seed: str, begin: float) -> float:
+        """In virtual time, several evaluators may begin a repeat of one structure at the same moment."""
+        if begin != self._noise_at:
+            self._noise_at, self._streams = begin, {}
+        return self._streams.setdefault(seed, Random(seed)).gauss(0, self.shape.noise)
 
     def _traits(self, id: bytes, fitness: float, begin: float) -> Traits | None:
         """Further objectives trade off against the first. With noise, they and the niche differ between evaluations."""

@@ -19,7 +19,7 @@ from evoring.model.elites import Order, is_repeat, order_of
 from evoring.model.errors import NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.model.views import Described, Listed, Top
+from evoring.model.views import Described, Listed, Top, Winner
 from evoring.peer.island_replication.manifest import Head
 from evoring.peer.search.lineages import LineageBest, best_of_each
 from evoring.peer.storage import blobs, meta
@@ -42,6 +42,11 @@ class Collected(NamedTuple):
     lineages: Sequence[Candidate] = ()  # the best of each of the leading ones, with weights; only for pitch
     settings: Mapping[str, Any] = MappingProxyType({})  # those that `configure` has changed
     is_chosen: bool = False  # by its id, so it is not meant to be the best
+    measured: Winner | None = None  # the winner of a noisy run, unless that is only the best
+    winner: Candidate | None = None  # its entry, with weights; None if that is out of reach
+
+    def rank_of(self, id: str) -> int:
+        return 1 + sum(1 for _ in itertools.takewhile(lambda each: each.id != id, self.candidates))
 
 
 def from_ring(client: Client, top: int, report: Callable[[str], None], partial: bool = False) -> Collected:
@@ -70,6 +75,22 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
     return Collected(
         best + rest, notes, min(exact_to, read_to), len(best), lineages, client.status(member=True).settings
     )
+
+
+def with_winner_of_ring(collected: Collected, client: Client) -> Collected:
+    with suppress(NotFound, Unsure):
+        if client.run.problem.noisy and (measured := client.status().winner) and measured.repeats:
+            collected = collected._replace(measured=measured)
+            return collected._replace(winner=client.candidate(measured.id))
+    return collected
+
+
+def with_winner_of_seal(collected: Collected, run: Run, source: Sealed) -> Collected:
+    if run.problem.noisy and (measured := source.seal.winner):
+        collected = collected._replace(measured=measured.view())
+        with suppress(NotFound):
+            return collected._replace(winner=one_of_seal(source, measured.id.hex()).candidates[0])
+    return collected
 
 
 def _best_ids(leaders: Top, entries: Iterable[Candidate], top: int, sign: float) -> tuple[list[str], int]:

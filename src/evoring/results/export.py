@@ -26,17 +26,19 @@ from evoring.model.export import (
     MANIFEST,
     REEVALUATED,
     WEIGHTS,
+    WINNER,
     Exported,
     Manifest,
     Reevaluated,
     digest_of_files,
     read_manifest,
     write_candidate,
-    write_files,
     write_manifest,
 )
 from evoring.model.search import ProblemSettings, Run
 from evoring.model.syncing import is_vacant, whole_folder
+from evoring.model.views import Best
+from evoring.model.winner import winner_of
 from evoring.results.collect import Collected
 from evoring.results.history import inert, trait_cells
 from evoring.system.bundles.format import BundleDamaged
@@ -93,18 +95,37 @@ def write_export(
             manifest = Manifest(run.run_id, run.problem, run.identity, entries, best, notes, exact_to=exact_to)
             manifest.reevaluated = list(ranking)
             if ranking and (place := ranking[0].archived_rank - 1) < len(weighted):
-                try:
-                    write_files(draft / REEVALUATED, without_bundle(weighted[place]))
-                    _add_bundle(draft / REEVALUATED, weighted[place])
-                except _NO_WEIGHTS as error:
-                    (draft / REEVALUATED / WEIGHTS).unlink()
-                    manifest.notes.append(f"incomplete: {REEVALUATED}/ has no weights: {error}")
+                _write_apart(draft, REEVALUATED, place + 1, weighted[place], manifest.notes)
+            if not collected.is_chosen:
+                _add_the_winner(draft, manifest, collected)
             write_manifest(draft, manifest)
             if verify:
                 manifest = _inspect(run, draft, to_average, LOAD_TIMEOUT_S + len(best) * run.problem.timeout_s)
     except OSError as error:
         raise InvalidInput(f"cannot write {out}: {error.strerror}") from None
     return manifest
+
+
+def _add_the_winner(export: Path, manifest: Manifest, collected: Collected) -> None:
+    first = manifest.candidates[0]
+    best = Best(first.id, first.fitness, first.structure)
+    manifest.winner = collected.measured or winner_of(None, best, manifest.problem)
+    if collected.winner:
+        rank = collected.rank_of(collected.winner.id)
+        manifest.winner_entry = _write_apart(export, WINNER, rank, collected.winner, manifest.notes)
+    elif collected.measured:
+        manifest.notes.append(f"incomplete: {WINNER}/ is left out, as its holders are out of reach")
+
+
+def _write_apart(export: Path, name: str, rank: int, candidate: Candidate, notes: list[str]) -> Exported | None:
+    """None, and a note, if its weights cannot be read."""
+    entry = write_candidate(export, rank, without_bundle(candidate), name)
+    try:
+        return replace(entry, **_add_bundle(export / name, candidate))
+    except _NO_WEIGHTS as error:
+        (export / name / WEIGHTS).unlink()
+        notes.append(f"incomplete: {name}/ has no weights: {error}")
+        return None
 
 
 def _write_ranks(export: Path, candidates: Sequence[Candidate]) -> tuple[list[Exported], list[str]]:

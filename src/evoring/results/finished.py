@@ -15,11 +15,13 @@ from evoring.model.elites import Order, order_of
 from evoring.model.errors import InvalidInput, NotFound, Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
+from evoring.model.winner import Measured, winner_of
 from evoring.peer.consensus.run_state import Best
 from evoring.peer.membership.config import Phase
 from evoring.peer.search.lineages import LineageBest, led_by
 from evoring.peer.storage import archive
 from evoring.peer.storage.archive import Retention
+from evoring.peer.winner.contest import later
 from evoring.results.collect import has_weights, is_in_reach, lineages_of, saved_records, top_of
 from evoring.results.elites import elites_of
 from evoring.results.seal.folders import Folders
@@ -30,8 +32,9 @@ from evoring.system.bundles.unread import candidate_in
 class FinishedRing:
     """The reads of `Client`, with the answers that the peers would give."""
 
-    def __init__(self, run: Run, folders: dict[int, Path], champion: Best) -> None:
-        self._run, self._folders, self._champion = run, folders, champion
+    def __init__(self, run: Run, folders: dict[int, Path], champion: Best, winner: Measured | None) -> None:
+        self.run = self._run = run
+        self._folders, self._champion, self._winner = folders, champion, winner
 
     @classmethod
     def open(cls, run: Run, folder: RingFolder) -> Self | None:
@@ -55,11 +58,15 @@ class FinishedRing:
                 return None
             champions.add(facts.best)
         members = {id: folders[id] for id in sorted(latest.by_id)}
-        return cls(run, members, champions.pop()) if len(champions) == 1 else None
+        contest = later(*(states[id][0].contest for id in members))
+        return cls(run, members, champions.pop(), contest.winner if contest else None) if len(champions) == 1 else None
 
     def best(self) -> views.Best:
         best = self._champion
         return views.Best(best.id.hex(), best.score * self._run.problem.sign + 0.0, msgspec.json.decode(best.structure))
+
+    def winner(self) -> views.Winner:
+        return winner_of(self._winner, self.best(), self._run.problem)
 
     def top(self, k: int, *, partial: bool = False) -> views.Top:
         if not 1 <= k <= limits.TOP_K:

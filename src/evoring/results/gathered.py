@@ -216,7 +216,7 @@ class GatheredRing(FinishedRing):
         self._archived = {each.id for each in listed if each.archived}
         best = self.candidate(listed[0].id)
         score, structure = best.fitness * run.problem.sign, msgspec.json.encode(best.structure)
-        super().__init__(run, {}, Best(score, bytes.fromhex(best.id), structure))
+        super().__init__(run, {}, Best(score, bytes.fromhex(best.id), structure), self._backup.seal.winner)
 
     def _source(self) -> AbstractContextManager[Sealed]:
         return nullcontext(self._backup)

@@ -28,7 +28,7 @@ from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.evaluate.workers.writers import Writers, appending_to_logs
 from evoring.model.candidate import Candidate, canonical, fitness_of
 from evoring.model.errors import InvalidInput
-from evoring.model.export import AVERAGE, Manifest, read_candidate, read_manifest, write_manifest
+from evoring.model.export import AVERAGE, WINNER, Manifest, read_candidate, read_manifest, write_manifest
 
 _SAVE_EVERY_S = 0.5
 
@@ -79,6 +79,10 @@ def _inspect(export: Path, manifest: Manifest, to_average: list[Candidate], firs
         if time.monotonic() - saved > _SAVE_EVERY_S:  # in case the problem's code kills this process
             write_manifest(export, manifest)
             saved = time.monotonic()
+    if writer and manifest.winner_entry:
+        with _noting(manifest.notes, f"files of {WINNER}/ are missing"):
+            writer(read_candidate(export, manifest.winner_entry, WINNER), export / WINNER)
+        writers.flush()
     if problem and len(to_average) > 1:
         write_manifest(export, manifest)
         with _noting(manifest.notes, "no average was made"):

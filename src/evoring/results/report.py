@@ -12,7 +12,7 @@ from evoring.model.errors import NotFound
 from evoring.model.history import Store, catalogue
 from evoring.model.sampling import Point, Sample
 from evoring.model.search import Run
-from evoring.model.views import Elite, Elites, Entry
+from evoring.model.views import Elite, Elites, Entry, Winner
 from evoring.results.collect import from_seal
 from evoring.results.elites import doubts_about, elites_of
 from evoring.results.seal.seal import Sealed
@@ -33,12 +33,15 @@ class Report(msgspec.Struct):
     notes: list[str]
     front: list[Point] = []
     niches: list[Point] = []
+    winner: Winner | None = None  # if it comes from repeats
+    is_noisy: bool = False
 
 
 def report_of_seal(run: Run, source: Sealed) -> Report:
     totals, collected = source.seal.progress.totals, from_seal(run, source, 1)
     figures = totals.evaluations, totals.failures, sample_of(source.history()), points_of(collected.candidates[:1])
     report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, collected.notes)
+    report.winner, report.is_noisy = source.seal.winner.view() if source.seal.winner else None, run.problem.noisy
     return _with_elites(report, lambda kind: elites_of(run, source, kind))
 
 
@@ -52,6 +55,8 @@ def report_of_ring(client: Client, partial: bool) -> Report:
         best, notes = [], ["incomplete: the best could not be read"]
     figures = status.evaluations, status.failures, sample, best
     report = Report(run.run_id, run.problem.factory, subject_of(run), *figures, notes)
+    report.winner = status.winner if status.winner and status.winner.repeats else None
+    report.is_noisy = run.problem.noisy
     return _with_elites(report, lambda kind: (client.front if kind == "front" else client.niches)(partial=partial))
 
 

@@ -20,6 +20,7 @@ from evoring.peer.membership.config import Config, Phase
 from evoring.peer.membership.peerset import NOBODY, PeerSet
 from evoring.peer.rpc.calls import Message
 from evoring.peer.storage.leaders import Edition
+from evoring.peer.winner.contest import Contest, later
 
 STOPS_KEPT = 16
 NO_ORDER = 0.0, b""
@@ -74,6 +75,7 @@ class RunState(Message, frozen=True):
     # later replaces the earlier.
     overdue: tuple[float, bytes] = NO_ORDER
     edition: Edition = Edition()
+    contest: Contest | None = None  # of a noisy run
 
     @property
     def given_up(self) -> PeerSet:
@@ -86,6 +88,10 @@ class RunState(Message, frozen=True):
     @property
     def stop_reason(self) -> str:
         return self.rule_met or ("an operator asked for the stop" if self.stop_asked else "")
+
+    @property
+    def _results(self) -> "RunState":
+        return RunState(self.agreement, self.best, imports=self.imports, edition=self.edition, contest=self.contest)
 
     def merge(self, other: "RunState") -> "RunState":
         if other == self:
@@ -112,6 +118,7 @@ class RunState(Message, frozen=True):
             tuple(sorted({id for run_state in same_continuation for id in run_state.stop_ids})[-STOPS_KEPT:]),
             max(self.overdue, other.overdue),
             self.edition.merge(other.edition),
+            later(self.contest, other.contest),
         )
 
     def merge_across_epochs(self, other: "RunState") -> "RunState":
@@ -122,9 +129,7 @@ class RunState(Message, frozen=True):
 
     def without_conclusions(self, continuation: int) -> "RunState":
         """What holds under any rules, settings and ids."""
-        kept = RunState(
-            self.agreement, self.best, continuation=continuation, imports=self.imports, edition=self.edition
-        )
+        kept = msgspec.structs.replace(self._results, continuation=continuation)
         if self.continuation != continuation:
             return kept
         return msgspec.structs.replace(kept, stop_asked=self.stop_asked, stop_ids=self.stop_ids)
@@ -143,9 +148,7 @@ class RunState(Message, frozen=True):
             lapsed = msgspec.structs.replace(self, retired=peerset.pack(retired), overdue=NO_ORDER)
             return lapsed.carried_over(before, config, settings, takes_part)
         if before.is_started and config.generation != before.generation and not takes_part:
-            return RunState(
-                self.agreement, self.best, self.floor.under(settings), imports=self.imports, edition=self.edition
-            )
+            return msgspec.structs.replace(self._results, floor=self.floor.under(settings))
         if config.everyone and not config.everyone - peerset.unpack(self.retired):  # `recover` has left only them
             return self.among(NOBODY).carried_over(before, config, settings)
         floor = self.floor.under(settings)  # or else this peer has missed more room, and the ring's floor is lower

@@ -20,6 +20,7 @@ from evoring.model.history import Store
 from evoring.model.record import Record
 from evoring.model.search import StopRules
 from evoring.model.views import Cause, Sample
+from evoring.model.winner import Measured
 from evoring.peer.archive.budget import charge
 from evoring.peer.archive.leaderboard import exact_ranks
 from evoring.peer.archive.store import Label, Rank
@@ -95,6 +96,8 @@ class Seal(msgspec.Struct, frozen=True):
     unread_history: list[str] = []  # the files and the peers that a backup could not read
     finish: int | None = None  # if the run had finished before it was read: how often it had been continued
     has_read_undeclared: bool | None = None  # files that its `init` did not see; None in a backup that does not say
+    winner: Measured | None = None  # of a noisy run
+    repeats: int = 0  # of its contests
 
     def score(self, ref: bytes) -> float:
         return self.results[ref].fitness * self.sign + 0.0

@@ -97,8 +97,13 @@ function bestFigure(status, { value, time, error }) {
   const aim = status.direction === "maximize" ? "higher is better" : "lower is better";
   if (!value) return ["–", "none can be read"];
   if (error) return ["–", `cannot be read now; it was ${significant(value.fitness)} at ${moment(time)}`];
-  return [candidateLink(value.id, significant(value.fitness)), aim];
+  if (!isNoisy(status)) return [candidateLink(value.id, significant(value.fitness)), aim];
+  const { id, mean, standard_error: spread, repeats } = status.winner;
+  const basis = repeats ? `± ${spread.toPrecision(2)}, from ${counted(repeats, "fresh repeat")}` : "one draw, which may be luck";
+  return [candidateLink(id, significant(mean)), `${basis}; ${aim}`];
 }
+
+const isNoisy = ({ winner }) => Boolean(winner) && (winner.repeats > 0 || winner.standard_error === null);
 
 // Only a member knows of missing copies and of restarts.
 function isOutsider(status) {
@@ -122,7 +127,7 @@ function showFigures(status, best, members, isLive) {
     ? ["Peers", count(peers), "at the finish"]
     : ["Peers up", `${count(up)} / ${count(peers)}`, !isLive ? then : status.members.length && !isOver ? majority : ""];
   const figures = [
-    ["best", "Best fitness", ...bestFigure(status, best)],
+    ["best", isNoisy(status) ? "Winner's fitness" : "Best fitness", ...bestFigure(status, best)],
     ["evaluations", "Evaluations", count(status.evaluations), isLive && status.state === "running" ? `${failed}; ${age}` : failed],
     ["rate", "Throughput", ...throughput],
     ["up", ...presence],
@@ -134,6 +139,7 @@ function showFigures(status, best, members, isLive) {
     return html("div", { class: "card" }, html("h2", {}, name), figure, html("p", { id: `${id}-note`, class: "quiet" }, note));
   };
   show("figures", figures.map(tile));
+  if (status.winner) for (const label of document.querySelectorAll(".draws")) label.hidden = !isNoisy(status);
 }
 
 // The peer thins its history to a few hundred samples, hours apart in a long run. So the page keeps what it has read.

@@ -1,0 +1,112 @@
+"""A *contest* picks one of the leaders by successive halving, and then measures it with further repeats.
+
+Its state is one value in the register. Whoever has played a round writes the next value, and of two values the later
+wins. So a crash costs a round, and if two peers play at once, one's rounds count and the other's are dropped whole.
+Which one depends on no score. The winner's figure is of the last round alone, which chooses nothing, so it is unbiased.
+
+The last winner enters the next contest with its mean, and stays until the round that chooses. If it wins again, it is
+measured anew, since its old mean has then played a part.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from evoring.model import halving
+from evoring.model.winner import Measured
+from evoring.peer.rpc.calls import Message
+
+MOST_ARMS = 64  # as every quorum round carries them
+MEASURING_SHARE, LEAST_MEASURING = 0.3, 32
+NO_END = -1
+
+Scores = Sequence[float | None]  # None stands for a repeat that failed
+
+
+class Arm(Message, frozen=True):
+    id: bytes
+    mean: float = 0.0  # of its scores
+    repeats: int = 0  # in the mean
+    failures: int = 0
+
+    @property
+    def rank(self) -> tuple[bool, float]:
+        """One that fails more often than not is worse than any other, whatever the mean of its few scores."""
+        return self.repeats > 0 and self.repeats >= self.failures, self.mean
+
+    def with_scores(self, drawn: Scores) -> "Arm":
+        scores = [each for each in drawn if each is not None]
+        total = self.repeats + len(scores)
+        mean = sum((each / total for each in scores), self.mean * (self.repeats / total)) if scores else self.mean
+        return Arm(self.id, mean, total, self.failures + len(drawn) - len(scores))
+
+
+class Contest(Message, frozen=True):
+    """The one under way, and what the earlier ones have left."""
+
+    step: int = 0  # grows with every value
+    nonce: int = 0  # of the peer that wrote this one
+    closed: int = NO_END  # the latest continuation of the run whose last contest is over, so that it may finish
+    winner: Measured | None = None
+    inherits: bool = False  # some leaders do, and the problem cannot score them again, so the answer is one draw
+    repeats: int = 0  # of all contests
+    evaluations: int = 0  # of the search, when the latest began
+    closes: int = NO_END  # the continuation whose last contest this is
+    arms: tuple[Arm, ...] = ()  # that are left; none between two contests
+    rounds: tuple[int, ...] = ()  # the repeats of each that is to come. The last measures
+    takeovers: int = 0  # by another hub
+
+    @property
+    def order(self) -> tuple[int, int, int]:
+        return self.closed, self.step, self.nonce
+
+    @property
+    def is_measuring(self) -> bool:
+        return len(self.rounds) == 1
+
+    def begun(self, leaders: Sequence[bytes], size: int, most_rounds: int, sign: float) -> "Contest":
+        """A contest of so many repeats among these leaders, which are given best first."""
+        choosing, last = size - measuring(size), self.winner
+        arms = [Arm(last.id, last.mean * sign, last.repeats, last.failures)] if last else []
+        arms += [Arm(id) for id in leaders[:MOST_ARMS] if not (last and id == last.id)]
+        arms = arms[: min(MOST_ARMS, halving.field_for(choosing))]
+        count = min(math.ceil(math.log2(len(arms))), most_rounds - 1)
+        rounds = [choosing // count for _ in range(count)]
+        return replace(self, arms=tuple(arms), rounds=(*rounds, size - sum(rounds)), takeovers=0)
+
+    def wanted(self) -> dict[bytes, int]:
+        """The repeats of this round, by id."""
+        return {arm.id: max(1, self.rounds[0] // len(self.arms)) for arm in self.arms}
+
+    def after_choosing(self, drawn: Mapping[bytes, Scores]) -> "Contest":
+        """Half stay, or fewer if there are too few rounds for that."""
+        arms = sorted((arm.with_scores(drawn[arm.id]) for arm in self.arms), key=lambda arm: arm.rank, reverse=True)
+        left = len(self.rounds) - 2
+        staying = arms[: math.ceil(round(len(arms) ** (left / (left + 1)), 6))]
+        if left and self.winner:
+            staying[-1] = next((arm for arm in arms[len(staying) :] if arm.id == self.winner.id), staying[-1])
+        repeats = self.repeats + sum(map(len, drawn.values()))
+        following = replace(self, repeats=repeats, arms=tuple(staying), rounds=self.rounds[1:])
+        return following if arms[0].repeats else following.ended()
+
+    def after_measuring(self, drawn: Scores, structure: bytes, sign: float) -> "Contest":
+        """With too few scores for an error, the last winner stays."""
+        fresh = halving.measure(halving.Arm(0), list(drawn))
+        following = replace(self, repeats=self.repeats + len(drawn)).ended()
+        if (error := fresh.standard_error) is None:
+            return following
+        figures = fresh.mean * sign + 0.0, error, len(fresh.scores), fresh.failures
+        return replace(following, winner=Measured(self.arms[0].id, structure, *figures), inherits=False)
+
+    def ended(self) -> "Contest":
+        return replace(self, closed=max(self.closed, self.closes), arms=(), rounds=())
+
+
+def measuring(size: int) -> int:
+    """How many of a contest's repeats go to its last round."""
+    return max(int(size * MEASURING_SHARE), min(size // 2, LEAST_MEASURING))
+
+
+def later(*contests: Contest | None) -> Contest | None:
+    return max(filter(None, contests), key=lambda each: each.order, default=None)
