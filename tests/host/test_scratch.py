@@ -1,9 +1,11 @@
 """Which uses of a file count as shared with another worker."""
 
+import multiprocessing
 import os
 import sqlite3
 import subprocess
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -78,6 +80,12 @@ def a_name_that_cannot_be():
     shell("true")
 
 
+def apart(function, *arguments):
+    """An audit hook cannot be removed, and the forks of a later test's `minimize` would inherit what it has noted."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+        return process.submit(function, *arguments).result()
+
+
 def told(use):
     """Of two workers in turn, and of the first again."""
 
@@ -105,17 +113,17 @@ def told(use):
     ],
 )
 def test_both_learn_of_it_once_two_workers_have_passed_data_through_a_file(use):
-    first, second, *later = told(use)
+    first, second, *later = apart(told, use)
     assert (first, second) == ((), ())
     assert all("'file'" in each for each in later)
 
 
 @pytest.mark.parametrize("use", [a_log, a_temporary_folder, a_database, old_data, a_name_that_cannot_be])
 def test_other_files_are_not_told(use):
-    assert told(use) == [()] * 4
+    assert apart(told, use) == [()] * 4
 
 
-def test_a_file_is_shared_though_its_folder_is_removed():
+def told_of_a_work_folder():
     def in_a_work_folder():
         Path("work").mkdir()
         Path("work", FILE).write_text("1")
@@ -126,4 +134,8 @@ def test_a_file_is_shared_though_its_folder_is_removed():
         scratch.begin()
         in_a_work_folder()
         shared.append(scratch.shared())
-    assert shared == [(), ("'work/file'",)]
+    return shared
+
+
+def test_a_file_is_shared_though_its_folder_is_removed():
+    assert apart(told_of_a_work_folder) == [(), ("'work/file'",)]
