@@ -37,6 +37,7 @@ class Traffic(msgspec.Struct, gc=False):
     is_guessed: bool = False  # events were lost, so it counts as read
     is_made: bool = False
     is_only_found: bool = False  # in a new folder, so it counts as read although no read was seen
+    is_a_draft: bool = False  # it was written and then renamed to a watched name, which answers for its contents
 
     @property
     def is_read(self) -> bool:
@@ -58,6 +59,7 @@ class Activity:
         self._began_ns, self._has_gaps = 0, False
         self._before: Listing = {}  # only without inotify
         self._was_news = True  # the last event
+        self._draft: tuple[int, Traffic] | None = None  # the last written file that has lost its name, by the cookie
         tree.on_exempt = self._remove
 
     def follow(self, on_news: Callable[[], None]) -> None:
@@ -103,10 +105,13 @@ class Activity:
 
     def _watch_all(self) -> None:
         tree = self._tree
-        for _ in tree.files("", self._add):
-            pass
+        self._files("", self._add)
         for folder in {os.path.dirname(name) for name in tree.entries if name.startswith("/")}:
             self._add(folder)
+
+    def _files(self, top: str = "", before_listing: Callable[[str], None] = lambda path: None) -> list[str]:
+        with self.own.without_listings():
+            return list(self._tree.files(top, before_listing))
 
     def _add(self, path: str) -> None:
         self.own.add(path)
@@ -171,11 +176,12 @@ class Activity:
             file.is_read_first |= file.is_opened and not file.is_changed
         else:
             was_changed = file.is_changed
+            self._note_rename(file, kinds)
             file.is_made |= bool(kinds & CREATED)
             file.is_changed |= kinds != CLOSED_AFTER_WRITING or self._is_new(name)  # a mapping is written unseen
             file.is_written |= file.is_changed and kinds != MODIFIED
             if kinds & CREATED and kinds & IS_A_FOLDER:
-                for each in self._tree.files(name, self._add):  # these came before their folder was watched
+                for each in self._files(name, self._add):  # these came before their folder was watched
                     if each not in self._traffic or was_changed:
                         self._traffic[each] = Traffic(True, False, True, True, True, is_only_found=not was_changed)
             if kinds & CREATED and marks_a_tools_folder(os.path.basename(name)):
@@ -183,6 +189,13 @@ class Activity:
             if kinds & CREATED and not self._tree.is_watched(name):
                 self._names.clear()
                 self._traffic = {each: it for each, it in self._traffic.items() if self._tree.is_watched(each)}
+
+    def _note_rename(self, file: Traffic, kinds: int) -> None:
+        file.is_a_draft = False
+        if kinds == inotify.MOVED_AWAY and file.is_changed:
+            self._draft = self._watch.cookie, file
+        elif kinds == inotify.MOVED_HERE and self._draft and self._draft[0] == self._watch.cookie:
+            self._draft[1].is_a_draft = True
 
     def _is_new(self, name: str) -> bool:
         with suppress(OSError):
@@ -192,7 +205,8 @@ class Activity:
     def _listing(self) -> Listing:
         """With folders, whose times tell of files that came and went."""
         folders: list[str] = []
-        files = self._tree.listing(folders.append)
+        with self.own.without_listings():
+            files = self._tree.listing(folders.append)
         for path in folders:
             self.own.add(path)
         return files | {self._tree.name_of(path) or ".": state_of(path + FOLDER) for path in folders}
@@ -203,7 +217,7 @@ class Activity:
             changed = changed_between(self._before, self._listing())
         else:
             self._watch_all()
-            changed = list(filter(self._is_new, (*self._tree.files(), *self._tree.folders, ".")))
+            changed = list(filter(self._is_new, (*self._files(), *self._tree.folders, ".")))
         self.listed.update(self._tree.folders, [""])
         for name in self._tree.entries.keys() - self._traffic.keys():
             self._traffic[name] = Traffic(True, True, is_guessed=True)

@@ -3,6 +3,7 @@
 import os
 import re
 import time
+from collections.abc import Callable
 from fnmatch import fnmatchcase
 
 from evoring.evaluate.watch import audit
@@ -59,6 +60,12 @@ class Call:
     def note(self, use: Use, name: str) -> None:
         if use not in (uses := self.uses.setdefault(name, [])):
             uses.append(use)
+
+    def shows_a_touch(self, is_watched: Callable[[str], bool]) -> bool:
+        """Of the project, by its own process. Appending to a log is none, and starting a program may be one."""
+        if self.runs_programs or self.own.names or self.held or self.imported:
+            return True
+        return any(map(is_watched, self.looked_at)) or not all(map(self.is_a_log, self.uses))
 
     def has_used(self, name: str) -> bool:
         return name in self.held or (name in self.uses and not self.is_a_log(name))

@@ -5,9 +5,12 @@ The kernel limits watches, and drops events that nobody reads. So the answer may
 
 import ctypes
 import errno
+import fcntl
 import os
 import select
 import struct
+import sys
+import termios
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -15,8 +18,8 @@ from pathlib import Path
 MODIFIED = 0x2  # IN_MODIFY
 READ = 0x1 | 0x10  # IN_ACCESS, and IN_CLOSE_NOWRITE for a file that is only mapped
 OPENED, CLOSED_AFTER_WRITING, IS_A_FOLDER = 0x20, 0x8, 0x40000000
-MOVED_HERE = 0x80
-CREATED, REMOVED = MOVED_HERE | 0x100, 0x40 | 0x200  # also by a rename
+MOVED_AWAY, MOVED_HERE = 0x40, 0x80
+CREATED, REMOVED = MOVED_HERE | 0x100, MOVED_AWAY | 0x200  # also by a rename
 ITSELF = 0x400 | 0x800  # IN_DELETE_SELF and IN_MOVE_SELF
 _CHANGES = MODIFIED | 0x4 | CLOSED_AFTER_WRITING | CREATED | REMOVED  # with those of attributes
 _DONT_FOLLOW, _MASK_ADD, _IGNORED = 0x2000000, 0x20000000, 0x8000
@@ -29,6 +32,7 @@ class Watch:
     def __init__(self) -> None:
         self.descriptor = _libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK)
         self.is_blind = self.descriptor < 0
+        self.cookie = 0  # of the last event. The two of a rename have the same
         self._paths: dict[int, str] = {}
         self._events = select.poll()
         if not self.is_blind:
@@ -84,17 +88,19 @@ class Watch:
         """Each path with its kind of change, in order. None stands for events that were lost.
 
         `was_news` is asked after each. If it was none, its waiting repeats are left out until another event is news.
+        It gives only those that have come by now, since busy processes may add more than it can take.
         """
-        while self._events.poll(0):
+        left = waiting_bytes(self.descriptor) if self._events.poll(0) else 0
+        while left > 0:
             try:
                 events, place = os.read(self.descriptor, _READ_BYTES), 0
             except OSError:  # user code has closed every descriptor
                 self.is_blind, self._events = True, select.poll()
                 yield None, 0
                 return
-            known: set[bytes] = set()
+            left, known = left - (len(events) or left), set[bytes]()
             while place < len(events):
-                number, kinds, _, size = _EVENT.unpack_from(events, place)
+                number, kinds, self.cookie, size = _EVENT.unpack_from(events, place)
                 event = events[place : (place := place + _EVENT.size + size)]
                 if kinds & _IGNORED:
                     self._paths.pop(number, None)
@@ -105,5 +111,10 @@ class Watch:
                     known.add(event)
                     if was_news():
                         known.clear()
-            if len(events) < _READ_BYTES // 2:  # that was all, and busy processes would keep adding more
-                return
+
+
+def waiting_bytes(descriptor: int) -> int:
+    """At least 1 if it is closed, so that a read shows that."""
+    with suppress(OSError):
+        return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
+    return 1

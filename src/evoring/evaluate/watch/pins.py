@@ -56,6 +56,7 @@ class Pins:
         self.usual, self._sought = ledger.names(USUAL), ledger.names(SOUGHT)
         self._is_remote = is_on_a_network(tree.root)
         self._folders: dict[str, State | None] = {}
+        self._links_may_differ = False
 
     def survey(self) -> None:
         """Finds what has changed before the watching began."""
@@ -76,20 +77,10 @@ class Pins:
     def judge(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> Findings:
         """At the end of a call."""
         found, entries = Findings(), self._tree.entries
-        self._calls += is_an_evaluation
         self.is_swept = call.reads_code != "yes" and bool(self._modules & (traffic.keys() - call.uses.keys()))
-        for name in self._edits_read_before(call, traffic):
+        for name in self.edits_read_before(call, traffic):
             self._strike(name, call, found, is_sure=False, since_ns=call.idle_since_ns)
-        for name in (*call.changed_before, *(name for name, file in traffic.items() if file.is_changed)):
-            if name in self._tree.folders:
-                self._missing |= {each for each in entries if each.startswith(f"{name}/")}
-            elif name in entries:
-                self._missing.add(name)
-                self._touched.add(name)
-            if (name in entries or name in self._tree.folders) and os.path.islink(self._tree.path_of(name)):
-                self._tree.links.setdefault(name, self._tree.path_of(name))
-        if self._is_remote:
-            self._find_remote_changes()
+        self._note_changes(call, traffic, is_an_evaluation)
         for name in self._touched if call.runs_programs else ():
             if self._was_linked_in(name, call, traffic.get(name, _UNTOUCHED)):
                 traffic[name] = Traffic(True, False, True, True, True)
@@ -101,9 +92,10 @@ class Pins:
                 self._judge_file(name, call, file, found)
             elif name not in self._tree.links and self._is_an_addition(name, call, traffic):
                 self._judge_addition(name, call, file, found)
-        for name, target in self._tree.links.items() if self._links_may_differ(call, traffic) else ():
+        for name, target in self._tree.links.items() if self._links_may_differ else ():
             if os.path.realpath(self._tree.path_of(name)) != target:
                 self._strike(name, call, found, is_sure=False)  # a new process follows it
+        self._links_may_differ = False
         for name, target in self._tree.switched.items():
             inside = (each for each in {*traffic, *call.uses, *call.held} if f"{each}/".startswith(f"{target}/"))
             if any(map(call.may_have_used, inside)):
@@ -121,6 +113,28 @@ class Pins:
         for folder in (name for name, uses in call.uses.items() if Use.LIST in uses and name in self._tree.folders):
             found.edited.update(self._listed_additions(folder, traffic))
         return found
+
+    def missed_by(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> set[str]:
+        """In place of `judge`, for a call that has touched nothing. A look for a file that is gone leaves no trace."""
+        self._note_changes(call, traffic, is_an_evaluation)
+        self.is_swept, self._missing = False, {name for name in self._missing if not self._exists(name)}
+        return {name for name in self._missing if self._is_missed(name, call)}
+
+    def _note_changes(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> None:
+        tree = self._tree
+        self._calls += is_an_evaluation
+        for name in (*call.changed_before, *(name for name, file in traffic.items() if file.is_changed)):
+            if name in tree.folders:
+                self._missing |= {each for each in tree.entries if each.startswith(f"{name}/")}
+            elif name in tree.entries:
+                self._missing.add(name)
+                self._touched.add(name)
+            if (name in tree.entries or name in tree.folders) and os.path.islink(tree.path_of(name)):
+                tree.links.setdefault(name, tree.path_of(name))
+        if self._is_remote:
+            self._find_remote_changes()
+        if tree.links and (self._is_remote or not tree.links.keys().isdisjoint((*traffic, *call.changed_before))):
+            self._links_may_differ = True
 
     def learn_from(self, call: Call, traffic: dict[str, Traffic], is_an_evaluation: bool) -> None:
         """One that counts, and has not failed."""
@@ -159,9 +173,9 @@ class Pins:
                 state = state_of(self._tree.path_of(name))
                 if not (state and self._is_sound(name, state)) and self._ledger.note_on(name).role != Role.OWN:
                     return True
-        return any(self._edits_read_before(call, traffic))
+        return any(self.edits_read_before(call, traffic))
 
-    def _edits_read_before(self, call: Call, traffic: dict[str, Traffic]) -> Iterator[str]:
+    def edits_read_before(self, call: Call, traffic: dict[str, Traffic]) -> Iterator[str]:
         """Since the last call ended, perhaps by a program or a thread that has kept them."""
         for name, file in call.between.items():
             is_a_log = name in call.logs or (file.is_changed and not file.is_written and not self._reads[name])
@@ -177,9 +191,6 @@ class Pins:
                         yield name
                 elif state and not self._is_sound(name, state):
                     yield name
-
-    def _links_may_differ(self, call: Call, traffic: dict[str, Traffic]) -> bool:
-        return self._is_remote or any(name in self._tree.links for name in (*traffic, *call.changed_before))
 
     def _find_remote_changes(self) -> None:
         """What another machine removes makes no event here, but it moves its folder's times."""

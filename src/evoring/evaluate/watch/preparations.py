@@ -1,25 +1,28 @@
 """Finds a load that prepares files where nothing is watched: among the `outputs`, or outside the project.
 
 Every new evaluator would write them again while others read them. So such loads take turns, unless nothing
-reads the files. The first call that may have read one does not count.
+reads the files. The first call that may have read one itself does not count.
 """
 
 import os
+from collections.abc import Callable
 
 from evoring.evaluate.project.contents import digest, held_by_family, held_open, own_cache, state_of
 from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Use
 from evoring.evaluate.watch.inotify import ITSELF, OPENED, READ, Watch
 from evoring.evaluate.watch.ledger import Ledger
+from evoring.evaluate.watch.openings import Openings
 
 
 class Preparations:
-    def __init__(self, folder: str, factory: str) -> None:
+    def __init__(self, folder: str, factory: str, own: Openings) -> None:
         self._ledger, self._mark = Ledger(os.path.join(own_cache(), "preparing")), digest((folder, factory), 8).hex()
         self._has_existed: dict[str, bool] = {}  # the files that the load may have written, by path
         self._read: set[str] = set()  # by the load's Python, or perhaps by its programs
         self._watch: Watch | None = None
         self._watched: set[str] = set()
+        self._own, self._has_opened_one = own, False
 
     @property
     def are_expected(self) -> bool:
@@ -31,6 +34,11 @@ class Preparations:
             self._has_existed.setdefault(path, os.path.exists(path))
         if use not in (Use.WRITE, Use.APPEND) and path in self._has_existed:
             self._read.add(path)
+
+    def note_use(self, use: Use, path: str) -> None:
+        """After the load."""
+        if self._watched and use not in (Use.WRITE, Use.APPEND):
+            self._has_opened_one |= os.path.realpath(path) in self._watched
 
     def files(self) -> set[str]:
         """After the load. A new one that stays open is this evaluator's own log."""
@@ -49,11 +57,21 @@ class Preparations:
         self._watch, self._watched = Watch(), {*map(os.path.realpath, paths)}
         for path in paths:
             self._watch.add(path, OPENED | READ | ITSELF)
+        for path in self._watched:
+            self._own.follow(path)
         return not (self._watch.is_blind or paths & self._read or self._watched & held_by_family())
 
-    def may_have_been_read(self) -> bool:
-        """By any process, since that load. A file that stays mapped is read with no event but its opening."""
-        changes = self._watch.changes() if self._watch else {}
-        if changes is None or any(kinds & ~OPENED for kinds in changes.values()):
+    def may_have_been_read(self, has_others: Callable[[], bool]) -> bool:
+        """By the problem, since that load. `has_others()` is whether it has programs or helpers.
+
+        A file that stays mapped is read with no event but its opening.
+        """
+        if not self._watch or (changes := self._watch.changes()) == {}:
+            return False
+        if changes is None or any(kinds & ~(OPENED | READ) for kinds in changes.values()):
             return True
-        return bool(changes and self._watched & held_by_family())
+        if any(kinds & READ for kinds in changes.values()):
+            self._own.take()
+            if self._has_opened_one or self._own.may_have_read_followed() or has_others():
+                return True
+        return bool(self._watched & held_by_family())

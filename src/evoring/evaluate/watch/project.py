@@ -1,6 +1,7 @@
 """Decides whether a call of the problem counts, given what has happened in the project's folder meanwhile.
 
-Calls work in the real folder, as plain ones would, and evoring changes nothing there. A call counts only if
+Calls work in the real folder, as plain ones would, and evoring changes nothing there. A call that has surely touched
+nothing there counts, whatever has happened. Another counts only if
 
 - every file of the snapshot that it has read was the snapshot's, or the problem's own (see `pins`), and
 - nothing undeclared that it may have used was written in the folder while it ran,
@@ -63,7 +64,7 @@ class Project(WorkingFolder):
         self._activity = Activity(self._tree)
         self._pins = Pins(plan, self._tree, self._ledger)
         self._stale = StaleFiles(plan, self._ledger)
-        self._preparations = Preparations(self._tree.root, settings.factory)
+        self._preparations = Preparations(self._tree.root, settings.factory, self._activity.own)
         self._call: Call | None = None
         self._kind, self._pid = Kind.LOAD, os.getpid()
         self._wants_a_turn = False
@@ -123,6 +124,7 @@ class Project(WorkingFolder):
         return self._may_be_first
 
     def note(self, use: Use, path: str) -> None:
+        self._preparations.note_use(use, path)
         if (call := self._call) is None or os.getpid() != self._pid:
             return
         with self._activity.lock:
@@ -191,9 +193,11 @@ class Project(WorkingFolder):
         return name if tree.is_watched(name) else None
 
     def _judge(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
-        if self._kind is Kind.EVALUATION and self._preparations.may_have_been_read():
+        if self._kind is Kind.EVALUATION and self._preparations.may_have_been_read(self._has_others):
             self._ledger.write(ledger.LOADS_IN_TURN, "yes")
             return Verdict(needs_a_new_process=True)
+        if self._has_touched_nothing(call, traffic):
+            return self._judge_untouched(call, traffic, has_failed)
         self._find_held(call, traffic)
         if call.is_a_load:
             self._logs.update(name for name in map(self._name_of, writers.logs) if name and call.is_a_log(name))
@@ -207,7 +211,7 @@ class Project(WorkingFolder):
                 return Verdict(True)
             return Verdict(True, _STALE.format(_in_words(stale)), is_a_failure=True)
         if found.edited:
-            return Verdict(True, HELD + _EDITED.format(_in_words(found.edited), _in_words({self._store})))
+            return self._hold(found.edited)
         if len(self.foreign) < FOREIGN_FILES:
             read = (name for name in call.uses if name in traffic and not traffic[name].is_changed)
             self.foreign.update(name for name in read if traffic[name].is_read and self._pins.is_foreign(name))
@@ -232,6 +236,37 @@ class Project(WorkingFolder):
         if not (verdict or is_doubted or has_failed):
             self._pins.learn_from(call, traffic, self._kind is Kind.EVALUATION)
         return Verdict(True) if is_doubted and not (verdict and verdict.error) else verdict
+
+    def _has_others(self) -> bool:
+        return self.runs_programs or self._helpers.after_a_call(has_met_others=True)
+
+    def _has_touched_nothing(self, call: Call, traffic: dict[str, Traffic]) -> bool:
+        """The full judgement takes note of each log, when this worker first appends to it and when it is made anew."""
+        if call.is_a_load or call.shows_a_touch(self._tree.is_watched) or not call.uses.keys() <= self._products:
+            return False
+        if any(traffic[name].is_made for name in call.uses if name in traffic):
+            return False
+        files = (*traffic.items(), *call.between.items())
+        has_met_others = bool(call.listed) or any(file.is_read or not call.is_a_log(name) for name, file in files)
+        call.has_helpers = self._helpers.after_a_call(has_met_others)
+        if not has_met_others:
+            return True
+        self._find_held(call, traffic)
+        return not (call.held or call.acts_unseen_on("") or any(self._pins.edits_read_before(call, traffic)))
+
+    def _judge_untouched(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> Verdict | None:
+        if missed := self._pins.missed_by(call, traffic, self._kind is Kind.EVALUATION):
+            return self._hold(missed)
+        if self._kind is Kind.EVALUATION:
+            self._note_quiet(call)
+            if self._may_be_first:
+                self._ledger.remove(ledger.UNTRIED)
+            if not has_failed and self._pins.usual != {"/"}:
+                self._pins.learn_from(call, {}, is_an_evaluation=True)
+        return None
+
+    def _hold(self, edited: set[str]) -> Verdict:
+        return Verdict(True, HELD + _EDITED.format(_in_words(edited), _in_words({self._store})))
 
     def _note_logs(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> None:
         """A template to which each evaluation appends is read by its program. A log costs turns at most."""
@@ -267,13 +302,24 @@ class Project(WorkingFolder):
             return file.is_read and call.may_have_used(name)
         if is_text(name) and not ((file.is_read or name in call.looked_at) and call.may_have_used(name)):
             return False
-        if call.runs_programs or call.has_used(name) or name in call.looked_at or call.has_listed(name):
+        if call.has_used(name) or name in call.looked_at or call.has_listed(name):
+            return True
+        if file.is_a_draft and not file.is_read:
+            return False
+        if call.runs_programs or (name == "." and self._has_used_other_files(call)):  # events were lost
             return True
         if not file.is_opened and call.own.has_made(name):  # a folder, whose files may have come and gone unseen
             return not os.path.isfile(self._tree.path_of(name))
         if file.is_only_found and not call.may_have_made_its_folder(name) and os.path.isfile(self._tree.path_of(name)):
             return False
         return call.may_have_used(name) and (file.is_read_after or self._claim.has_rivals())
+
+    def _has_used_other_files(self, call: Call) -> bool:
+        """Than the snapshot's and its logs. They may have come and gone."""
+        pinned = {"", *self._tree.entries, *self._tree.folders}
+        known = {*map(os.path.basename, (*pinned, *call.uses))}
+        is_native = any(map(self._tree.is_watched, call.own.names - known))
+        return is_native or any(map(call.has_used, call.uses.keys() - pinned))
 
     def _judge_load(self, call: Call, written: set[str], used: set[str], has_failed: bool) -> Verdict | None:
         shared = written | used if has_failed else used
