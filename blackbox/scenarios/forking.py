@@ -8,6 +8,7 @@ import tomllib
 from asyncio import sleep
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from typing import Any
 
 import aiohttp
 
@@ -18,6 +19,13 @@ from blackbox.record import Record
 from blackbox.ring import Ring
 from blackbox.scenarios.demands import leaders_stay, read_top
 from blackbox.scenarios.registry import scenario
+
+IMPORT_S = 60
+
+
+def _has_imported(status: dict[str, Any]) -> bool:
+    kinds = {each["kind"] for each in status["obstacles"]}
+    return status["state"] == "running" and not kinds & {"importing", "not_imported"}
 
 
 @asynccontextmanager
@@ -42,9 +50,12 @@ async def fork_of(old: Ring) -> AsyncIterator[Ring]:
 
 @scenario(peers=6, rise_per_s=-0.2, weight_bytes=25_000, submits_per_s=10)
 async def fork_through_a_power_cut(old: Ring) -> None:
-    """The old run is killed and one of its folders is gone. The new one loses power as it begins to import."""
+    """The old run is killed and one of its folders is gone. The new one loses power as it begins to import.
+
+    It is stopped while it still owes that folder, which is then given up as the manual says.
+    """
     await old.begin(25)
-    before = await read_top(old)
+    before, gone = await read_top(old), list(await old.ids([0]))
     await sleep(3)
     old.stop_clients()
     await old.kill(old.all)
@@ -61,7 +72,16 @@ async def fork_through_a_power_cut(old: Ring) -> None:
         await new.order("progress", "start", wait_s=60)
         await new.kill(new.all)
         launch()
-        await new.finish(20)
+        await sleep(20)
+        await new.order("P5", "stop")
+        await new.finished()
+        for slot in new.all:
+            exact_to = (await read_top(new, slot))["exact_to"]
+            new.expect("P8", f"slot {slot} calls no rank exact while a folder is owed, but {exact_to}", not exact_to)
+        await new.order("P5", "continue")
+        await new.order("members", "configure", f"fork.without={gone}")
+        await new.everywhere("progress", "the import ends", IMPORT_S, _has_imported)
+        await new.finish(0)
         await leaders_stay(new, before, is_exact=True)
         listed = {candidate for candidate, _ in new.record.exported}
         absent = set(acknowledgements(old.record)) - listed

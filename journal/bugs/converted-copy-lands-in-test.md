@@ -28,10 +28,19 @@ A flight of its own in unstated units is named if its target changes 15 times mo
 
 **Cost.** Logs without a clock have their landmarks computed 108 more times, on fewer rows. The search for parts took about 0.3 s for each real flight.
 
-**Not found.** The last two rows were measured on the search for parts alone, with pitch and roll. A smoothed or truncated part does not bend from row to row as its flight does (`tests/known_issues/test_flights.py`).
+**Not found.** The last two rows were measured on the search for parts alone, with pitch and roll. A smoothed or truncated part does not bend from row to row as its flight does.
+
+**Smoothed parts** are now found by fitting the filter. The changes of the part are regressed on the 81 nearest changes of the flight, at the lag where they correlate best, and nine tenths of their variance must be explained, in the target and in half of the other columns.
+That is no test of resemblance, since another flight has other gusts (`tests/pitch/test_flights.py`). The middle halves of the 12 real flights were smoothed and rounded to two decimals:
+
+| Tried | Found, with means of 5, 15 and 31 rows | Other flights taken for a copy |
+|---|---|---|
+| Only where the outlines are alike, and 41 changes | 7, 7, 1 | None |
+| For the four likeliest outlines, and 41 changes | 12, 12, 1 | None |
+| The same with 81 changes, which was chosen | 12, 12, 12 | None |
 
 A suspected pair is named but stays apart if the options name both or an earlier run fixes their splits, if too few other flights are left, or in the first run of a subclass.
 
 **Tried and failed.** At first, of each pair the one whose changes were less like those of the other logs was left out. A model that tested the fix lost right logs to that. Five runs of a linear simulator at five amplitudes are each other in other units, so four went, the search was refused, and a release's run on them did not resume. A real flight of 8,547 rows went for a thinned excerpt of 300, and another for its copy with rescaled inputs.
 
-**What cannot be known.** A copy of a flight that the options name now goes into the same split. A part of a flight that was smoothed or interpolated in an unknown way, and has no clock, shares no number with its original. Any test that joined the two would rest on resemblance alone, and two real flights of one circuit resemble each other too. The guarantees therefore ask for distinct flights.
+**What cannot be known.** A copy of a flight that the options name now goes into the same split. A part of a flight that was changed in an unknown way, and has no clock, shares no number with its original. Each test that we add undoes one kind of change, and there are always more kinds: a median, a truncation, added noise, or two of them in a row. Any test that joined the two would rest on resemblance alone, and two real flights of one circuit resemble each other too. Indeed the same two files can be either: a simulator that is run twice with fresh sensor noise writes just what a script writes that adds noise to a copy. The guarantees therefore ask for distinct flights, or for named splits.

@@ -10,4 +10,15 @@
 
 **Test.** `test_a_flight_that_has_lost_its_landmarks_is_known_by_its_name` in `tests/pitch/test_splits.py`, the two after it, and the two tests of forks at the end of that file.
 
-**Cost.** A run file grows by up to 18 kB, and by 83 bytes a flight. If all logs are renamed, resampled and also cut, they look like new flights, and some are held out (`tests/known_issues/test_flights.py`). A record of 0.4.0 has no outlines.
+**Cost.** A run file grows by up to 18 kB, and by 83 bytes a flight. If all logs are renamed, resampled and also cut, they look like new flights, and some are held out. A record of 0.4.0 has no outlines.
+
+**Why that is a condition.** A fork has only the record of the old logs, not their rows, so it cannot fit a filter or compare bends. We tried to match a new flight's outline with any span of a recorded one, on 200 pairs of random walks of 2,000 rows:
+
+| The part that is kept | Found in its own flight | Found in another flight |
+|---|---|---|
+| Nine tenths | 200 | 22 |
+| A half | 182 | 18 |
+| A quarter | 94 | 20 |
+
+So it misses short parts, and takes one pair of strangers in ten for one flight. A fleet of 20 would trace nearly every new flight to some old one. A finer outline only moves the length at which a part is too short, unless the record holds the whole log, and [resemblance is no proof](converted-copy-lands-in-test.md) even then.
+The user knows which log is which, and names the held-out ones. The last test of `tests/pitch/test_flights.py` shows that this holds.

@@ -126,6 +126,24 @@ def test_every_lost_row_is_counted_across_more_sessions_than_a_state_lists(tmp_p
     assert missing(tmp_path, story) == sum(lost)
 
 
+@pytest.mark.parametrize("is_member", [True, False])
+def test_no_row_counts_twice_once_a_descent_has_gone_for_room(tmp_path, is_member):
+    """Another holder may still have rows from before it. In a restored run, every old peer is a former member."""
+
+    def story(start):
+        crashed = start(1)
+        crashed.make(40, has_rows=False)
+        saved, _ = crashed.make(30), crashed.make(5)
+        (process := start(2, saved)).make(10)
+        return process.count
+
+    count, folder = [], tmp_path / "history"
+    assert missing(folder, lambda start: count.append(story(start)) or count[0], is_member) == 40
+    (descent,) = folder.glob(f"*{DESCENT}")
+    descent.unlink()
+    assert missing(folder, lambda _: count[0], is_member) == 40
+
+
 def test_descents_go_with_the_rows_that_make_room(tmp_path):
     def restart(start):
         return start(2, start(1).make(1)).count

@@ -99,7 +99,9 @@ class Coverage:
         # Rows that name no session may be of a ring before a restore, in which another peer had this id.
         unplaced = count.evaluations - sum(part for session, part in counted.items() if session in self._places)
         covered = _covered(unnamed, max((last for _, last in unnamed), default=0)) - _covered(unnamed, unplaced)
-        for other in sorted(each for each in self._last_counts() if each.session not in undone):
+        # Once its descents have gone for room, `covered` has counted the rows of earlier sessions by their numbers.
+        by_number = {session for session, spans in self._numbers.items() if min(spans)[0] <= unplaced}
+        for other in sorted(each for each in self._last_counts() if each.session not in undone | by_number):
             for session, made in self._by_session(other).items():
                 places, before = self._places.get(session, []), counted.get(session, 0)
                 counted[session] = max(before, made)

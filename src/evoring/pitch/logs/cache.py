@@ -32,7 +32,7 @@ from evoring.pitch.logs.finding import find_logs
 from evoring.pitch.logs.workers import MOST_WORKERS
 from evoring.pitch.options import DataOptions
 
-VERSION = 15  # changes whenever the same logs would give another entry
+VERSION = 16  # changes whenever the same logs would give another entry
 EXIT_REFUSED, EXIT_DISK = 3, 4
 _ENTRIES_KEPT = 8
 _TRAILER = struct.Struct("<QI")

@@ -3,6 +3,7 @@
 Landmarks (`overlaps.py`) do not depend on the unit, and the finer flight has those of the coarser once it is thinned,
 averaged or rounded alike. Interpolation leaves no landmark. So the *outlines* of the flights' longest stretches are
 compared too, also with parts of each other, and two that look alike are laid over each other row by row.
+A smoothed one is found by fitting the filter.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -24,6 +25,9 @@ _SAME = 0.7  # the correlation of the bends from row to row
 _OTHER_RATE = 1.05
 _SUSPECTS = 4
 _SHIFTS = 21  # that are tried at each end
+_REACH = 40  # the rows to each side that a filter may take in
+_ROWS_PER_REACH = 20  # so that no fit comes by chance
+_UNEXPLAINED = 0.1  # of the variance of the changes, which leaves room for rounding
 
 Rows = Callable[[int, int, int], Columns]  # a span of the flight at a place
 
@@ -103,7 +107,8 @@ def _by_outlines(flights: Sequence[Flight], rows: Rows, target: str) -> Iterator
         may_be_a_part = (np.arange(len(flights)) != place) & (lengths >= _LEAST_ROWS) & ~(is_timed & is_timed[place])
         whole = longest(place)
         for other, span in spans_like(outlines * may_be_a_part[:, None], whole[target], _SUSPECTS):
-            if _is_resampled(longest(other), {name: each[span] for name, each in whole.items()}, target):
+            part, there = longest(other), span and {name: each[span] for name, each in whole.items()}
+            if (there and _is_resampled(part, there, target)) or _is_filtered(part, whole, target):
                 yield place, other
 
 
@@ -122,6 +127,32 @@ def _is_resampled(coarse: Columns, fine: Columns, target: str) -> bool:
         )
     moving = [name for name in coarse.keys() & fine.keys() - {target} if _bends(coarse[name]).any()]
     return likeness(target, ends) > _SAME and sum(likeness(name, ends) > _SAME for name in moving) >= len(moving) // 2
+
+
+def _is_filtered(part: Columns, source: Columns, target: str) -> bool:
+    """Each of its changes is the same weighted sum of the source's nearby ones, as after any linear smoothing.
+
+    That holds for the target, and for half of the other columns that move. A flight that only looks alike fails it.
+    """
+
+    def changes(columns: Columns, name: str) -> Floats:
+        return np.nan_to_num(np.diff(columns[name].astype(np.float64)))
+
+    def is_explained(name: str) -> bool:
+        ours, theirs = changes(part, name)[max(0, -lag) :], changes(source, name)[max(0, lag) :]
+        count = min(len(ours), len(theirs))
+        if (reach := min(_REACH, count // _ROWS_PER_REACH)) < 1:
+            return False
+        nearby, ours = sliding_window_view(theirs[:count], 2 * reach + 1), ours[reach : count - reach]
+        rest = ours - nearby @ np.linalg.lstsq(nearby, ours, rcond=None)[0]
+        return bool(rest @ rest < _UNEXPLAINED * (ours @ ours))
+
+    ours, theirs = changes(part, target), changes(source, target)
+    size = len(ours) + len(theirs)
+    products = np.fft.irfft(np.fft.rfft(theirs, size) * np.fft.rfft(ours, size).conj(), size)
+    lag = (int(np.argmax(products)) + len(ours)) % size - len(ours)
+    moving = [name for name in part.keys() & source.keys() - {target} if changes(part, name).any()]
+    return is_explained(target) and sum(map(is_explained, moving)) >= len(moving) // 2
 
 
 def _bends(values: Floats) -> Floats:

@@ -18,8 +18,8 @@ def outline_of(values: Floats) -> Floats:
     return standard(np.diff(np.interp(np.linspace(0, len(values), _POINTS + 1), np.arange(len(sums)), sums)))
 
 
-def spans_like(outlines: Floats, values: Floats, count: int) -> Iterator[tuple[int, slice]]:
-    """Up to `count` of the outlines, by their places, each with a span of the values that has it."""
+def spans_like(outlines: Floats, values: Floats, count: int) -> Iterator[tuple[int, slice | None]]:
+    """The places of the `count` outlines that are most like a span of the values, with that span if it is alike."""
     sums, total = np.r_[0, np.cumsum(values, dtype=np.float64)], len(values)
 
     def outlines_of(spans: Floats) -> Floats:
@@ -37,7 +37,10 @@ def spans_like(outlines: Floats, values: Floats, count: int) -> Iterator[tuple[i
         likeness[is_better], best[is_better] = found.max(axis=0)[is_better], spans[found.argmax(axis=0)[is_better]]
         length *= 1 - _STEP
     moves = np.array(list(product(np.linspace(-1, 1, 9), repeat=2)))
-    for place in (each for each in np.argsort(-likeness, kind="stable")[:count].tolist() if likeness[each] > ALIKE):
+    for place in (each for each in np.argsort(-likeness, kind="stable")[:count].tolist() if likeness[each] > 0):
+        if likeness[place] <= ALIKE:
+            yield place, None
+            continue
         span = best[place]
         for reach in 2 * _STEP * (span[1] - span[0]) / 3 ** np.arange(6):
             spans = (span + reach * moves).clip(0, total)
