@@ -407,3 +407,14 @@ An audit of 0.5.0 scripted two histories without faults that the checker passed:
 The eight tests of `known_issues/test_project_folder.py` are now `host/test_isolated_from_edits.py`. Each has gained `isolated = true`, has its `out/` above the project, and demands the one right score where it only forbade the wrong one. In one, the test started a helper in the real project. No copy can cover that, so the problem now starts it, and the other case is a [condition](../docs/guarantees.md#one-fitness-function).
 
 `test_noisy_evaluations_that_use_one_scratch_file_get_their_own_scores` and the fixtures `noisy_inputs` and `noisy_outputs` have gained `isolated = false`, so that they still test the watch.
+
+## A fork that never gave up its lost folder
+
+`fork-through-a-power-cut` of the outside check forks a run with one old folder gone. It stopped the fork after 20 s, and then demanded exact ranks and every old entry. Neither is promised there.
+A fork that still owes a folder [calls no rank exact](bugs/stopped-fork-calls-ranks-exact.md), so P8 failed at any load. And `stop` puts the rest of an import off, so P1 failed whenever the import took over 20 s. At 2 runnable processes a core, it took about 19 s.
+
+The scenario still stops the fork after 20 s, and now demands that no rank is exact then. It goes on as the manual says, with `continue` and `fork.without`, waits for the import, and makes all of its old demands.
+
+## Flights that only resemble each other
+
+The expected failure about a fork whose logs were all renamed, cut and resampled is [now a condition](bugs/fork-tests-on-cut-flights.md). Its replacement in `tests/pitch/test_flights.py` has the same logs, and names the held-out ones.

@@ -54,7 +54,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open ([tests](../tests/known_issues/test_shared_files.py)) |
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
-| An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md). A smoothed part is open ([test](../tests/known_issues/test_flights.py)) |
+| An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md), and so is a smoothed part |
 | `1.200` among decimal commas is read as thousands | [Fixed](bugs/ambiguous-cells-are-guessed.md): a new search refuses such a channel unless some log settles it |
 | A restored `minimize` has no record of its function | [Fixed](bugs/restored-minimize-lacks-its-files.md), and a missing record is now a doubt |
 | A noisy winner may have few feasible repeats | [Fixed](bugs/noisy-winner-is-seldom-feasible.md) |
@@ -87,7 +87,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |
 | A day before a time is read as the hour | [Fixed](bugs/ambiguous-cells-are-guessed.md) |
 | A short dropout to 0 is read as real | No fix possible: level flight has the same cells. One of three rows or more is [now named](bugs/level-flight-is-no-data.md) |
-| A rounded or resampled copy passes for another flight | [Fixed](bugs/fork-tests-on-cut-flights.md), except in a fork whose logs are all cut too ([test](../tests/known_issues/test_flights.py)) |
+| A rounded or resampled copy passes for another flight | [Fixed](bugs/fork-tests-on-cut-flights.md), except in a fork whose logs are all cut too, which is a condition of the guarantees |
 
 ## Crashes and hangs
 
@@ -257,7 +257,7 @@ The models that made and tested the fixes named these.
 | Members of islands that are set aside may not return if their peer goes meanwhile | Not reproduced in simulation ([test](../tests/peer/test_long_absence.py)). The drain waited for the weights, and a retired peer's members returned at its heir |
 | `lineages?k=16` gave 14 rows with every peer in reach | No bug, by reading: lineages whose best is one structure share a row. The reference says so |
 | After `recover` at one of three replacements that knew only a lost member, 52 of 125 entries gave 404, and `lost_entries` was 0 | Open: [such machines do not find each other](bugs/waiting-machines-keep-too-little.md). In another run, all entries came back once the other machine was given that address |
-| `history` of a restored backup said that 3,662 rows were missing, where 4,074 were | Open, not traced. It showed in one of two runs with a killed peer that had deleted rows for room |
+| `history` of a restored backup said that 3,662 rows were missing, where 4,074 were | [Fixed](bugs/restored-history-understates-missing-rows.md) |
 | In seed 850000321 with `--elastic`, on `5dd78638`, nine peers with weights of 20 MB miss 8 to 14 s of notice while eleven join | Open. They stay members and say so. Their links were not traced |
 | `tests/peer/test_slow_drain.py` once took over 30 s | Not reproduced: seeds 0 to 63 take 21.5 to 29.7 s. On seed 17 of its test of notice, a peer logs `left` at 31.5 s of 30 |
 | Two replacements copy many of the same large weights from the last holder | Open. One real run lost none of 40 entries, with little margin |

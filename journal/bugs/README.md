@@ -252,7 +252,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A command whose answer was lost took effect twice, and undid a later one](command-whose-answer-is-lost-is-applied-twice.md)
 - [A noisy run without hashes checked no machine](noisy-run-without-hashes-checks-nothing.md)
 - [`reevaluate` ignored `configure`, and named a poor winner](reevaluate-ignores-configure.md)
-- [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md) (partly open)
+- [A flight in other units, or at another rate, was in training and test at once](converted-copy-lands-in-test.md)
 - [Counts were wrong after a leave, a retirement or a `continue`](counts-wrong-after-leaves-and-continue.md)
 - [A peer that was cut off across a `continue` said that the run had finished](cut-off-peer-says-finished-after-a-continue.md)
 - [The dashboard's best got worse by rounding, and its chart went back](dashboard-best-worsens-by-rounding.md)
@@ -429,7 +429,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A column named I or °C refused its log](current-is-taken-for-labels.md)
 - [Flights of three days were read as one](date-does-not-part-flights.md)
 - [Words in other columns cost rows](event-is-taken-for-a-header.md)
-- [A fork tested on cut training flights](fork-tests-on-cut-flights.md) (partly open)
+- [A fork tested on cut training flights](fork-tests-on-cut-flights.md)
 - [A network's error on a heading did not go round the circle](heading-errors-do-not-go-round.md)
 - [Joined spreadsheet files lost their later flights](joined-files-lose-flights.md)
 - [A file's second flight was read in the units of its first](later-flight-in-other-units.md)
@@ -565,6 +565,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [The threads of one evaluation got different folders](threads-get-different-trial-folders.md)
 - [Tied elites depended on their order of arrival](tied-elites-depend-on-their-order.md)
 - [A history that was restored twice counted rows as missing](twice-restored-history-misses-rows.md)
+- [The history of a restored run understated its missing rows](restored-history-understates-missing-rows.md)
 - [Two results of one structure were ordered in two ways](two-results-had-two-orders.md)
 - [With two Prometheus servers, neither saw the finish](two-scrapers-miss-the-finish.md)
 - [An export passed over an unreadable disk, and exited with 0](unreadable-disk-exits-with-0.md)
