@@ -194,6 +194,10 @@ class Client:
     def best(self) -> views.Best:
         return self._read("/v1/best", views.Best)
 
+    def winner(self) -> views.Winner:
+        """The best by repeats if the fitness is noisy, and otherwise the best."""
+        return self._read("/v1/winner", views.Winner)
+
     def top(self, k: int = 10, *, partial: bool = False) -> views.Top:
         """The best k candidates. With `partial`, a peer without a majority answers too, and calls no rank exact."""
         return self._read(f"/v1/top?k={_count(k)}{_PARTIAL * partial}", views.Top)

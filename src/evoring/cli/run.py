@@ -312,10 +312,13 @@ def _conclude(client: Client, status: Status, folder: RingFolder) -> None:
     if losses := words.losses(status, client.ring().members):
         warn(f"during the run, {losses}")
     try:
-        best = client.get(client.best().id)
+        if client.run.problem.noisy:
+            answer = f"The winner:\n{words.winner(client.winner())}"
+        else:
+            answer = f"The best candidate:\n{words.candidate(client.get(client.best().id))}"
     except NotFound:
         raise EvoringError(nothing_feasible(client.history()) or "no evaluation gave a fitness") from None
-    say(f"\nThe best candidate:\n{words.candidate(best)}\n\n`evoring export --dir {folder.path}` writes the results.")
+    say(f"\n{answer}\n\n`evoring export --dir {folder.path}` writes the results.")
     for kind in ["front"] * (len(client.run.problem.objectives) > 1) + ["niches"] * bool(client.run.problem.niches):
         say(f"`evoring {kind} --dir {folder.path}` lists the {kind}.")
     if reason := almost_all_failed(status.evaluations, status.failures):

@@ -79,7 +79,7 @@ def from_ring(client: Client, top: int, report: Callable[[str], None], partial: 
 
 def with_winner_of_ring(collected: Collected, client: Client) -> Collected:
     with suppress(NotFound, Unsure):
-        if client.run.problem.noisy and (measured := client.status().winner) and measured.repeats:
+        if client.run.problem.noisy and (measured := client.winner()).repeats:
             collected = collected._replace(measured=measured)
             return collected._replace(winner=client.candidate(measured.id))
     return collected

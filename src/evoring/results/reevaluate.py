@@ -31,10 +31,11 @@ from evoring.host.resources import allowed_cores
 from evoring.model.candidate import Candidate, Result, Structure, canonical
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.export import Reevaluated
+from evoring.model.halving import field_for, measure, successive_halving
 from evoring.model.record import Record, Traits, seal
 from evoring.model.search import Run
+from evoring.model.winner import inherits
 from evoring.peer.orders import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output, Parents
-from evoring.results.halving import field_for, measure, successive_halving
 from evoring.results.trial import do
 from evoring.system.bundles.format import BUNDLES, DRAFT, path_of
 from evoring.system.bundles.unread import copies_of, without_bundle
@@ -174,7 +175,7 @@ def refuse_broken_breeding(run: Run, leaders: Sequence[Candidate]) -> dict[str, 
 
 
 def _inherits(candidate: Candidate) -> bool:
-    return any(parent.encode() in canonical(candidate.structure) for parent in candidate.parents)
+    return inherits(canonical(candidate.structure), candidate.parents)
 
 
 def _sealed(each: Candidate, spool: Path) -> Record:

@@ -74,6 +74,7 @@ class Routes:
             "/": {"GET": self._dashboard},
             "/metrics": {"GET": self._metrics},
             "/v1/best": {"GET": _plain(api.best)},
+            "/v1/winner": {"GET": _plain(api.winner)},
             "/v1/top": {"GET": self._top},
             "/v1/front": {"GET": functools.partial(self._elites, api.front)},
             "/v1/niches": {"GET": functools.partial(self._elites, api.niches)},
@@ -129,14 +130,14 @@ class Routes:
             return as_json(dashboard.overview(self._run, await self._api.status()))
         await self._api.wait_for_finish(wait_s)
         if (status := await self._api.status(read_best=False)).state == "finished":
-            status = msgspec.structs.replace(status, best=await self._last_best())
+            status = self._api.with_best(status, await self._last_best())
         return as_json(dashboard.overview(self._run, status))
 
-    async def _last_best(self) -> views.Ranked | None:
+    async def _last_best(self) -> views.Best | None:
         reading, closing = asyncio.ensure_future(self._api.best()), asyncio.ensure_future(self.closing.wait())
         try:
             await asyncio.wait([reading, closing], timeout=_LAST_READ_S, return_when=asyncio.FIRST_COMPLETED)
-            return views.Ranked(reading.result().id, reading.result().fitness) if reading.done() else None
+            return reading.result() if reading.done() else None
         except EvoringError:
             return None
         finally:
