@@ -54,10 +54,9 @@ NO_PROGRESS = struct.pack("6q", 0, 0, NO_JOB, 0, 0, 0)
 
 # The board, which all workers see. A priority's word changes when tickets are written to its pipe.
 URGENT, BREEDS, EVALUATIONS = range(3)
-LIMIT = 3  # see `Doubted`
-NEXT_LOOK = 4  # by the monotonic clock
-CALLED = 5  # set by a worker that rings for a pass over all slots, and cleared by the peer before each pass
-BOARD_BYTES = 48
+NEXT_LOOK = 3  # by the monotonic clock
+CALLED = 4  # set by a worker that rings for a pass over all slots, and cleared by the peer before each pass
+BOARD_BYTES = 40
 
 # The fields of `Breed` and `Evaluate`. Parents go as the count for each child, and all their names; see `parents`.
 BreedOrder = tuple[int, str, list[int], bytes]  # the seed is in hex, as it may not fit 64 bits
@@ -216,10 +215,7 @@ def settled(doubted: Scored, record: Record) -> Scored:
 
 
 class Doubted(Message, frozen=True):
-    """An outcome with inputs that are new to its worker, a score over the limit, or a shared file.
-
-    No job runs until `Resume`.
-    """
+    """An outcome with inputs that are new to its worker, or with a shared file. No job runs until `Resume`."""
 
     outcome: "Scored | Raised"
     inputs: tuple[bytes, ...]

@@ -155,7 +155,7 @@ class Lifecycle:
         self._go_on_as(Admitted(ANYONE, 0, self._node.register.run_state, ctx.config, taken=(ctx.me,)))
 
     async def _finish_evaluating(self) -> None:
-        while self._node.breeder.is_evaluating or self._node.outbox:
+        while self._node.breeder.is_evaluating or self._node.outbox or self._node.outbox.doubted():
             await asyncio.sleep(0.05)
 
     async def _get_an_id(self) -> bool:
@@ -323,7 +323,14 @@ class Lifecycle:
         node.evolving = True
         if reporter.latest and reporter.latest.outcome == "lost":
             ctx.spawn(node.migration.refill())
-        for part in (node.replicator, node.migration, node.bulletin, node.breeder, node.progress_reporter):
+        for part in (
+            node.replicator,
+            node.migration,
+            node.bulletin,
+            node.breeder,
+            node.records,
+            node.progress_reporter,
+        ):
             ctx.spawn(part.run())
         ctx.spawn(node.stock.run(node.lookup.knows_its_best))
         ctx.spawn(note_healing(ctx, node.register, node.progress, lambda: node.state.losses))

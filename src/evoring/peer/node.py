@@ -66,6 +66,7 @@ from evoring.peer.search.failures import Failures
 from evoring.peer.search.lineages import Lineages
 from evoring.peer.search.migration import Migration
 from evoring.peer.search.recent import RecentResults
+from evoring.peer.search.records import Records
 from evoring.peer.search.state import State
 from evoring.peer.search.tallies import account_in
 from evoring.peer.termination.census import Census
@@ -229,6 +230,9 @@ class Node:
         ctx.members.listeners.append(lambda peer: wake.set() if peer == ctx.me else None)
         self.migration = Migration(ctx, state, self.archive, self.writer, self.index, evaluator.slots, look)
         self.failures = Failures(ctx, state.to_retry, wake, has_ever_worked, self.progress.note_failure)
+        self.records = Records(
+            ctx, register, self.index, state, evaluator, lambda: self.termination.reason(), look, self.failures.log
+        )
         parts = self.replicator, self.migration, self.failures
         self.breeder: Breeder = Breeder(ctx, evaluator, state, *parts, wake, lambda: self.termination.allowance(), look)
         shares = Shares(
@@ -299,7 +303,6 @@ class Node:
             *(bundle for head in heads for bundle in head.bundles + head.lacking),
             *self.state.bundles(committed.manifest.version.step if committed else 0),
             *self.replicator.bundles_offered(),
-            *(record.bundle for record in self.outbox.doubted()),
             *(record.bundle for record in (*self.breeder.parents, *self.earlier.refused, best) if record),
         ]
 

@@ -15,7 +15,7 @@ from evoring.model.candidate import Metrics
 from evoring.model.record import Record, Subject, Traits
 
 WITHDRAWN = "withdrawn"
-COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none, and of a `Held`
+COMPLAINT = -1  # the job of a `Failed` that says why the evaluator takes none
 
 Parents = tuple[Record, ...]  # of one child; none for a random structure
 
@@ -126,13 +126,6 @@ class Failed(msgspec.Struct, frozen=True):
     may_be_at_fault: bool = False  # the structure, although the job has no outcome
 
 
-class Held(msgspec.Struct, frozen=True):
-    """No job's output: a result that is kept back while its evaluator is checked."""
-
-    job: int
-    record: Record
-
-
 class Details(msgspec.Struct, frozen=True, gc=False):
     """What a row of the history needs beside the outcome."""
 
@@ -154,4 +147,4 @@ class Spooled(msgspec.Struct, frozen=True, gc=False):
 
 
 Job = Breed | Evaluate
-Output = Bred | Evaluated | Failed | Held
+Output = Bred | Evaluated | Failed

@@ -151,6 +151,7 @@ class Peer:
             await lifecycle.leave(self._leave_until)
             lifecycle.stays_a_member = not lifecycle.is_over.is_set()
         await lifecycle.wind_down()
+        await node.records.wind_down()
         replicator = node.replicator
         node.breeder.takes_results = False  # or a wide peer would never have saved them all
         replicator.commit()

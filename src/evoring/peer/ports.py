@@ -5,6 +5,7 @@ only tells people when something happened, and sets the tick. `monotonic` drives
 """
 
 import asyncio
+import enum
 import sqlite3
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -13,10 +14,10 @@ from typing import Any, Protocol, TypeVar
 
 from evoring.model.errors import EvoringError
 from evoring.model.gaps import NO_SESSION, Count, Descent
-from evoring.model.record import Bundle
+from evoring.model.record import Bundle, Record
 from evoring.model.views import InFlight
 from evoring.model.vitals import Build, Vitals
-from evoring.peer.orders import Evaluate, Evaluated, Failed, Job, Output, Spooled
+from evoring.peer.orders import Evaluate, Evaluated, Failed, Job, Output, Parents, Spooled
 
 T = TypeVar("T")
 
@@ -102,6 +103,14 @@ class Disk(Protocol):
         """None if there has never been one, and empty if it cannot be read."""
 
 
+class Repeating(enum.Enum):
+    """When a record is repeated."""
+
+    NEVER = enum.auto()
+    AT_ONCE = enum.auto()
+    AT_THE_FINISH = enum.auto()
+
+
 class Evaluator(Protocol):
     """Runs the user's code, once that is known to be the run's. Every job has exactly one outcome.
 
@@ -112,6 +121,12 @@ class Evaluator(Protocol):
     slots: int  # how many jobs run at once
     timeout_s: float  # for one job; a new value also holds for those that have begun
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
+
+    @property
+    def repeating(self) -> Repeating: ...
+
+    async def repeat(self, record: Record, parents: Parents) -> Record:
+        """Ahead of all jobs. Gives the record itself, or the result that it should have had."""
 
     def held_failures(self) -> int:
         """How many jobs have failed, and wait for their slots to show with another job that they can evaluate."""

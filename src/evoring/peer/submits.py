@@ -113,7 +113,7 @@ class Submit:
                     breeder.withdraw_submit(self._id)
                     raise Unsure("this peer's disk hangs; try another")
             if not isinstance(result := outcome.result(), Failed):
-                return result
+                return await self._node.records.verdict(result)
             if not result.began:
                 raise Unsure(f"this machine cannot evaluate it just now; try another: {result.error}")
             if result.error != WITHDRAWN:

@@ -8,11 +8,8 @@ It tests workers, and needs no other peer's opinion:
 - A declared input must have the digest that the run file gives it.
 - Where an evaluation cannot be the test, as it is noisy or slow, the hash is. Peers note the digests of files that
   `init` did not see, and a machine on which one of those differs has another hash.
-- Now and then, and after a record by a wide margin, a worker reproduces the reference between two jobs.
+- Now and then, and for each record that is repeated (see `records`), a worker reproduces the reference between jobs.
 - The reference's other `figures` must come out again too, unless they have been seen to vary.
-- The best never falls (P4), so a *wild* record, as when a loss drops to 0, is handed over only after that and a repeat.
-  It is spooled at once, and the peer is told, as no list is exact without it.
-  If the process ends meanwhile, the next takes it up once it has reproduced the reference.
 - Some results of evaluations that share a file are handed over only after a repeat; see `clashes`.
 
 An evaluation that fails shows no difference, and is tried again later. A run file without a reference leaves its part
@@ -28,7 +25,6 @@ import msgspec
 from evoring.evaluate.checks import clashes
 from evoring.evaluate.checks.admission import AFFORDABLE_S, Admission
 from evoring.evaluate.checks.drafts import CheckedBundles
-from evoring.evaluate.checks.margins import LaterMargins, Margins
 from evoring.evaluate.checks.reproduction import Reproduction, Subject
 from evoring.evaluate.checks.samples import Sample, Samples
 from evoring.evaluate.checks.state import CheckState, Passes, Standing
@@ -36,7 +32,7 @@ from evoring.evaluate.problem import is_close
 from evoring.evaluate.watch.fingerprints import Fingerprints, changed, is_torn
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, Run
-from evoring.peer.orders import COMPLAINT, Evaluate, Evaluated, Failed, Held
+from evoring.peer.orders import Evaluate, Evaluated, Failed
 from evoring.peer.ports import EventLog, Network
 
 SLOWER = 5  # than a typical evaluation; a repeat gets that long, and twice as long after each that overran
@@ -69,11 +65,10 @@ class Check:
         self.overruns = 0
         self._problem, self._sign, self._run = run.problem, run.problem.sign, run.reference
         self._now = asyncio.get_running_loop().time
-        self._margins, self._later = Margins(), LaterMargins(run.problem.signs)
+        self.is_noisy, self._has_results = run.problem.noisy, False
         self._clashes = clashes.Clashes(was_refused=state.began_as == Standing.REFUSED)
         self._is_first_start = not state.passes.hashes
         self._noise_sought_at = math.inf  # the size of the best then
-        self._confirmed = 0
         self._unchecked_s = 0.0
 
     @property
@@ -83,14 +78,6 @@ class Check:
     @property
     def has_control(self) -> bool:
         return self.reproduction.has_control
-
-    @property
-    def limit(self) -> float:
-        """A worker asks before it hands over a result with a higher score."""
-        return self._margins.limit
-
-    def is_wild(self, record: Record) -> bool:
-        return record.fitness * self._sign > self.limit or self._later.is_wild(record.traits)
 
     @property
     def suspects_a_clash(self) -> bool:
@@ -120,29 +107,14 @@ class Check:
 
     async def confirm(self, worker: Subject, sample: Sample, inputs: Fingerprints) -> Record | None:
         """What to hand over for a result that a worker has kept back. None: the job must be done again."""
-        record, parents = sample[0], sample[1:]
+        record = sample[0]
         if not await self.vouches_for(worker, inputs):
             async with self.state.turn:
                 again = await worker.repeat(sample, self.reproduction.scale)
             if isinstance(again, Failed) or is_torn(again.inputs):
                 return None
             record = again.record
-        self._margins.note_best(each.fitness * self._sign for each in parents)
-        if not self.is_wild(record):
-            return record
-        confirmed = self._confirmed
-        self.state.pass_on(Held(COMPLAINT, record))
-        self.state.stand(max(self.state.passes.standing, Standing.IN_DOUBT))
-        async with self.state.turn:
-            if confirmed != self._confirmed:  # one record that passes releases all that have waited for it
-                return record
-            found = await self.reproduction.repeats(worker, (record, *parents), self.reproduction.scale, insist=False)
-            await self.reproduction.reproduce(
-                worker, self.reproduction.typical(), suspects_results=True, with_traits=True
-            )
-            self.state.stand(Standing.PASSED)
-            self._confirmed += 1
-        return found[-1].record if found and not found[-1].agrees else record
+        return record
 
     async def has_clashed(self, worker: Subject, sample: Sample, files: Sequence[str], seconds: float) -> bool:
         """For a result whose evaluation has shared these files. If so, the job must be done again."""
@@ -167,12 +139,7 @@ class Check:
         if self._problem.noisy:
             return False
         parents = order.parents[first : first + len(results.fitness)]
-        is_first = not (self.state.samples.are_enough or self._margins.results)
-        self._margins.note_best((max([each[0].fitness * sign for each in parents if each], default=-math.inf),))
-        if self._margins.note([fitness * sign for fitness in results.fitness]):
-            self._unchecked_s = math.inf
-        for record in results.kept.values():
-            self._later.note(record.traits)
+        is_first, self._has_results = not (self.state.samples.are_enough or self._has_results), True
         had_enough, bar = (
             self.state.samples.are_enough,
             -math.inf if self.reproduction.deviation else self.state.samples.bar(sign),
@@ -199,11 +166,14 @@ class Check:
             self._unchecked_s = 0.0
         return is_due
 
-    async def recheck(self, worker: Subject) -> None:
+    async def reproduce_the_reference(self, worker: Subject) -> None:
         async with self.state.turn:
-            await self.reproduction.reproduce(
-                worker, self.reproduction.typical(), insist=False, suspects_results=True, with_traits=True
-            )
+            typical = self.reproduction.typical()
+            await self.reproduction.reproduce(worker, typical, insist=False, suspects_results=True, with_traits=True)
+
+    async def recheck(self, worker: Subject) -> None:
+        await self.reproduce_the_reference(worker)
+        async with self.state.turn:
             if self._may_hide_noise():
                 self._noise_sought_at = abs(self.reproduction.own.best[0][0].fitness)
                 await self.reproduction.reproduce(

@@ -1,4 +1,4 @@
-"""Judges an outcome that a worker has held back for its new inputs, its wild score or a file that it shared."""
+"""Judges an outcome that a worker has held back for its new inputs, or for a file that it shared."""
 
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.requests import Requests

@@ -4,6 +4,7 @@ Requests that a worker has not answered when it dies fail. Those of a worker tha
 """
 
 import asyncio
+import copy
 import random
 from collections import deque
 from collections.abc import Callable, Coroutine
@@ -33,6 +34,11 @@ class Requests:
         self.asked: deque[tuple[protocol.Request, asyncio.Future[Any]]] = deque()  # a worker answers in this order
         self._send, self._repeats = send, repeats
         self._checks: set[asyncio.Task[Any]] = set()
+
+    def with_own_drafts(self, drafts: Drafts) -> "Requests":
+        other = copy.copy(self)
+        other.drafts = drafts
+        return other
 
     @property
     def are_open(self) -> bool:

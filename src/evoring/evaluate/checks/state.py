@@ -17,7 +17,7 @@ from evoring.evaluate.project.contents import Digests
 from evoring.evaluate.protocol import Hashed
 from evoring.evaluate.watch.fingerprints import Fingerprints, changed, last_states
 from evoring.evaluate.watch.inputs import LATE_FILES
-from evoring.peer.orders import COMPLAINT, Failed, Held
+from evoring.peer.orders import COMPLAINT, Failed
 from evoring.peer.ports import EventLog, PeerStopped
 
 FINGERPRINTS = 64 + LATE_FILES
@@ -33,7 +33,7 @@ ADVICE = f"Restore the problem's code and data, or mend this machine. {VARYING_A
 
 class Standing(enum.IntEnum):
     PASSED = 0
-    IN_DOUBT = 1  # a test was cut short
+    IN_DOUBT = 1  # a test was cut short while a record was only in the spool. Only old folders say so
     REFUSED = 2
 
 
@@ -58,7 +58,7 @@ class CheckState:
         self.log, self.keep, self.is_applicant, self.bundles = log, keep, is_applicant, bundles
         self.has_passed = asyncio.Event()
         self.refusal: str | None = None
-        self.pass_on: Callable[[Failed | Held], None] = lambda output: None  # the pool's way to the peer
+        self.pass_on: Callable[[Failed], None] = lambda output: None  # the pool's way to the peer
         self.passes, self.samples = kept
         self.began_as = self.passes.standing
         self.is_doubted = self.passes.standing != Standing.PASSED

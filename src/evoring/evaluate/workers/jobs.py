@@ -7,7 +7,6 @@ by taking its ticket back.
 
 import contextlib
 import itertools
-import math
 import os
 import select
 import threading
@@ -48,7 +47,6 @@ class JobQueue:
         self.board: Block = self.arena.put(bytes(protocol.BOARD_BYTES))
         board = self.arena.segments.view(self.board)
         self._posted, self._figures = board.cast("q"), board.cast("d")
-        self.set_limit(math.inf)
         self._pipes = [os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC) for _ in (URGENT, BREEDS, EVALUATIONS)]
         self.readers = [reader for reader, _ in self._pipes]
         self._unwritten = [bytearray() for _ in self._pipes]
@@ -56,9 +54,6 @@ class JobQueue:
         self._numbers = itertools.count(1)
         self._evaluations = 0  # orders
         self._parents = ParentStore(self.arena, workers)
-
-    def set_limit(self, score: float) -> None:
-        self._figures[protocol.LIMIT] = score
 
     def set_next_look(self, monotonic_s: float) -> None:
         self._figures[protocol.NEXT_LOOK] = monotonic_s

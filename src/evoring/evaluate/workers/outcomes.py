@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from evoring.evaluate.checks.records import RECENT
 from evoring.evaluate.protocol import Children, Loaded, Raised, Scored
 from evoring.evaluate.watch.working_folder import HELD
 from evoring.evaluate.workers.common import Common
@@ -33,6 +34,7 @@ class Outcomes:
         self.barren_starts = 0  # workers in a row that have ended with nothing to show
         self.verdicts = Verdicts(self._deliver)
         self.taken_back: deque[Raised] = deque(maxlen=8)  # the latest failures, which may not be amended yet
+        self.recent: deque[bytes] = deque(maxlen=RECENT)  # the ids of results that may be kept
         self.accused: tuple[Failed, int] | None = None  # a job that has been killed too often, and its order
         self._pool, self._queue, self._check = pool, pool.queue, pool.check
         self._has_folders, self._amend, self._run_control = has_folders, amend, run_control
@@ -55,6 +57,7 @@ class Outcomes:
                 assert order
                 self.verdicts.convict()
                 self._pool.emit(result)
+                self.recent.extend([each.id for each in result.kept.values()])
                 if has_folders := self._has_folders():
                     self._end_trials(order.ids[jobs.start - order.job : jobs.stop - order.job])
                 is_due |= bool(self._check and self._check.note(order, result, has_folders))

@@ -9,7 +9,9 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
+from evoring.evaluate.checks import records
 from evoring.evaluate.checks.check import Check
+from evoring.evaluate.checks.drafts import Drafts
 from evoring.evaluate.checks.repeats import Repeats
 from evoring.evaluate.protocol import LEADER_S, ROWS_OF_ORDERS, ROWS_WRITTEN
 from evoring.evaluate.workers.child import WorkerProcess
@@ -21,8 +23,20 @@ from evoring.evaluate.workers.slot import Slot
 from evoring.evaluate.workers.spool import Spool
 from evoring.model.record import Record
 from evoring.model.views import InFlight
-from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output, Spooled
-from evoring.peer.ports import DiskError, batch_s
+from evoring.peer.orders import (
+    COMPLAINT,
+    WITHDRAWN,
+    Bred,
+    Breed,
+    Evaluate,
+    Evaluated,
+    Failed,
+    Job,
+    Output,
+    Parents,
+    Spooled,
+)
+from evoring.peer.ports import DiskError, Repeating, batch_s
 
 EARLY_S = 0.002  # by which a timer may fire before its tick
 LONGEST_LOOK_S = 2.0  # a longer gap means that the machine was paused, which is no fault of the job
@@ -154,11 +168,34 @@ class WorkerPool:
 
     async def works(self, with_new: bool = False) -> bool:
         """It is asked just after a failure, when that worker is being replaced, which is no sign of an outage."""
+        await self._until_one_is_ready()
+        return await max(self._slots, key=lambda slot: slot.is_ready).works(with_new)
+
+    async def _until_one_is_ready(self) -> None:
         self._loop.call_soon(self._keep_looking)
         deadline = self._loop.time() + REPLACEMENT_S
         while not any(slot.is_ready for slot in self._slots) and self._loop.time() < deadline:
             await asyncio.sleep(0.01)
-        return await max(self._slots, key=lambda slot: slot.is_ready).works(with_new)
+
+    @property
+    def repeating(self) -> Repeating:
+        return records.repeating(self._check)
+
+    async def repeat(self, record: Record, parents: Parents) -> Record:
+        """The worker whose job has run longest is likely to be free first."""
+        assert self._check
+        await self._until_one_is_ready()
+        slots = sorted(self._slots, key=lambda slot: (slot.is_ready, slot.running_s), reverse=True)
+        finder = next((slot for slot in slots if record.id in slot.outcomes.recent), slots[0])
+        other = next((slot for slot in slots if slot.is_ready and slot is not finder), finder)
+        (drafts := Drafts(self._check.bundles)).hold()
+        found = record
+        try:
+            worker = other.requests.with_own_drafts(drafts)
+            found = await records.repeat_record(self._check, finder.requests, worker, record, parents)
+        finally:
+            drafts.release(chosen=found)
+        return found
 
     async def salvage(self) -> list[Spooled]:
         """Available until this process has a result of its own."""
@@ -205,7 +242,7 @@ class WorkerPool:
 
     def _on_doorbell(self) -> None:
         """Many workers call together, and share one pass over all slots."""
-        self._tell_the_workers()
+        self._queue.flush()
         if self._pass is None:
             if (wait_s := self._next_pass - time.monotonic()) > TIMER_S:
                 self._pass = self._loop.call_later(wait_s, self._collect_ended_orders)
@@ -230,12 +267,7 @@ class WorkerPool:
         self._queue.answer_calls()
         for slot in self._slots:
             slot.collect_if_any(word)
-        self._tell_the_workers()
-
-    def _tell_the_workers(self) -> None:
         self._queue.flush()
-        if self._check:
-            self._queue.set_limit(self._check.limit)
 
     def _keep_looking(self) -> None:
         if self._timer is None and (self._queue.pending or any(slot.is_busy for slot in self._slots)):
@@ -256,7 +288,7 @@ class WorkerPool:
         self._queue.answer_calls()
         for slot in self._slots:
             slot.look(elapsed_s, self.timeout_s)
-        self._tell_the_workers()
+        self._queue.flush()
         if self._culprits:
             self._culprits.note_advance({each.id: each.step for each in self.in_flight()})
         self._keep_looking()

@@ -128,6 +128,11 @@ class Slot:
             self._queue.post(self._queue.take_back(*self._process.cut_order()))
 
     @property
+    def running_s(self) -> float:
+        """How long its job has run, or infinity if it has none."""
+        return math.inf if self._process.running_job == protocol.NO_JOB else self._running_s
+
+    @property
     def pid(self) -> int:
         return self._process.pid
 

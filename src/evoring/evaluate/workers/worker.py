@@ -14,14 +14,12 @@ from typing import NoReturn, TypeVar
 import msgspec
 
 from evoring.evaluate import problem, protocol, weights
-from evoring.evaluate.checks.margins import LaterMargins
 from evoring.evaluate.checks.values import values_of
 from evoring.evaluate.problem import Parent
 from evoring.evaluate.protocol import (
     BREEDS,
     CHECK_JOB,
     HANDING_OVER,
-    LIMIT,
     LONGEST_BATCH_S,
     LONGEST_ORDER_S,
     NO_JOB,
@@ -60,7 +58,7 @@ class Worker:
         self._inputs, self._writers = inputs, writers
         self._passed_inputs = inputs.fingerprints()  # the peer sends `Start` once these have passed
         self._tolerance, self._sign = settings.tolerance, settings.sign
-        self._settings, self._later = settings, LaterMargins(() if settings.noisy else settings.signs)
+        self._settings = settings
         self._channel = channel
         self._problem = loaded
         self._peer: int | None = None
@@ -293,7 +291,7 @@ class Worker:
             try:
                 began_at = self._inputs.begin(tries > 1)
                 result = problem.score(self._problem, id, structure, parents, self._settings)
-                if (score := result.fitness * self._sign) >= bar or result.traits:
+                if result.fitness * self._sign >= bar or result.traits:
                     record = self._sealed(id, structure, parents, result, began_at)
                 if verdict := self._end_call(has_failed=False):
                     weights.job.drop_draft()
@@ -337,9 +335,7 @@ class Worker:
                 result.traits,
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
-            is_suspect = bool(shared) or score > self._taker.figures[LIMIT] or self._later.may_be_wild(result.traits)
-            self._later.note(result.traits if inputs == self._passed_inputs else None)
-            if inputs == self._passed_inputs and not is_suspect:
+            if inputs == self._passed_inputs and not shared:
                 return scored
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)

@@ -9,12 +9,15 @@ leaderboard that is made larger would count on it.
 The floor is seconds old, and a quick search may pass it with nearly every result. So a peer also drops, likewise, what
 is below twice as many of its own results as the leaderboard holds. Its evaluators do that, and send no weights.
 
+A record is posted only after its repeat (see `search/records.py`). Until then it is saved with the outbox.
+
 Whatever its rank, a result stays while it would be an elite, both in the index and among the others here.
 """
 
 import heapq
 import math
 from collections.abc import Callable, Collection, Iterable
+from typing import NamedTuple
 
 from evoring.model import limits
 from evoring.model.elites import Elites, repeat_of
@@ -25,11 +28,20 @@ from evoring.peer.archive.store import Label, Rank, label_of
 from evoring.peer.consensus.register import Register
 from evoring.peer.consensus.run_state import Floor
 from evoring.peer.context import Context
+from evoring.peer.orders import Parents
 from evoring.peer.storage.leaders import LOWEST
 from evoring.peer.waiting import AutoResetEvent, now
 
 OVERDUE_S = 1.5
 OUTDONE_BY = 2  # leaderboards. A floor that keeps up is higher than that
+
+
+class Unrepeated(NamedTuple):
+    record: Record
+    parents: Parents  # that it was evaluated with, as far as they are known
+    seconds: float  # that this took
+    due: float  # by when its repeat should have ended
+    is_listed: bool  # all the same, as its function is very slow
 
 
 class Outbox:
@@ -38,8 +50,8 @@ class Outbox:
         self.submitted: set[bytes] = set()  # these stay whatever their rank
         self.unacknowledged: set[bytes] = set()  # submitted ones that are on every disk with room, which are too few
         self.delivered: dict[bytes, Record] = {}
-        self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a check or a sync, and since when
-        self._doubted: dict[bytes, Record] = {}  # by id; those that are no longer `expected` do not count
+        self.expected: dict[bytes, tuple[Rank, float]] = {}  # held for a sync, and since when
+        self.unrepeated: dict[bytes, Unrepeated] = {}  # by id
         self.to_import: Callable[[], Iterable[Rank]] = tuple  # an old run's leaders, which may yet come or be lost
         self.highest_score = -math.inf  # of all that were posted
         self.restoring_since = math.inf  # until that has ended, the saved outbox may have any result
@@ -93,16 +105,17 @@ class Outbox:
             return -math.inf
         return max(floor, self._own[0][0]) if len(self._own) == room else floor
 
-    def post_own(self, record: Record, waited_s: float) -> None:
+    def post_own(self, record: Record, waited_s: float, is_withheld: bool = False) -> None:
         """A new result of this peer that is above `floor_score`."""
         own, rank = self._own, self.rank(record)
         if record.violation:
             return
         if own and len(own) == self._own_room and rank[0] < own[0][0]:
-            if not self._post_if_elite(record, now() - waited_s):
+            if not (is_withheld or self._post_if_elite(record, now() - waited_s)):
                 self.note_dropped(rank, waited_s)
             return
-        self.post(record, waited_s=waited_s)
+        if not is_withheld:
+            self.post(record, waited_s=waited_s)
         if record.id not in self._own_ids and rank[0] > self._floor:
             self._own_ids.add(record.id)
             heapq.heappush(own, rank)
@@ -200,7 +213,7 @@ class Outbox:
         due = now() - OVERDUE_S
         late = max(due, self._gave_up_at)
         waiting = (label for label, since in self._wanted.values() if since <= late and label.id in self.records)
-        return any(since < due for _, since in self.expected.values()) or any(map(self._index.lacks_the_elite, waiting))
+        return any(since < due for _, since in self._to_come()) or any(map(self._index.lacks_the_elite, waiting))
 
     def lost_elites(self) -> list[Label]:
         """Those that the index has yet to cover. They are saved with the state."""
@@ -218,14 +231,13 @@ class Outbox:
     def expect(self, record: Record) -> None:
         self.expected[record.id] = self.rank(record), self.expected.get(record.id, (None, now()))[1]
 
-    def expect_after_a_check(self, record: Record) -> None:
-        self._doubted = {each.id: each for each in (*self.doubted(), record)}
-        self.expect(record)
-
     def doubted(self) -> list[Record]:
-        """The results that are held for a check, and may be leaders if they pass."""
-        held = (each for id, each in self._doubted.items() if id in self.expected and not each.violation)
-        return [each for each in held if each.traits or self.rank(each)[0] > self._floor]
+        """The records that wait for a repeat, and are leaders if they pass."""
+        return [each.record for each in self.unrepeated.values() if not each.is_listed]
+
+    def _to_come(self) -> list[tuple[Rank, float]]:
+        withheld = ((self.rank(each.record), each.due) for each in self.unrepeated.values() if not each.is_listed)
+        return [*self.expected.values(), *withheld]
 
     def post_again(self, leader: Record) -> None:
         """For one whose weights nobody holds."""
@@ -261,7 +273,8 @@ class Outbox:
         if wanted := self._wanted.get(record.id):
             self._lost_elites.append(wanted[0])
         self._unwant(record.id)
-        self.remove(record.id)
+        if record.id in self.records:
+            self.remove(record.id)
         self._given_up = {rank for rank in (*self._given_up, self.rank(record)) if rank[0] > self._floor}
 
     def note_cut(self, cut: Floor | None) -> None:
@@ -312,7 +325,7 @@ class Outbox:
     def best_overdue(self) -> Rank:
         """No list is exact from this rank down."""
         waiting = [(self.rank(self.records[id]), since) for id, since in self._posted_at.items()]
-        waiting += self.expected.values()
+        waiting += self._to_come()
         # A dropped result stands for all below it, even if it has reached the index itself.
         waiting += [(_just_below(rank) if self._index.has(rank) else rank, since) for rank, since in self._dropped]
         floor = self._register.run_state.floor.rank

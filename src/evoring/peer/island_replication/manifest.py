@@ -195,6 +195,7 @@ class Head(Message, frozen=True):
     clock: tuple[int, int] = (0, 0)  # whole seconds of the run, at its latest finish and now; see `termination.clock`
     borrowed: tuple[bytes, ...] = ()  # refs of the members whose bundles other peers answer for
     set_aside: tuple[tuple[int, bytes], ...] = ()  # only `SetAside` reads and writes this
+    unrepeated: tuple[tuple[bytes, ...], ...] = ()  # the refs of each record that has had no repeat, and of its parents
 
 
 class SetAside(NamedTuple):

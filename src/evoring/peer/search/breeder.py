@@ -15,7 +15,7 @@ from typing import cast
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.island_replication.replicator import Replicator
-from evoring.peer.orders import COMPLAINT, Bred, Evaluate, Evaluated, Failed, Held, Job, Output
+from evoring.peer.orders import COMPLAINT, Bred, Evaluate, Evaluated, Failed, Job, Output
 from evoring.peer.ports import Evaluator
 from evoring.peer.search.breeding import Breeding
 from evoring.peer.search.child import Child
@@ -192,10 +192,8 @@ class Breeder:
             if kind is Evaluated:
                 self._outcomes.on_results(cast(Iterable[Evaluated], some))
                 continue
-            for output in cast(Iterable[Held | Failed], some):
-                if isinstance(output, Held):
-                    self._state.outbox.expect_after_a_check(output.record)
-                elif output.job in self._breeding.jobs:
+            for output in cast(Iterable[Failed], some):
+                if output.job in self._breeding.jobs:
                     self._breeding.on_failure(output)
                 elif output.job == COMPLAINT:
                     self.failures.log(output)

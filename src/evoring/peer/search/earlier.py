@@ -82,7 +82,10 @@ class EarlierResults:
         return sorted(kept, key=lambda each: elites.precedence(self._score(each), elites.pack(each.traits)))[-1:]
 
     def _in_the_state(self, id: bytes) -> list[Record]:
+        """A record is no result for others until it has had its repeat."""
         islands, outbox = self._state.islands, self._state.outbox
+        if id in outbox.unrepeated and not outbox.unrepeated[id].is_listed:
+            return []
         members = islands.records.values() if id in islands else ()
         kept = (
             *members,

@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterable, Sequence
 
 from evoring.peer.context import Context
-from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed
+from evoring.peer.orders import WITHDRAWN, Evaluate, Evaluated, Failed, Parents
 from evoring.peer.search.child import Child
 from evoring.peer.search.evaluations import Evaluations
 from evoring.peer.search.failures import Failures
@@ -53,7 +53,9 @@ class Outcomes:
                 self._take_in(bred)  # so that all are counted in the order in which they came
                 bred = []
                 self._count(submitted, output)
-                self._state.outbox.post(output.record, waited_s=self._waited_s(output, 0))
+                waited_s = self._waited_s(output, 0)
+                if not self._state.withhold(output.record, submitted.parents[0], output.seconds[0], waited_s):
+                    self._state.outbox.post(output.record, waited_s=waited_s)
                 self._state.outbox.expected.pop(output.record.id, None)
                 self._state.islands.note_best(output.record)
                 self._submits.end(output.job, output.record)
@@ -67,15 +69,16 @@ class Outcomes:
         ctx.history.add(order, output, state.evaluations + 1, ctx.session, state.made + 1)
         state.count_results(len(output.fitness))
 
-    def _post(self, ids: Sequence[bytes], output: Evaluated) -> None:
+    def _post(self, ids: Sequence[bytes], parents: Sequence[Parents], output: Evaluated) -> None:
         """The best of those that the outbox does not take stands for them all."""
         outbox, sign = self._state.outbox, self._ctx.sign
         floor, bar = outbox.floor_score, outbox.bar()
         scores = [each * sign for each in output.fitness]
         for offset, record in output.kept.items():
             if bar <= scores[offset] > floor:
-                scores[offset] = -math.inf
-                outbox.post_own(record, self._waited_s(output, offset))
+                scores[offset], waited_s = -math.inf, self._waited_s(output, offset)
+                is_withheld = self._state.withhold(record, parents[offset], output.seconds[offset], waited_s)
+                outbox.post_own(record, waited_s, is_withheld)
         if (best := max(scores)) > floor:
             id = max(itertools.compress(ids, map(best.__eq__, scores)))
             outbox.note_dropped((best + 0.0, id), self._waited_s(output, output.began.index(min(output.began))))
@@ -95,7 +98,7 @@ class Outcomes:
         output = Evaluated.joined(outputs)
         ids, parents, fitness, seconds, kept = order.ids, order.parents, output.fitness, output.seconds, output.kept
         self._count(order, output)
-        self._post(ids, output)
+        self._post(ids, parents, output)
         self._state.forget(ids)
         if all(parents):
             self._pace.note_evaluations(True, seconds)

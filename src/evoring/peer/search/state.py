@@ -3,6 +3,7 @@
 Random state is not part of it. Each incarnation draws a new stream, so no stream is replayed after a rollback.
 """
 
+import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -59,6 +60,8 @@ class State:
         self.old_leaders: set[Rank] = set()  # that the imported parts name, and that this run's index has yet to get
         self.clock: Callable[[], tuple[int, int]] = lambda: (0, 0)
         self.on_old_leaders: Callable[[], None] = lambda: None  # told when some are adopted
+        self.withhold: Callable[[Record, Parents, float, float], bool] = lambda *_: False  # see `records`
+        self.has_repeats_due: Callable[[], bool] = lambda: False
         self.reserved = 0  # evaluations that an import is about to submit, and that the budget must leave room for
         self.failures = 0
         self.infeasible = self.pruned = 0
@@ -148,7 +151,7 @@ class State:
 
     def in_use(self) -> list[Record]:
         """All that it names, but for those that are only set aside."""
-        return [*self._members(), *self.outbox.saved(), *self.islands.bests.values()]
+        return [*self._members(), *self.outbox.saved(), *self._unrepeated(), *self.islands.bests.values()]
 
     def give_up(self, record: Record, for_good: bool) -> None:
         """Its bundle cannot be had. If that is `for_good`, it leaves the outbox too, so that the run can finish."""
@@ -158,11 +161,17 @@ class State:
             absentee = self.set_aside.add(record)
             absentee.island = absentee.island or island
             absentee.is_best |= record in islands.bests.values()
-        if for_good and record in self.outbox.saved():
+        if for_good and record in (*self.outbox.saved(), *self.outbox.doubted()):
             self.set_aside.add(record).is_unsent = True
         islands.drop(record)
         for child in self.children.values():
             child.parents = () if record in child.parents else child.parents
+        for id, each in list(self.outbox.unrepeated.items()):
+            if for_good and each.record == record:
+                del self.outbox.unrepeated[id]
+                self.outbox.give_up(record)
+            elif record in each.parents:
+                self.outbox.unrepeated[id] = each._replace(parents=())
         if for_good and self.outbox.records.get(record.id) == record:
             self.outbox.give_up(record)
         if for_good and self.outbox.delivered.get(record.id) == record:
@@ -184,15 +193,28 @@ class State:
             if each.is_best:
                 self.islands.note_best(each.record)
             if each.is_unsent:
-                self.outbox.post(each.record, late=True)
+                self._post_late(each.record)
         self.set_aside.trim(2 * (len(self.islands.slots) + budget_of(ctx).leaders) + SPARE_ASIDE, ctx.sign)
         return bool(back)
 
     def _members(self) -> list[Record]:
-        return [*self.islands.records.values(), *(each for child in self.children.values() for each in child.parents)]
+        parents = (each.parents for some in (self.children, self.outbox.unrepeated) for each in some.values())
+        return [*self.islands.records.values(), *itertools.chain.from_iterable(parents)]
+
+    def _unrepeated(self) -> list[Record]:
+        return [each.record for each in self.outbox.unrepeated.values()]
 
     def _own(self) -> list[Record]:
-        return [*self.outbox.saved(), *self.islands.bests.values(), *(each.record for each in self.set_aside)]
+        aside = (each.record for each in self.set_aside)
+        return [*self.outbox.saved(), *self._unrepeated(), *self.islands.bests.values(), *aside]
+
+    def _post_late(self, record: Record, parents: Parents = ()) -> None:
+        """One that may have had no repeat. Parents that are not given may still be on the islands."""
+        if not parents and (ids := record.open().parents) and all(id in self.islands for id in ids):
+            members = {each.id: each for each in self.islands.records.values()}
+            parents = tuple([members[id] for id in ids])
+        if not self.withhold(record, parents, 0.0, math.inf):
+            self.outbox.post(record, late=True)
 
     def snapshot(self, holders: tuple[int, ...]) -> SavedState:
         self._step += 1
@@ -210,6 +232,8 @@ class State:
             for child, each in zip(children, waiting, strict=True)
             for ref, record in zip(each.parents, child.parents, strict=True)
         }
+        unrepeated = [(each.record, *each.parents) for each in self.outbox.unrepeated.values()]
+        parents |= {record.ref: record for each in unrepeated for record in each}
         other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
         as_of = min([self._ctx.wall_clock(), *self.unsynced.values()])  # a restart says that later work is lost (P2)
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
@@ -241,6 +265,7 @@ class State:
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
             set_aside=self.set_aside.saved(self.outbox.lost_elites()).pack(),
+            unrepeated=tuple([tuple([record.ref for record in each]) for each in unrepeated]),
         )
         settled = min([each.number for each in children], default=self._next_number + 1)
         return SavedState(
@@ -291,6 +316,9 @@ class State:
         for ref in head.outbox:
             if ref in records:
                 self.outbox.post(records[ref], late=True)
+        for ref, *parents in head.unrepeated:
+            if ref in records:
+                self._post_late(records[ref], tuple([records[each] for each in parents if each in records]))
 
     def take_salvaged(self, manifest: Manifest, spool: list[Spooled]) -> bool:
         """Results that the last session's workers finished after its last commit count as that session's.
@@ -316,8 +344,8 @@ class State:
             elif isinstance(record, float):
                 self.outbox.note_dropped((record * self._ctx.sign + 0.0, each.id), waited_s=math.inf)
             else:
+                self._post_late(record, child.parents if child else ())
                 self.islands.add_result(child.island if child else OPEN, record, child.parents if child else ())
-                self.outbox.post(record, late=True)
                 self.note_spooled(record.bundle)
         self.inherited = [child for child in self.inherited if child.id in self.children]
         self._tallies.credit(manifest.version.session, before_them, self._tally)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from evoring.model.record import Bundle, Record
 from evoring.peer.context import Context
-from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluated, Failed, Held, Job, Output, Parents
+from evoring.peer.orders import WITHDRAWN, Bred, Breed, Evaluated, Failed, Job, Output, Parents
 from evoring.peer.ports import DiskError, Evaluator
 from evoring.peer.replication.bundles import Got
 from evoring.peer.replication.deadlines import DiskHangs
@@ -114,7 +114,7 @@ class Weights:
                     self._last_held = self._ctx.spawn(self._pass_on(_single(output, offset), self._last_held))
             elif isinstance(output, Failed):
                 self._last_held = self._ctx.spawn(self._pass_on(output, self._last_held))
-        return [output for output in outputs if isinstance(output, Bred | Held)]
+        return [output for output in outputs if isinstance(output, Bred)]
 
     async def run(self) -> None:
         """Gets back the bytes of this peer's own work, after a restore from a copy or after damage."""

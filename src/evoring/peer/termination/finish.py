@@ -212,7 +212,8 @@ class Termination:
         is_importing = (
             self._state.is_importing or self._register.owes_imports
         ) and not self._register.cuts_imports_short
-        return self._state.outbox.holds_up_the_finish or self._breeder.in_flight or is_importing
+        has_results = self._state.outbox.holds_up_the_finish or self._state.has_repeats_due()
+        return has_results or self._breeder.in_flight or is_importing
 
     def may_work(self) -> bool:
         return not self.reason() and self._ctx.members.stays(self._ctx.me)

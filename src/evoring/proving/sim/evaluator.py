@@ -13,6 +13,7 @@ from typing import Any, Protocol, cast
 import msgspec
 
 from evoring.evaluate import problem as user_code
+from evoring.evaluate.checks import records
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.reproduction import Repeat, Works
 from evoring.evaluate.checks.samples import Sample
@@ -31,15 +32,27 @@ from evoring.evaluate.workers.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, fitness_of, structure_id
 from evoring.model.record import SETUP, Record, Traits
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference
-from evoring.peer.orders import COMPLAINT, WITHDRAWN, Bred, Breed, Evaluate, Evaluated, Failed, Job, Output, Spooled
-from evoring.peer.ports import batch_s
+from evoring.peer.orders import (
+    COMPLAINT,
+    WITHDRAWN,
+    Bred,
+    Breed,
+    Evaluate,
+    Evaluated,
+    Failed,
+    Job,
+    Output,
+    Parents,
+    Spooled,
+)
+from evoring.peer.ports import Repeating, batch_s
+from evoring.peer.waiting import resolve
 from evoring.proving.history import Child, Evaluation, Item
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.loop import Loop
 from evoring.results.reference import STRUCTURES
 
 BREED_S = 0.0001
-FAR_BETTER = 0.99  # times the best itself
 KILLED = "the evaluator process was killed by signal 9 (Killed)"
 
 
@@ -207,17 +220,17 @@ class Evaluator:
         self._has_outputs = asyncio.Event()
         self._looking = self._looks_soon = False
         self.evaluation_s = 0.0  # of the latest result
-        self.best = -math.inf  # the score of the best result
 
-    def may_keep_back(self, record: Record) -> bool:
-        """Only a far better record. The check's own opinion excuses nothing."""
-        return self.best > -math.inf and record.fitness * self.sign > self.best + FAR_BETTER * abs(self.best)
+    @property
+    def repeating(self) -> Repeating:
+        return records.repeating(self.check)
 
-    def close(self) -> None:
-        """A record that is kept back has finished, so the checker demands it of the next process."""
-        for worker in self._workers:
-            if worker.kept_back:
-                worker.log(end=self.loop.clock.now)
+    async def repeat(self, record: Record, parents: Parents) -> Record:
+        assert self.check
+        workers = sorted(self._workers, key=lambda worker: worker.busy_since)
+        finder = next((worker for worker in workers if record.id in worker.recent), workers[0])
+        other = next((worker for worker in workers if worker is not finder), finder)
+        return await records.repeat_record(self.check, finder, other, record, parents)
 
     def held_failures(self) -> int:
         return 0
@@ -262,13 +275,13 @@ class Evaluator:
             self.salvaged.clear()
         return list(self.salvaged)
 
-    def kill_workers(self, count: int, rng: Random, launch_s: float) -> list[tuple[Evaluate, float, float | None]]:
-        """Gives the evaluations that fail for it, how long each had run, and since when it had been kept back."""
+    def kill_workers(self, count: int, rng: Random, launch_s: float) -> list[tuple[Evaluate, float]]:
+        """Gives the evaluations that fail for it, and how long each had run."""
         killed = [
             each for worker in rng.sample(self._workers, min(count, self.slots)) for each in worker.kill(launch_s)
         ]
-        self.emit([Failed(job.job, KILLED, "", seconds) for job, seconds, _ in killed], at_once=True)
-        return [(job, seconds, found) for job, seconds, found in killed if isinstance(job, Evaluate)]
+        self.emit([Failed(job.job, KILLED, "", seconds) for job, seconds in killed], at_once=True)
+        return [(job, seconds) for job, seconds in killed if isinstance(job, Evaluate)]
 
     def emit(
         self, outputs: Sequence[Output], at_once: bool, worker: "_Worker | None" = None, may_lead: bool = False
@@ -346,9 +359,13 @@ class _Worker:
         self._repeats: deque[tuple[Sample, float, asyncio.Future[Repeat | Failed]]] = deque()
         self._checks: dict[asyncio.Task[Any], None] = {}
         self._doubted: Evaluate | None = None
-        self.kept_back: Spooled | None = None  # its result, if that is in the spool
+        self.recent: deque[bytes] = deque(maxlen=records.RECENT)
         self._unlogged: list[Evaluation] = []
         self._load()
+
+    @property
+    def busy_since(self) -> float:
+        return -math.inf if self._running is None else self._began
 
     async def hash(self, request: Hash) -> Hashed:
         return Hashed(self._pool.installation.hash)
@@ -417,22 +434,19 @@ class _Worker:
         if first_job == self.first_job:
             self._give_back()
 
-    def kill(self, launch_s: float) -> list[tuple[Job, float, float | None]]:
+    def kill(self, launch_s: float) -> list[tuple[Job, float]]:
         """Only the job that was running fails. A new process takes the others."""
         running, self._running = [job for order in self._running or () for job in _singly(order)], []
         self._loop.call_soon(self._pool.submit, running[1:])
         self._give_back()
         self._kills += 1
-        self._repeats.clear()
         for check in self._checks:
             check.cancel()
+        while self._repeats:
+            resolve(self._repeats.popleft()[2], Failed(0, KILLED, "", 0.0))
         running, self._doubted = [self._doubted] if self._doubted else running, None
-        if self.kept_back in self._pool.medium.spool:  # its job fails
-            self._pool.medium.spool.remove(self.kept_back)
-        found = self._unlogged[0].end if self.kept_back and self._unlogged else None
-        self.kept_back = None
         self._loop.call_after_burning(launch_s, self._reload, self._kills)
-        return [(job, self._loop.clock.now - self._began, found) for job in running[:1]]
+        return [(job, self._loop.clock.now - self._began) for job in running[:1]]
 
     def _reload(self, kills: int) -> None:
         if kills == self._kills:
@@ -449,9 +463,9 @@ class _Worker:
             structure, cached = claimed.open().structure, [*map(user_code.Parent, parents)]
             found = user_code.evaluate(problem, claimed.id, structure, cached, origin, self._pool.settings)
             agrees = user_code.reproduces(problem, claimed, found, self._pool.tolerance, scale)
-            answer.set_result(Repeat(found, self._pool.installation.inputs, agrees))
+            resolve(answer, Repeat(found, self._pool.installation.inputs, agrees))
         except Exception as error:
-            answer.set_result(Failed(0, *_describe(error), cost_s, isinstance(error, Infeasible)))
+            resolve(answer, Failed(0, *_describe(error), cost_s, isinstance(error, Infeasible)))
         self.wake()
 
     def _finish(self, kills: int) -> None:
@@ -496,19 +510,15 @@ class _Worker:
         if self._pool.files and record.fitness * self._pool.sign >= job.bars[0]:
             record = self._pool.files.written(record)
         check, inputs = self._pool.check, self._pool.installation.inputs
-        if check and (inputs != self._passed_inputs or check.is_wild(record)):
+        if check and inputs != self._passed_inputs:
             self._doubted, self._is_held = job, True
-            if inputs == self._passed_inputs:
-                self.kept_back = self._append(job, record)
-                if not self._pool.may_keep_back(record):
-                    self.log()  # it has finished, so the checker demands it
             self.spawn(self._await_verdict(check, job, record, inputs))
             return []
         return [self._conclude(job, record, record)]
 
     async def _await_verdict(self, check: Check, job: Evaluate, found: Record, inputs: tuple[bytes, ...]) -> None:
         record = await check.confirm(self, (found, *job.parents[0]), inputs)
-        self._doubted, self.kept_back, self._is_held = None, None, False
+        self._doubted, self._is_held = None, False
         if record is None:
             self._pool.submit([job])
         else:
@@ -518,7 +528,7 @@ class _Worker:
 
     def _conclude(self, job: Evaluate, record: Record, found: Record) -> Evaluated:
         self._pool.evaluation_s = self._evaluation_s
-        self._pool.best = max(self._pool.best, record.fitness * self._pool.sign)
+        self.recent.append(record.id)
         self._may_lead = record.fitness * self._pool.sign > job.floor
         is_loser = record is found and record.fitness * self._pool.sign < job.bars[0] and not record.traits
         self._spool(job, record.fitness if is_loser else record)
@@ -531,11 +541,6 @@ class _Worker:
         return result
 
     def _spool(self, job: Evaluate, outcome: Record | Failed | float) -> None:
-        self._append(job, outcome)
-        self._previous = job.job
-        self.log()
-
-    def _append(self, job: Evaluate, outcome: Record | Failed | float) -> Spooled:
         """Like the real spool, this keeps two laps, and the last process's until this one has a result."""
         medium = self._pool.medium
         if medium.spool is self._pool.salvaged:
@@ -546,7 +551,8 @@ class _Worker:
             self._last_lap, self._lap, self._lap_began = self._lap, [], self._loop.time()
         self._lap.append(entry := Spooled(self._previous, job.job, job.ids[0], outcome))
         medium.spool.append(entry)
-        return entry
+        self._previous = job.job
+        self.log()
 
     def log(self, end: float | None = None) -> None:
         while self._unlogged:

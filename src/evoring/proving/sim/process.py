@@ -174,12 +174,10 @@ class Process:
     def kill_evaluators(self, count: int) -> None:
         def kill(evaluator: Evaluator) -> None:
             now = stage.now()
-            for job, seconds, found in evaluator.kill_workers(count, self._rng, stage.scenario.machines.launch_s):
+            for job, seconds in evaluator.kill_workers(count, self._rng, stage.scenario.machines.launch_s):
                 kind: Any = "submitted" if job.urgent else "new" if job.parents[0] else "fill"
                 who = self._place.id, self.pid
-                self._record(
-                    history.Evaluation(now - seconds, now, *who, job.ids[0].hex(), kind, None, 0.0, found=found)
-                )
+                self._record(history.Evaluation(now - seconds, now, *who, job.ids[0].hex(), kind, None, 0.0))
 
         stage = self._stage
         if self._evaluator is not None:
@@ -194,8 +192,6 @@ class Process:
 
     def end(self, *, power_loss: bool = False) -> None:
         """Cut the network and the disk first, so that nothing which the dying tasks do can be seen."""
-        if self._evaluator is not None:
-            self._evaluator.close()
         if self._socket is not None:
             self._socket.close(silently=power_loss)
         self._disk.cut(keep_unsynced=self._rng.random() < (0.2 if power_loss else 0.5))

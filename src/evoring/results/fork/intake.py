@@ -228,7 +228,9 @@ class Intake:
             self._submitted[id] = None
             result = await self._node.breeder.submit(id, structure, old)
             self._submitted.pop(id, None)
-            if not isinstance(result, Failed) or (result.began and result.error != WITHDRAWN):
+            if not isinstance(result, Failed):
+                return await self._node.records.verdict(result)
+            if result.began and result.error != WITHDRAWN:
                 return result
             self.reserve(reserved)
             await asyncio.sleep(RETRY_S)

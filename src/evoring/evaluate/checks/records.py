@@ -1,0 +1,51 @@
+"""Repeats a record for the peer (see `peer/search/records.py`).
+
+Another worker evaluates the record, which shows a fluke. Meanwhile the worker that found it reproduces the reference,
+which shows that it, or its whole machine, has gone wrong.
+"""
+
+import asyncio
+
+from evoring.evaluate.checks.admission import AFFORDABLE_S
+from evoring.evaluate.checks.check import Check
+from evoring.evaluate.checks.reproduction import TRIES, Repeat, Subject
+from evoring.evaluate.problem import ANY_SCORE
+from evoring.model.record import Record
+from evoring.peer.orders import Parents
+from evoring.peer.ports import Repeating
+
+RECENT = 1000  # ids that a pool remembers of each worker, to know the finder
+PATIENCE_S = 5.0
+
+
+def repeating(check: Check | None) -> Repeating:
+    """A repeat of a training that outlasts its machines might never end."""
+    if check is None or check.is_noisy:
+        return Repeating.NEVER
+    if check.state.samples.seconds < AFFORDABLE_S:
+        return Repeating.AT_ONCE
+    return Repeating.NEVER if check.state.samples.are_resumable else Repeating.AT_THE_FINISH
+
+
+async def repeat_record(check: Check, finder: Subject, other: Subject, record: Record, parents: Parents) -> Record:
+    """Gives the record, or the result on which its repeats agree instead. If the machine is refused, it never returns.
+
+    A repeat that keeps failing shows no difference, and neither does one that lacks the record's parents.
+    """
+    reference = asyncio.ensure_future(check.reproduce_the_reference(finder))
+    try:
+        scale = check.reproduction.scale if len(parents) == len(record.open().parents) else ANY_SCORE
+        found: list[Repeat] | None = []
+        for _ in range(TRIES):
+            if (found := await check.reproduction.repeats(other, (record, *parents), scale, insist=False)) != []:
+                break
+        # A machine that can evaluate nothing may be in a test that never ends, and would hold up the finish (P5).
+        await asyncio.wait([reference], timeout=None if found else check.timeout_s(PATIENCE_S))
+        if found and not found[-1].agrees and await check.vouches_for(other, found[-1].inputs):
+            record = found[-1].record
+        if check.refusal:
+            await asyncio.Event().wait()
+        return record
+    finally:
+        if not check.refusal:
+            reference.cancel()
