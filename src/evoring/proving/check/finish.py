@@ -73,8 +73,9 @@ def _held_up(facts: Facts) -> Iterator[Breach]:
     """A stopped run must finish soon if all are up. Neither clients nor a few full disks may prevent that."""
     since, longest_s = max(facts.continuations.values(), default=-inf), facts.longest_evaluation_s
     for stop in [call for call in facts.answered("stop") if call.begin > since][:1]:
-        # A far better record is in flight until it has been evaluated again, and the reference too.
+        # A record waits until it has been evaluated again, and the reference too.
         is_held = any(each.found is not None and each.end > stop.end for each in facts.history.all(Evaluation))
+        is_held |= any(each.time > stop.end for each in facts.events("record_repeated"))
         limit_s = FINISH_S + longest_s * (3 if is_held else 2)
         changes = [*(p.begin for p in facts.machines.processes), *(each.end for each in facts.conditions.all)]
         changes += [*facts.retired.values(), *facts.epochs.moves]

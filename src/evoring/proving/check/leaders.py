@@ -25,6 +25,7 @@ from evoring.proving.check.epochs import NOWHERE
 from evoring.proving.check.facts import QUIET_S, SETTLE_S, Facts
 from evoring.proving.check.fork import unread_folders
 from evoring.proving.check.quorum import first_loss, may_have_lost_all_copies
+from evoring.proving.check.records import Records
 from evoring.proving.check.restarts import is_in_state
 from evoring.proving.check.verdict import Breach, Verdict, verdict
 from evoring.proving.history import Call, Evaluation, GivenUp, Holdings, Inherited, Listing
@@ -173,6 +174,7 @@ class Truth:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
         self._sure_copies = SureCopies(facts)
+        self._records = Records(facts)
         self._members = lru_cache(1)(lambda time: set(facts.members(time)))
         self._first_loss = first_loss(facts)
         self._bundles_due = list(_bundles_due(facts))
@@ -202,7 +204,7 @@ class Truth:
             yield call, (results := _merged(results, new, lambda each: -facts.score(each)))
 
     def held_too_long(self, call: Call) -> list[Evaluation]:
-        """Wild records that are old enough to be in it, but for their check. Best first."""
+        """Results that are old enough to be in it, but for a check of their inputs. Best first."""
         as_of = self.as_of(call)
         due = ((found, each) for found, each in self._held if found <= as_of < each.end)
         return [each for found, each in due if self._is_finder_in_reach(each, call, found - QUIET_S)]
@@ -232,6 +234,8 @@ class Truth:
         # The ring has had time to settle after a start or a heal. A finish is proof of that.
         span = (as_of if facts.finished_since(call.begin, call.end) < inf else as_of - SETTLE_S), call.end
         if not facts.is_connected(call.peer, *span):
+            return False
+        if facts.finished_since(call.begin, call.end) >= call.begin and self._records.is_excused(result, as_of):
             return False
         copied = [each for each in self._copied.get(result.id, ()) if each.fitness * facts.sign >= facts.score(result)]
         copied = [each for each in copied if or_a_better or each.fitness == result.fitness]
@@ -263,13 +267,14 @@ class Truth:
         )
 
     def has_no_reason_to_doubt(self, call: Call) -> bool:
-        """The ring was calm, and held no wild record, which P4 forbids showing before its check."""
+        """The ring was calm, and no result was late for its check or its repeat, before which P4 forbids showing it."""
         facts = self._facts
         configs = facts.epochs.during(call.begin - SETTLE_S, call.end)
         limits = {(each.settings.get("archive.size"), each.settings.get("archive.disk_mb")) for each in configs}
         if not facts.is_calm(call.begin - QUIET_S, call.end) or len(limits) > 1:
             return False
-        holds = ((found, min(each.end, facts.checked_by(each.peer, found))) for found, each in self._held)
+        holds = [(found, min(each.end, facts.checked_by(each.peer, found))) for found, each in self._held]
+        holds += self._records.late
         return not any(found + NEWS_S < min(call.end, until) and self.as_of(call) < until for found, until in holds)
 
     def ranks_due(self, call: Call, results: list[Evaluation]) -> int:
