@@ -13,7 +13,6 @@ import msgspec
 import pytest
 
 from evoring import Result
-from evoring.evaluate.checks.margins import Margins
 from evoring.evaluate.problem import copier
 from evoring.evaluate.protocol import CALLED, NEXT_LOOK, Hash
 from evoring.evaluate.workers import pool as pool_module
@@ -282,15 +281,6 @@ def test_all_that_had_finished_is_in_the_spool_after_a_kill_of_the_peer(tmp_path
     spooled = {each.job for each in Spool(tmp_path / "spool").salvage()}
     assert {*map(int, (tmp_path / "counted").read_text().rpartition(" ")[0].split())} <= spooled
     assert len(finished.keys() - spooled) <= 2, "one in flight for each worker"
-
-
-def test_many_scores_at_once_give_the_limit_that_they_give_singly():
-    rng, singly, together = random.Random(3), Margins(), Margins()
-    for _ in range(200):
-        scores = [rng.gauss(0, 1) for _ in range(50)]
-        assert any([singly.note([each]) for each in scores]) == together.note(scores)  # noqa: C419
-    assert together.limit == pytest.approx(singly.limit, rel=0.2) and together.results == singly.results
-    assert together.note([0.0, together.best + 20]) and not together.note([0.0, 10**6])
 
 
 @on_uvloop

@@ -5,11 +5,8 @@ from msgspec.structs import replace
 
 from evoring import Result
 from evoring.model.search import StopRules
-from evoring.peer.archive.outbox import Outbox
 from evoring.proving.faults import Drain, Join, Kill, Partition, Start
 from evoring.proving.history import Evaluation, Launch
-from evoring.proving.scenario import Load
-from evoring.proving.workload import Shape
 from tests.peer.fixtures.evaluator_check import (
     Flat,
     Inherits,
@@ -18,13 +15,16 @@ from tests.peer.fixtures.evaluator_check import (
     old_run,  # noqa: F401
     ring,  # noqa: F401
 )
-from tests.peer.watched import calm, events, evolving, watch
+from tests.peer.watched import events, evolving
 
 # ruff: noqa: F811
 
 
 def checks(ring, run, peer, begin_s=0):
-    return sum(each == peer and time > begin_s for each, time in ring.calls) - evaluations(run, peer, begin_s)
+    """Beside the two evaluations that the repeat of a record takes."""
+    repeats = sum(event.time > begin_s for event in events(run, "record_repeated", peer))
+    calls = sum(each == peer and time > begin_s for each, time in ring.calls)
+    return calls - evaluations(run, peer, begin_s) - 2 * repeats
 
 
 @pytest.mark.parametrize("wrong", [{0}, {1, 2, 4}, {0, 1, 2, 3, 4}])
@@ -118,8 +118,9 @@ def test_one_confirmed_record_releases_all_that_wait_on_a_wide_peer(ring):
             return Result(structure)
 
     run, stopped = ring(lambda *_: 0, peers=1, slots=16, cost_s=3, duration_s=90, problem=Leaps())
-    leaps = sorted(each for each in (made.end for made in run.history.all(Evaluation) if made.fitness > 1000))
-    assert not stopped and leaps[15] - leaps[0] < 3.1 and 3 <= checks(ring, run, 0) <= 4
+    leaps = sorted(made.end for made in run.history.all(Evaluation) if made.fitness > 1000)
+    repeats = [event for event in events(run, "record_repeated") if leaps[0] < event.time < leaps[0] + 7]
+    assert not stopped and leaps[15] - leaps[0] < 3.1 and len(repeats) == 1
 
 
 @pytest.mark.parametrize("is_wrong", [False, True])
@@ -147,34 +148,6 @@ def test_a_wild_record_outlives_a_kill_during_its_check_unless_the_machine_is_wr
         [leap] = [each for each in run.history.all(Evaluation) if each.fitness > 100]
         assert leap.pid == 1 and leap.id in [event.fields["id"] for event in contributed(run)]
         assert run.report["P2"].outcome == "kept"
-
-
-@pytest.mark.parametrize("is_told", [True, False])
-def test_no_list_is_called_exact_without_a_wild_record_that_is_being_checked(is_told, monkeypatch):
-    leaps = []
-
-    class Leaps(Inherits):
-        def evaluate(self, structure, parents):
-            leaps.append(structure)
-            return Result(structure + 100 * (structure in leaps[60:61]))
-
-    if not is_told:
-        monkeypatch.setattr(Outbox, "expect", lambda *_: None)
-    scenario = calm(3, workload=Shape(cost_s=4), duration_s=110)
-    run = watch(replace(scenario, clients=Load(per_second=2, best=0, top=1, get=0, submit=0)), None, 1, Leaps(), False)
-    assert [each.end - each.found for each in run.history.all(Evaluation) if each.found] == [pytest.approx(8, abs=0.5)]
-    assert run.report["P8"].outcome == ("kept" if is_told else "breached")
-
-
-def test_a_record_by_a_wide_margin_waits_for_no_check(ring):
-    class Steps(Inherits):
-        def evaluate(self, structure, parents):
-            return Result(100 + structure + 10 * (bool(parents) and structure > 0.9))
-
-    run, _ = ring(lambda *_: 0, peers=1, cost_s=0.8, duration_s=60, problem=Steps())
-    step = next(each for each in run.history.all(Evaluation) if each.fitness > 110)
-    assert step.end > 10
-    assert next(event.time for event in contributed(run) if event.fields["id"] == step.id) < step.begin + 0.8 + 0.7
 
 
 def test_a_machine_on_which_another_figure_changes_with_no_sign_is_found(ring):
@@ -226,7 +199,7 @@ def test_a_fluke_among_the_best_results_does_not_bar_a_comment(ring):
         duration_s=30,
         faults=(Kill(at_s=20, victims=(2,), for_s=3),),
     )
-    assert max(event.fields["fitness"] for event in contributed(run)) > 1
+    assert not once and max(event.fields["fitness"] for event in contributed(run)) < 1
     assert not stopped and evaluations(run, 2, 26)
 
 

@@ -2,12 +2,11 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from msgspec.structs import asdict, replace
 
 from evoring.evaluate import problem
-from evoring.evaluate.checks.check import Check
-from evoring.evaluate.checks.state import Standing
 from evoring.model.search import ArchiveSettings, IslandSettings, Search
 from evoring.peer.api import PeerApi
 from evoring.peer.archive import listing, poll
@@ -229,13 +228,15 @@ def holding_each_result_for_10_s(patch):
     ignoring_the_spool(patch)
 
 
-@bug("P2", "long-evaluations-interrupted", "on a disk that worked")
-def losing_the_results_that_are_kept_back_for_a_check(patch):
-    async def unless_a_check_was_under_way(check):
-        return check.state.began_as == Standing.PASSED
+@bug("P8", "long-evaluations-interrupted", "that lacks")
+def saving_no_record_that_waits_for_its_repeat(patch):
+    merge = State.merge_members
 
-    patch(Check, "limit", float("-inf"))
-    patch(Check, "trusts_spool", unless_a_check_was_under_way)
+    def without_them(state, saved):
+        head = msgspec.structs.replace(saved.manifest.head, unrepeated=())
+        merge(state, saved._replace(manifest=msgspec.structs.replace(saved.manifest, head=head)))
+
+    patch(State, "merge_members", without_them)
 
 
 @bug("P2", "every-kind-of-disk", "reported `resumed` on its old disk")

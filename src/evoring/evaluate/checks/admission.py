@@ -22,7 +22,7 @@ from evoring.evaluate.checks.hashing import (
     with_unread_additions,
 )
 from evoring.evaluate.checks.reproduction import Reproduction, Subject
-from evoring.evaluate.checks.samples import Exchange, Samples
+from evoring.evaluate.checks.samples import FIRST, Exchange, Samples
 from evoring.evaluate.checks.state import LONGEST_PAUSE_S, CheckState, Passes
 from evoring.evaluate.project.contents import Digests, some_of
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
@@ -89,6 +89,7 @@ class Admission:
         if self.notes_files and not (passes.hashes and found.hash in passes.hashes):
             await self._fetch_samples(found.hash, self._problem.noisy or self._is_known(found.hash))
             found = await self._hash(worker)
+        await self._await_results(1)
         if self._problem.noisy and self._run.files and not (passes.hashes or found.differing):
             await self._require_the_files(worker)
             found = await self._hash(worker)
@@ -144,12 +145,30 @@ class Admission:
         inputs = await self._reproduction.reproduce(
             worker, self._reproduction.typical(), is_edited=not is_same, with_traits=True
         )
+        if not inputs and await self._await_results(FIRST):  # one alone may be a fluke, and refuses nobody
+            inputs = await self._reproduction.reproduce(worker, self._reproduction.typical(), with_traits=True)
         if is_same and not self._reproduction.hides_a_difference(0.0):
             return inputs
         if is_same and not self._state.samples.best:
             await self._fetch_samples(hash, is_same)
         scale = max(self._reproduction.scale, ROUNDING_SCALE * self._reproduction.typical_size * is_same)
         return await self._reproduction.reproduce(worker, self._state.samples.best, scale=scale) or inputs
+
+    async def _await_results(self, count: int) -> bool:
+        """A newcomer to a slow run has nothing to reproduce until the members' first results. Whether more came."""
+        state, had = self._state, len(self._state.samples.first)
+        is_a_newcomer = state.is_applicant and not state.passes.hashes
+
+        def may_come() -> bool:
+            return self._now() - self.network.evaluating_seen_at < FOUNDERS_PATIENCE_S
+
+        if self._is_slow and not self._problem.noisy and is_a_newcomer and had < count and (had or may_come()):
+            state.log("fitness_waits")
+            await self._fetch_samples("", is_same=True)
+            while len(state.samples.first) < count and may_come():
+                await asyncio.sleep(PATIENCE_S)
+                await self._fetch_samples("", is_same=True)
+        return len(state.samples.first) > had
 
     def _told(self) -> tuple[tuple[str, ...], Digests, Samples]:
         return self._state.passes.hashes, self._unsettled | self._state.passes.files, self._state.samples

@@ -101,6 +101,7 @@ class Answer(msgspec.Struct, array_like=True, tag=1):
     has_samples: bool
     samples: Samples | None = None
     files: dict[str, str] = {}  # see `Passes`
+    is_evaluating: bool = False
 
 
 _decode = msgspec.msgpack.Decoder[Ask | Answer | Attempts](Ask | Answer | Attempts).decode
@@ -116,6 +117,8 @@ class Exchange:
         self.address, self.host, self.send = network.address, network.host, network.send
         self.seeds = [seed for seed in dict.fromkeys(seeds) if seed != network.address]
         self.hear: Callable[[Attempts], None] = lambda news: None
+        self.is_evaluating: Callable[[], bool] = lambda: False
+        self.evaluating_seen_at = -math.inf  # when a seed last said that it was
         self._network = network
         self._known = known
         self._answers: dict[str, Answer] = {}
@@ -154,9 +157,11 @@ class Exchange:
         if isinstance(message, Answer):
             self._answers[message.asked] = message
             self._answered.set()
+            if message.is_evaluating:
+                self.evaluating_seen_at = asyncio.get_running_loop().time()
         elif isinstance(message, Attempts):
             self.hear(message)
         else:
             hashes, files, samples = self._known()
             answer = Answer(message.asked, hashes, bool(samples.first), samples if message.for_samples else None, files)
-            self.tell(message.asker, answer)
+            self.tell(message.asker, msgspec.structs.replace(answer, is_evaluating=self.is_evaluating()))

@@ -96,6 +96,7 @@ class WorkerPool:
         self._check = check
         if check:
             check.state.pass_on = self._emit
+            check.network.is_evaluating = lambda: bool(self._queue.pending)
         self._keep_looking()
 
     @property

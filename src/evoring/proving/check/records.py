@@ -41,11 +41,12 @@ class Records:
             (call.end, self._scores(e.fitness, e.traits)) for call in facts.answered("front") for e in call.elites
         ]
         self._shown = self._rises(shown)
+        self._are_repeated = bool(facts.events("record_repeated"))  # those of a noisy run are not
         self.late = list(self._late())
 
     def is_excused(self, result: Evaluation, as_of: float) -> bool:
         """From a list that must have the other results up to that time."""
-        return as_of < self._due(result) and bool(self._objectives(result))
+        return self._are_repeated and as_of < self._due(result) and bool(self._objectives(result))
 
     def _due(self, result: Evaluation) -> float:
         return (end := result.found or result.end) + REPEAT * (end - result.begin)

@@ -209,6 +209,7 @@ class Evaluator:
         self.has_passed = self.check.has_passed if self.check else asyncio.Event()
         if self.check:
             self.check.state.pass_on = lambda failure: self.emit([failure], at_once=True)
+            self.check.network.is_evaluating = lambda: any(each.busy_since > -math.inf for each in self._workers)
         self.medium = medium
         self.loop = loop
         self.call_after = loop.call_after_burning if burnt else loop.call_later

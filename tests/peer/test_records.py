@@ -1,0 +1,146 @@
+"""A record is repeated before it is listed, is bred from at once, and is saved meanwhile."""
+
+import pytest
+from msgspec.structs import replace
+
+from evoring import Result
+from evoring.evaluate.checks import records as repeats
+from evoring.model.search import StopRules
+from evoring.peer.search import records
+from evoring.proving.faults import Join
+from evoring.proving.history import Call, Evaluation, Launch
+from evoring.proving.scenario import Load
+from evoring.proving.workload import Shape
+from tests.peer.fixtures.evaluator_check import Inherits, contributed, evaluations, ring  # noqa: F401
+from tests.peer.watched import calm, events, evolving, watch
+
+# ruff: noqa: F811
+
+READERS = Load(per_second=4, best=0, top=1, get=0, submit=0)
+
+
+class Climbs:
+    """Every other child is better than its parent, so records never cease."""
+
+    def random(self, rng):
+        return rng.random()
+
+    def breed(self, parents, rng):
+        return max(each.structure for each in parents) + rng.uniform(-1, 1)
+
+    def evaluate(self, structure, parents):
+        return Result(structure)
+
+
+def best_of(run):
+    return max(event.fields["fitness"] for event in contributed(run))
+
+
+def test_a_machine_that_goes_slightly_wrong_sets_no_record(ring):
+    run, stopped = ring(lambda peer, time, _: 0.5 * (peer == 1 and time > 10), peers=2, cost_s=0.02, duration_s=70)
+    assert stopped == {1}
+    assert best_of(run) < 1
+
+
+def test_a_machine_that_differs_in_no_file_is_refused_by_a_slow_run(ring):
+    kind = {"cost_s": 610, "duration_s": 1300}
+    run, _ = ring(lambda peer, *_: 100 * (peer == 1), peers=1, spare=1, faults=(Join(at_s=10, victims=(1,)),), **kind)
+    assert evaluations(run, 0)
+    assert not evaluations(run, 1)
+
+
+def test_a_slow_runs_first_results_refuse_a_wrong_newcomer_and_admit_a_right_one(ring):
+    faults = (Join(at_s=5, victims=(1, 2)),)
+    run, stopped = ring(lambda peer, *_: 0.1 * (peer == 1), peers=1, spare=2, cost_s=12, duration_s=160, faults=faults)
+    assert stopped == {1} and not evaluations(run, 1) and evaluations(run, 2)
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_a_fluke_just_above_the_best_gives_way_to_its_true_score(ring, slots):
+    flukes = []
+
+    def error(peer, time, fitness):
+        if flukes or time < 10 or fitness < 0.9:
+            return 0
+        flukes.append(fitness)
+        return 1.001 - fitness
+
+    run, stopped = ring(error, peers=3, slots=slots)
+    [wrong] = [each.fields for each in events(run, "record_repeated") if each.fields["again"] != each.fields["fitness"]]
+    assert not stopped and best_of(run) < 1 and (wrong["fitness"], wrong["again"]) == (pytest.approx(1.001), flukes[0])
+    assert (wrong["id"], flukes[0]) in [(each.fields["id"], each.fields["fitness"]) for each in contributed(run)]
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+@pytest.mark.parametrize("is_a_fluke", [False, True])
+def test_a_record_that_waits_outlives_its_machine_with_its_parents(ring, disk, is_a_fluke):
+    leaps, seen = [], []
+
+    class Leaps(Inherits):
+        def evaluate(self, structure, parents):
+            result, is_first = super().evaluate(structure, parents), not leaps
+            if is_first and parents and ring.calls[-1][1] > 60:
+                leaps.append(structure)
+            return replace(result, fitness=result.fitness + (structure in leaps and (is_first or not is_a_fluke)))
+
+    def kill_the_finder(stage, machines):
+        for id, node in evolving(machines).items():
+            if any(each.fitness > 1 for each in node.outbox.doubted()):
+                seen.append(stage.now())
+                assert node.state.islands.best_score > 1, "it is bred from"
+                if stage.now() > seen[0] + 3 and len(stage.history.all(Launch)) == 4:
+                    machines[id].take_down("kill")
+                    machines[id].launch([], disk)
+
+    run, stopped = ring(lambda *_: 0, peers=4, cost_s=2, duration_s=90, look=kill_the_finder, problem=Leaps())
+    assert not stopped and len(run.history.all(Launch)) == 5 and (best_of(run) < 1) == is_a_fluke
+
+
+def climb(peers, cost_s, slots=1, **changes):
+    scenario = calm(peers, workload=Shape(cost_s=cost_s), **{"duration_s": 60} | changes)
+    scenario = replace(scenario, clients=READERS, ring=replace(scenario.ring, evaluators=slots))
+    return watch(scenario, None, 1, Climbs(), False)
+
+
+def test_lists_stay_exact_while_records_are_frequent_and_only_the_best_of_several_is_repeated():
+    run = climb(6, 0.4, slots=8)
+    tops = [call.exact_to > 0 for call in run.history.all(Call) if call.operation == "top" and 15 < call.begin < 60]
+    assert run.report["P8"].outcome == "kept" and len(tops) > 100 and all(tops)
+    made, best, count = sorted(run.history.all(Evaluation), key=lambda each: each.end), 0, 0
+    for each in made:
+        best, count = max(best, each.fitness), count + (each.fitness > best)
+    assert 40 < len(events(run, "record_repeated")) < min(count / 1.5, 65 / records.ROUND_S)
+
+
+@pytest.mark.parametrize(("allowed", "outcome"), [(3, "kept"), (6, "breached")])
+def test_a_list_may_lack_a_record_for_one_repeat_and_no_longer(monkeypatch, allowed, outcome):
+    """The repeat is three times as slow as it should be. A peer that still calls its lists exact is found out."""
+    repeat = repeats.repeat_record
+
+    async def slowly(*arguments):
+        await records.asyncio.sleep(6)
+        return await repeat(*arguments)
+
+    monkeypatch.setattr(repeats, "repeat_record", slowly)
+    monkeypatch.setattr(records, "EVALUATIONS", allowed)
+    run = climb(3, 2.0, slots=2)
+    lacking = [each for each in run.report["P8"].breaches if "that lacks" in each.message]
+    assert ("breached" if lacking else "kept") == outcome
+
+
+def test_the_target_is_met_one_repeat_after_its_record():
+    run = climb(3, 0.5, slots=4, stop=StopRules(target_fitness=12))
+    found = min(each.end for each in run.history.all(Evaluation) if each.fitness >= 12)
+    passed = min(event.time for event in events(run, "record_repeated") if event.fields["again"] >= 12)
+    assert found + 0.5 <= passed < found + 3 * 0.5 and events(run, "finished")
+
+
+@pytest.mark.parametrize("has_a_target", [False, True])
+def test_a_very_slow_function_is_repeated_only_for_the_finish(ring, monkeypatch, has_a_target):
+    monkeypatch.setattr(repeats, "AFFORDABLE_S", 11.0)
+    stop = StopRules(target_fitness=6) if has_a_target else StopRules(evaluations=60)
+    run, _ = ring(lambda *_: 0, peers=3, cost_s=12, duration_s=600, stop=stop, problem=Climbs())
+    [repeat], [finished, *_] = events(run, "record_repeated"), events(run, "finished")
+    listed = next(event for event in contributed(run) if event.fields["id"] == repeat.fields["id"])
+    assert repeat.time < finished.time < 600 and (listed.time > repeat.time) == has_a_target
+    assert repeat.fields["fitness"] >= 6 if has_a_target else repeat.fields["fitness"] == best_of(run)
