@@ -1,13 +1,9 @@
-"""An export of a search that was stopped while a wild record was evaluated again."""
+"""An export of a search that was stopped while a record was evaluated again."""
 
-import shutil
 import signal
 from pathlib import Path
 
 from evoring.model.export import read_manifest
-from evoring.model.files import load_run
-from evoring.results.held import with_held_records
-from tests.disks import from_disks
 from tests.host.support import wait_for
 from tests.optimize.fixtures.whole_answers import caller  # noqa: F401
 from tests.ring.harness import evoring
@@ -24,20 +20,6 @@ def test_export_has_a_wild_record_whose_check_was_interrupted(caller):  # noqa: 
         manifest = read_manifest(out)
         assert manifest.candidates[0].fitness == 0 and len(manifest.candidates) == 5 and manifest.exact_to == 0
         assert any("was being evaluated again" in note for note in manifest.notes)
-
-
-def test_it_lacks_one_whose_peer_is_no_member_any_more(caller):  # noqa: F811
-    Path("leap").mkdir()
-    wait_for(Path("held").exists)
-    caller.send_signal(signal.SIGINT)
-    caller.wait(60)
-    run, member, former = load_run(Path("search/run.toml")), Path("search/peer-0"), Path("former")
-    shutil.copytree(member, former)
-    (label,) = former.glob("evoring-v*")
-    label.rename(label.with_name(label.name.replace("peer-0", "peer-7")))
-    collected = from_disks(run, [member], 1)
-    assert with_held_records(collected, run, [member]).candidates[0].fitness == 0
-    assert with_held_records(collected, run, [former]) == collected
 
 
 def test_a_backup_of_the_live_ring_has_it(caller):  # noqa: F811

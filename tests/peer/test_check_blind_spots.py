@@ -51,7 +51,7 @@ def test_one_result_is_enough_to_refuse_an_edit(ring, offset):  # noqa: F811
         faults=(Kill(at_s=17, victims=(0, 1, 2), for_s=3),),
     )
     assert stopped == ({0, 1, 2} if offset else set())
-    assert (evaluations(run, 0, 20) > evaluations(run, 0, 70)) == (not offset)
+    assert any(evaluations(run, peer, 20) > evaluations(run, peer, 70) for peer in range(3)) == (not offset)
 
 
 def test_a_newcomer_to_a_slow_run_is_tested_though_it_has_the_hash(ring):  # noqa: F811

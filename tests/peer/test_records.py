@@ -109,7 +109,7 @@ def test_lists_stay_exact_while_records_are_frequent_and_only_the_best_of_severa
     made, best, count = sorted(run.history.all(Evaluation), key=lambda each: each.end), 0, 0
     for each in made:
         best, count = max(best, each.fitness), count + (each.fitness > best)
-    assert 40 < len(events(run, "record_repeated")) < min(count / 1.5, 65 / records.ROUND_S)
+    assert 40 < len(events(run, "record_repeated")) < min(count / 1.5, (made[-1].end + 2) / records.ROUND_S)
 
 
 @pytest.mark.parametrize(("allowed", "outcome"), [(3, "kept"), (6, "breached")])

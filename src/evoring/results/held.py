@@ -4,52 +4,47 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from evoring.host.folder import DATABASE, id_in
-from evoring.host.stopped import agreed_on, noting_errors, untouched
+from evoring.host.folder import DATABASE
+from evoring.host.stopped import noting_errors, untouched
 from evoring.model.candidate import Candidate
 from evoring.model.elites import Order, order_of
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.model.search import Run
-from evoring.peer.consensus.run_state import RunState
-from evoring.peer.membership.config import Config
 from evoring.peer.storage import archive
 from evoring.results.collect import Collected, saved_records
+from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
 from evoring.results.seal.spools import held_records, trusted_outcomes
 from evoring.system.bundles.unread import candidate_in, copies_of
 
 
+def doubted_in(source: Sealed) -> list[Candidate]:
+    """The records that were waiting for a repeat, best first. A run that has finished has given them up."""
+    seal = source.seal
+    records = source.records([ref for ref, each in seal.results.items() if each.is_doubted and seal.finish is None])
+    held = [candidate_in(each, source.folders) for each in records if not each.violation]
+    return sorted(held, key=lambda each: -each.fitness * seal.sign)
+
+
 def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
-    return _with(held_records(_awaited(run, folders)), collected, run, folders)
+    if not folders:
+        return collected
+    with Folders(run, folders) as source:
+        return with_doubted_records(collected, run, source)
 
 
-def with_doubted_records(collected: Collected, run: Run, backup: Sealed) -> Collected:
-    """Those that were held when a backup was taken. A run that has finished has given them up."""
-    refs = [ref for ref, each in backup.seal.results.items() if each.is_doubted and backup.seal.finish is None]
-    return _with(backup.records(refs), collected, run, backup.folders)
-
-
-def _with(records: Iterable[Record], collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
-    """They come first, and no rank is exact until they are confirmed."""
+def with_doubted_records(collected: Collected, run: Run, source: Sealed) -> Collected:
+    """No rank is exact until they are confirmed."""
     listed = {each.id for each in collected.candidates}
-    held = [candidate_in(each, folders) for each in records if each.id.hex() not in listed]
-    if not (held := [each for each in held if not each.violation]):
+    if not (held := [each for each in doubted_in(source) if each.id not in listed]):
         return collected
     return collected._replace(
-        candidates=sorted([*held, *collected.candidates], key=lambda each: -each.fitness * run.problem.sign),
-        notes=[*collected.notes, "the best stands far out, and was being evaluated again when the search stopped"],
+        candidates=sorted([*held, *collected.candidates], key=lambda each: -each.fitness * source.seal.sign),
+        notes=[*collected.notes, "the best may be wrong, as it was being evaluated again when the search stopped"],
         exact_to=0,
         with_weights=collected.with_weights + len(held),
     )
-
-
-def _awaited(run: Run, folders: Sequence[Path]) -> list[Path]:
-    """A peer that is done has confirmed all that it had. What a retired one was checking, the ring has given up."""
-    states = [agreed_on(run, folder / DATABASE) for folder in folders]
-    run_state, config = max(states, key=lambda each: each[0].agreement.version, default=(RunState(), None))
-    awaited = run_state.awaited(config or Config.of_roster(run.peers))
-    return [folder for folder in folders if (id := id_in(folder)) is not None and id in awaited]
 
 
 def candidates_of(folders: Sequence[Path], results: Iterable[tuple[str, float]]) -> Iterator[Candidate | None]:

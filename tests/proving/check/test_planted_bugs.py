@@ -234,7 +234,7 @@ def saving_no_record_that_waits_for_its_repeat(patch):
 
     def without_them(state, saved):
         head = msgspec.structs.replace(saved.manifest.head, unrepeated=())
-        merge(state, saved._replace(manifest=msgspec.structs.replace(saved.manifest, head=head)))
+        merge(state, msgspec.structs.replace(saved, manifest=msgspec.structs.replace(saved.manifest, head=head)))
 
     patch(State, "merge_members", without_them)
 

@@ -5,6 +5,7 @@ its work. So nothing depends on which folder is the latest, and a folder that is
 can add results but never hide any.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Container, Iterable
 
@@ -137,12 +138,17 @@ class Merge:
         islands = [_islands(owner, each, self._run.islands.population) for owner, each in versions]
         read, unread, may_lack_leaders = self._unread(members, run.archive.copies)
         missing = len(unread) - sum(disk.peer is None and disk.is_sound for disk in self._disks.values())
-        unsent = self._spooled.union(*(each.unsent() for _, each in versions))
+        unsent = {ref for _, each in versions for ref in each.unsent()}
+        doubted = self._spooled_records(unsent).union(ref for _, each in versions for ref, *_ in each.head.unrepeated)
+        unsent |= self._spooled - doubted
         held = ((ref, each) for ref, each in self.held.items() if each.traits and (each.retention or ref in unsent))
         labels = [*self._leaders, *(each.label(ref, run.problem.sign) for ref, each in held)]
         kept, _ = elites_among(labels, run.problem.signs, run.problem.step_sizes)
         leaders = sorted(each for each in self._leaders if _leads(each, floor, kept) or each.is_archived)
         results, coverage = self._results(islands, leaders, floor, kept, unsent), self._coverage
+        for ref in (ref for ref in sorted(doubted - unsent) if ref in self.held):
+            if not (known := results.get(ref, self.held[ref])).retention:
+                results[ref] = replace(known, is_doubted=True)
         ranks = {each.label(ref, run.problem.sign)[:2] for ref, each in results.items() if each.retention}
         # An index may still name a result by its structure's id, when the holders have made a repeat of it.
         stale = {
@@ -178,6 +184,13 @@ class Merge:
         dropped = (each for each in self._losers if each[0] > floor.rank[0])
         gap = max([self._coverage.settled(seal.ranking()).gap, *dropped])
         return replace(seal, board=replace(seal.board, gap=gap))
+
+    def _spooled_records(self, unsent: set[bytes]) -> set[bytes]:
+        """The spooled results that a resume would repeat before it lists them."""
+        sign = self._run.problem.sign
+        scores = [self.held[ref].fitness * sign for ref in unsent if ref in self.held]
+        best = max([-math.inf, *scores, *(each.score for each in self._leaders)])
+        return {ref for ref in self._spooled if self.held[ref].fitness * sign > best and not self._run.problem.noisy}
 
     def _floor_under(self, version: Version | None, config: Config, run: Run) -> Floor:
         """A disk from before the leaderboard was given more room has too high a floor."""
