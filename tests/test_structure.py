@@ -73,7 +73,7 @@ PEER_PARTS = [
 # All that protocol code may use. The running loop is its clock, and the rest of the world comes through its ports.
 PURE_MODULES = {
     "array", "bisect", "collections", "contextlib", "dataclasses", "enum", "functools", "hashlib", "heapq", "itertools",
-    "math", "msgspec", "statistics", "struct", "typing", "zlib", "evoring.model", "evoring.peer",
+    "math", "msgspec", "operator", "statistics", "struct", "typing", "zlib", "evoring.model", "evoring.peer",
 }  # fmt: skip
 PURE_NAMES = {
     "asyncio": {

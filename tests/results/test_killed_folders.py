@@ -19,7 +19,7 @@ from evoring.peer.membership.totals import Totals
 from evoring.peer.storage import meta
 from evoring.results.backup.folder import Backup
 from evoring.results.fork.part import MAY_PASS
-from evoring.results.held import candidates_of
+from evoring.results.held import candidates_of, doubted_in
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.progress import progress_of
 from tests.peer.watched import calm, events, evolving, watch
@@ -59,7 +59,9 @@ def test_a_backup_has_the_outcomes_that_are_only_in_the_spool(tmp_path):
         tmp_path, saved, Scored(LAST_JOB + 1, record(BEST), 0.0), Raised(LAST_JOB + 2, "", "", 0, True)
     )
     backup_fixtures.back_up(run, tmp_path)
-    assert read(run, tmp_path).candidates == backup_fixtures.read(run, tmp_path).candidates == ENTRIES
+    assert read(run, tmp_path).candidates == backup_fixtures.read(run, tmp_path).candidates == ENTRIES[1:]
+    with Folders(run, [folder]) as source:  # the best has had no repeat
+        assert doubted_in(source) == doubted_in(Backup.open(tmp_path / "backup")) == [BEST]
     assert Backup.open(tmp_path / "backup").seal.progress.totals == Totals(42, 3, 1)
     assert [each.weights for each in candidates_of([folder], [(BEST.id, BEST.fitness)])] == [BEST.weights]
 

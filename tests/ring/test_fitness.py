@@ -100,14 +100,16 @@ def test_a_comment_costs_one_check_and_shows_in_each_results_origin(tmp_path, ne
     assert ",=b" not in (tmp_path / "out" / "archive.csv").read_text()
 
 
-def test_a_wild_record_outlives_a_kill_while_it_is_evaluated_again(tmp_path, new_ring):
+def test_a_record_outlives_a_kill_while_it_is_evaluated_again(tmp_path, new_ring):
     leap = """\
         if Path("leap").exists() and "EVORING_CHECK" not in os.environ:
             os.rename("leap", repr(structure["x"]))
             return Result(1e6)
         if Path(repr(structure["x"])).exists():
-            Path("again").touch()
-            time.sleep(600)
+            if not Path("again").exists():
+                Path("again").touch()
+                time.sleep(600)
+            return Result(1e6)
 """
     ring = ring_of(tmp_path, new_ring, problem=PROBLEM.replace("        error =", leap + "        error ="))
     ring.await_evaluations(0, 20)

@@ -139,7 +139,7 @@ class Records:
             if not self._is_repeating and (best := self._best_due()):
                 scores = self._scores(best.record)
                 is_urgent = bool(self._awaited or self._is_a_goal(scores) or self._is_ending())
-                ask = AskToRepeat(self._bar(), scores, best.seconds, is_urgent)
+                ask = AskToRepeat(self._bar(), scores, best.seconds or self._ctx.run.reference.seconds, is_urgent)
                 if best.is_listed:
                     self._is_repeating = True
                     self._ctx.spawn(self._repeat())
