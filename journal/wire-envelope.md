@@ -10,7 +10,8 @@ wrong file must get a clear message, though nobody can read what it sends.
 
 **A key for each process, derived from a salt in every header.** It costs 16 bytes a datagram and needs no handshake. Its
 price is that a restarted receiver has no replay window. We accepted that, since the protocols must bear late duplicates
-anyway. Timestamps would close the gap, but would make a wrong clock look like a partition.
+anyway. Timestamps would close the gap, but would make a wrong clock look like a partition. Since 0.6.0
+[a challenge](bugs/restarted-peer-takes-replays.md) closes it.
 
 **AES-GCM.** Sealing and opening, warm, on a Xeon with AES instructions:
 

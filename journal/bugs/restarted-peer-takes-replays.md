@@ -1,17 +1,24 @@
-# A restarted peer takes recorded messages again
+# A restarted peer took recorded messages again
 
 **Found by** a model that listed the known faults.
 
-**How it showed.** One recorded datagram was delivered to two successive processes at one address.
+**How it showed.** One recorded datagram was delivered to two successive processes at one address. To the protocols that is a late duplicate: on four real peers, 171 recorded datagrams were sent 200 times to one that restarted, and changed no answer.
 
-**Cause.** The window of counters that a peer has seen is in memory, and there is [no handshake](../wire-envelope.md).
+**Cause.** The window of counters that a peer has seen is in memory, and there was [no handshake](../wire-envelope.md).
 
-**Fix.** None. A process on an empty disk can tell an old message only by a clock, which the promises do not trust, or by asking its sender.
-`cea791aa` asked: it challenged each new sender, and took only what was sealed after the response. That drops the first datagram between any two processes. 21 of the 36 tests of the network failed, and so did a real ring of four, which was not traced.
-Holding those datagrams until the response, and doing the same for connections, would be a new wire protocol. That was not built.
+**Fix.** A process holds the first envelopes of each sender, and challenges it. The response is bound to the challenger's random salt, and names a floor: the sender's counter at the moment when the challenger bound its port. Only what lies above is delivered. A connection is not read until its hello has passed.
 
-A replay is a late duplicate, which the promises allow. On four real peers, 171 datagrams for one that was down were recorded during five submits and five changes of the stop rules, and sent to it 200 times as it restarted. It then gave the latest rules, and no lower best.
+- **The floor comes from a duration.** The challenge says how long the port has been bound, and the sender counts back through the times of its last 8,192 envelopes. No two clocks are compared. A delay raises the floor, which loses a datagram and never admits one. Up to eight responses may lower it again.
+- **The first process that a sender meets at an address** gets a floor of 0, since no process takes anything without a response.
+- **The challenge must find the sender.** A connection comes from another port, and so does a datagram that was sent past a full buffer. So a salt now begins with its process's port, and no header grew.
+- **Loss.** A challenge is repeated 20 times in 9 s, and with each further envelope, at most every 50 ms.
+- **A challenge is returned,** so the first reply does not wait for a second round trip.
+- **Last words.** A process that exits waits up to 50 ms for the challenges of strangers that it has just written to. A test of the packer showed that those were lost.
 
-**Test.** `tests/known_issues/test_replays.py`.
+**What failed.** `cea791aa` took only what was sealed after the response. That drops the first datagram between any two processes, and 21 of the 36 tests of the network failed. Holding the envelopes is not enough either: the recorded one is among them, so the sender must say where the new ones begin.
 
-**Cost.** None.
+**What is left.** An envelope for a seed is bound to no address, so one that was recorded can still reach another peer, once. A process hears no new sender that its own datagrams cannot reach.
+
+**Tests.** `tests/host/test_replays.py`.
+
+**Cost.** One round trip and four datagrams, once for each pair of processes. Each envelope takes a reading of the clock to seal, and a look-up to open.

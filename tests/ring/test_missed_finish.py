@@ -111,11 +111,11 @@ def test_one_that_has_no_seed_says_so_to_a_peer_that_calls_it(tmp_path, new_ring
 
         def is_answered():
             caller.sendto(postmaster.seal(command.listen, b"ping", Kind.DATAGRAM), parse_address(command.listen))
-            return select.select([caller], [], [], 0.2)[0]
+            while select.select([caller], [], [], 0.2)[0] and other.last_knock < 0:
+                other.receive(caller.recv(2000))  # challenges come too
+            return other.last_knock > 0
 
         until(is_answered, "a knock")
-        other.receive(caller.recv(2000))
-        assert other.last_knock > 0
 
 
 @pytest.mark.parametrize(

@@ -15,8 +15,10 @@ import socket
 import struct
 from collections import OrderedDict
 from collections.abc import Callable
+from functools import partial
 from typing import TypeAlias, cast
 
+from evoring.host.network.challenges import Challenges
 from evoring.host.network.envelope import OVERHEAD_BYTES, Kind, Postmaster, StreamCipher
 from evoring.host.network.pieces import FRAME_BYTES
 from evoring.host.network.resolver import Resolver, Target
@@ -218,8 +220,9 @@ def _prepare_to_dial(connection: socket.socket, local_ip: str) -> None:
 class Listener:
     """All incoming connections, oldest first. One that has not said hello holds at most HELLO_BYTES."""
 
-    def __init__(self, postmaster: Postmaster, receive: Callable[[bytes], None]) -> None:
+    def __init__(self, postmaster: Postmaster, challenges: Challenges, receive: Callable[[bytes], None]) -> None:
         self.postmaster = postmaster
+        self.challenges = challenges
         self.receive = receive
         self.on_stream: Callable[[socket.socket, bytes], None] = lambda connection, key: connection.close()
         self.strangers: dict[_Intake, None] = {}
@@ -253,19 +256,8 @@ class _Intake(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         if self._cipher is None:
-            missing = HELLO_BYTES - len(self._hello)
-            self._hello, data = self._hello + data[:missing], data[missing:]
-            if len(self._hello) < HELLO_BYTES:
-                return
-            if (key := self._listener.postmaster.open(self._hello, Kind.HELLO)) is None:
-                if (key := self._listener.postmaster.open(self._hello, Kind.STREAM)) is not None:
-                    with contextlib.suppress(OSError):  # its dialer sends no more until it is answered
-                        descriptor = os.dup(self._transport.get_extra_info("socket").fileno())
-                        self._listener.on_stream(socket.socket(fileno=descriptor), key)
-                self.drop()
-                return
-            self._cipher = StreamCipher(key)
-            self._accept()
+            self._take_hello(data)
+            return
         self._waited_s = 0.0
         try:
             frames = self._deframer.feed(data, FRAME_BYTES)
@@ -291,6 +283,36 @@ class _Intake(asyncio.Protocol):
     def drop(self) -> None:
         self.connection_lost(None)
         self._transport.abort()
+
+    def _take_hello(self, data: bytes) -> None:
+        missing = HELLO_BYTES - len(self._hello)
+        self._hello, data = self._hello + data[:missing], data[missing:]
+        if len(self._hello) < HELLO_BYTES:
+            return
+        postmaster, source = self._listener.postmaster, self._transport.get_extra_info("peername")
+        if source and (key := postmaster.open(self._hello, Kind.HELLO)) is not None:
+            go_on = partial(self._read_frames, key, data)
+        elif source and (key := postmaster.open(self._hello, Kind.STREAM)) is not None:
+            go_on = partial(self._hand_over, key)
+        else:
+            self.drop()
+            return
+        self._transport.pause_reading()  # until the hello is known to be no replay
+        self._listener.challenges.if_fresh(self._hello, (source[0], 0), go_on)
+
+    def _read_frames(self, key: bytes, data: bytes) -> None:
+        if not self._transport.is_closing():
+            self._cipher = StreamCipher(key)
+            self._accept()
+            self._transport.resume_reading()
+            self.data_received(data)
+
+    def _hand_over(self, key: bytes) -> None:
+        if not self._transport.is_closing():
+            with contextlib.suppress(OSError):  # its dialer sends no more until it is answered
+                descriptor = os.dup(self._transport.get_extra_info("socket").fileno())
+                self._listener.on_stream(socket.socket(fileno=descriptor), key)
+            self.drop()
 
     def _accept(self) -> None:
         self._listener.strangers.pop(self, None)

@@ -4,14 +4,16 @@ Every process draws a random salt, and its key follows from that salt and the ri
 the nonce, so no nonce is ever used twice, however long the run. A receiver derives the sender's key from the salt in
 the header, and remembers which counters it has seen.
 
-A receiver that restarts has forgotten them, so an old envelope can reach it once more. To the protocols that is a late
-duplicate, which the Network port allows.
+A receiver that restarts has forgotten them, so it also asks each sender which counters are new; see `challenges`. For
+that, a salt begins with its process's port.
 """
 
+import bisect
 import enum
 import os
 import struct
-from collections import OrderedDict
+import time
+from collections import OrderedDict, deque
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -48,6 +50,8 @@ class Kind(enum.IntEnum):
     SEED_RELIABLE = 9
     STREAM = 10
     SEED_STREAM = 11
+    CHALLENGE = 12
+    RESPONSE = 13
 
 
 _UNBOUND = {
@@ -60,6 +64,10 @@ _UNBOUND = {
 
 def derive(key: bytes, purpose: bytes, salt: bytes | None = None) -> bytes:
     return HKDF(SHA256(), 32, salt, b"evoring %d %s" % (WIRE_VERSION, purpose)).derive(key)
+
+
+def port_in(salt: bytes) -> int:
+    return int.from_bytes(salt[:2])
 
 
 class ReplayWindow:
@@ -90,9 +98,10 @@ class _Sender(NamedTuple):
 class Envelopes:
     """Seals this process's envelopes, and opens those of everyone who has the same key."""
 
-    def __init__(self, key: bytes, senders: int | None = None) -> None:
-        self._most_senders = senders or SENDERS
-        self.salt = os.urandom(SALT_BYTES)
+    def __init__(self, key: bytes, senders: int | None = None, port: int = 0) -> None:
+        self.most_senders = senders or SENDERS
+        self.salt = port.to_bytes(2) + os.urandom(SALT_BYTES - 2)
+        self._sealed_at = deque[float](maxlen=REPLAY_WINDOW)
         self._key = key
         self._cipher = self._cipher_of(self.salt)
         self._counter = 0
@@ -101,6 +110,7 @@ class Envelopes:
     def seal(self, kind: Kind, payload: bytes, context: bytes = b"") -> bytes:
         """`context` is not sent, but only a receiver that supplies the same can open the envelope."""
         self._counter += 1
+        self._sealed_at.append(time.monotonic())
         header = HEADER.pack(WIRE_VERSION, kind, self.salt, self._counter)
         return header + self._cipher.encrypt(header[_NONCE], payload, header + context)
 
@@ -119,9 +129,13 @@ class Envelopes:
             raise Replayed
         self._senders[salt] = sender
         self._senders.move_to_end(salt)
-        if len(self._senders) > self._most_senders:
+        if len(self._senders) > self.most_senders:
             self._senders.popitem(last=False)
         return payload
+
+    def counter_at(self, monotonic_s: float) -> int:
+        """The highest that was in use by then, or a later one if that is too long ago."""
+        return self._counter - len(self._sealed_at) + bisect.bisect_right(self._sealed_at, monotonic_s)
 
     def is_own(self, envelope: bytes) -> bool:
         return envelope[SALT] == self.salt
@@ -174,25 +188,25 @@ class Postmaster:
 
     def __init__(self, key: bytes, own_address: str, seeds: frozenset[str], senders: int | None = None) -> None:
         self.has_heard_another_peer = False
-        self._envelopes = Envelopes(key, senders)
+        self.envelopes = Envelopes(key, senders, int(own_address.rpartition(":")[2]))
         self._own_address = own_address.encode()
         self.seeds = seeds
 
     def seal(self, address: str, payload: bytes, kind: Kind = Kind.DATAGRAM) -> bytes:
         if address in self.seeds:
-            return self._envelopes.seal(_UNBOUND[kind], payload)
-        return self._envelopes.seal(kind, payload, address.encode())
+            return self.envelopes.seal(_UNBOUND[kind], payload)
+        return self.envelopes.seal(kind, payload, address.encode())
 
     def is_own(self, envelope: bytes) -> bool:
-        return self._envelopes.is_own(envelope)
+        return self.envelopes.is_own(envelope)
 
     def open(self, envelope: bytes, kind: Kind = Kind.DATAGRAM) -> bytes | None:
         if len(envelope) < OVERHEAD_BYTES or envelope[1] not in (kind, _UNBOUND[kind]):
             return None
         try:
-            payload = self._envelopes.open(envelope, self._own_address if envelope[1] == kind else b"")
+            payload = self.envelopes.open(envelope, self._own_address if envelope[1] == kind else b"")
         except Replayed:
             return None
         if not self.has_heard_another_peer and payload is not None:
-            self.has_heard_another_peer = not self._envelopes.is_own(envelope)
+            self.has_heard_another_peer = not self.envelopes.is_own(envelope)
         return payload

@@ -33,9 +33,11 @@ class Packer:
             self._sent_to.add(address)
             self._send(address, payload, Kind.DATAGRAM)
 
-    def flush(self) -> None:
+    def flush(self) -> set[str]:
+        """Gives the addresses of the last burst."""
         for address in list(self._parcels):
             self._send_parcel(address)
+        return self._sent_to
 
     def _gather(self, address: str, payload: bytes) -> None:
         more_bytes = len(payload) + LENGTH_BYTES

@@ -3,8 +3,9 @@
 import contextlib
 import errno
 import socket
+import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from evoring.host.network.addresses import Address, parse_address
 from evoring.model.errors import InvalidInput
@@ -23,6 +24,7 @@ class Endpoint:
     listener: socket.socket
     advertised: Address
     seeds: tuple[str, ...]  # the addresses given to join
+    bound_at: float = field(default_factory=time.monotonic)  # no other process has had the ports since
 
     def close(self) -> None:
         self.datagrams.close()

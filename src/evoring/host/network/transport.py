@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 from typing import Any, cast
 
+from evoring.host.network.challenges import Challenges
 from evoring.host.network.connections import SWEEP_S, Dialer, Listener
 from evoring.host.network.envelope import SALT, Kind, Postmaster, derive
 from evoring.host.network.handshake import Handshake
@@ -42,6 +43,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self._postmaster = Postmaster(
             key, self.address, frozenset(endpoint.seeds), senders=2 * max(run.peers, ROOM_TO_GROW)
         )
+        self.challenges = Challenges(self._postmaster.envelopes, self.address, endpoint.bound_at, self._transmit)
         self._family = endpoint.datagrams.family
         self._detours = 0
         self._resolver = Resolver(self._family)
@@ -51,7 +53,7 @@ class SocketNetwork(asyncio.DatagramProtocol):
         self.on_bundle_message: Callable[[memoryview], None] = lambda message: None
         self.sender, self.receiver = Sender(self.address, self._dialer, self._send_small), Receiver()
         self.packer = Packer(lambda to, payload, kind: self._send_small(to, payload, self.sender.copies_for(to), kind))
-        self.listener = Listener(self._postmaster, self._hear)
+        self.listener = Listener(self._postmaster, self.challenges, self._hear)
         others = self._seeds = [seed for seed in endpoint.seeds if seed != self.address]
         self.handshake = Handshake(run, others, self._send_datagram, lambda: self._postmaster.has_heard_another_peer)
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
@@ -82,13 +84,16 @@ class SocketNetwork(asyncio.DatagramProtocol):
             if not self._postmaster.is_own(data):
                 self._resolver.heard(addr[0], data[SALT])
             self.handshake.last_caller = addr
-            self._deliver(payload)
+            self.challenges.if_fresh(data, addr, partial(self._deliver, payload))
         elif (payload := self._postmaster.open(data, Kind.RELIABLE)) is not None:
-            self._hear(payload)
+            self.challenges.if_fresh(data, addr, partial(self._hear, payload))
+        elif len(data) > 1 and data[1] in (Kind.CHALLENGE, Kind.RESPONSE):
+            self.challenges.receive(data, addr)
 
     def close(self) -> None:
         self._is_closed = True
         self._sweeper.cancel()
+        self.challenges.close()
         self._resolver.close()
         self.sender.close()
         self._dialer.close()
@@ -187,3 +192,4 @@ async def open_network(run: Run, endpoint: Endpoint, machine: str | None = None)
         server = await loop.create_server(network.listener.new_connection, sock=endpoint.listener, backlog=BACKLOG)
         opened.callback(server.close)
         yield network
+        await network.challenges.linger_for(network.packer.flush())
