@@ -418,3 +418,13 @@ The scenario still stops the fork after 20 s, and now demands that no rank is ex
 ## Flights that only resemble each other
 
 The expected failure about a fork whose logs were all renamed, cut and resampled is [now a condition](bugs/fork-tests-on-cut-flights.md). Its replacement in `tests/pitch/test_flights.py` has the same logs, and names the held-out ones.
+
+## Tests that met a key for each process, and challenges
+
+| Test | Change | Why |
+|---|---|---|
+| `web/test_client.py`, on clear text | Reads the scheme from `Endpoint` | `dashboard_link` now calls the address |
+| `web/test_relayed_dashboard.py`, on a tunnel | Puts the tunnel's address into the peer's link | Its tunnel passes no TLS, so no client can ask for the link through it |
+| `ring/test_dashboard.py` | Opens each link to another peer | It compared them with a key that all peers shared |
+| `ring/test_clusters.py` | Gives Prometheus what `evoring viewing-key` prints | A link's key no longer lasts |
+| `ring/test_missed_finish.py` | Reads datagrams until the knock | A challenge may come first |

@@ -122,10 +122,10 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A folder from before 0.3.0 trusts another run's database | No fix possible: that database names no run |
 | Strangers who hold all connections delay clients | No bug: a client is delayed, and then served. Beside 420 stalled connections its first answer took 0.5 s. A flood was not run again |
 | A deadly submit that `curl` repeats takes down six peers or more | Open. [A fix failed](bugs/one-submit-crashes-every-peer.md#a-loop-that-moves-on-at-once), as it refused a harmless submit ([test](../tests/known_issues/test_deadly_loop.py)) |
-| A dashboard's link gives its key to whoever has the port | Open. [A fix failed](bugs/dashboard-link-gives-its-key-away.md), and none is possible while the link is plain HTTP and outlives its peer ([test](../tests/known_issues/test_dashboard_link.py)) |
+| A dashboard's link gives its key to whoever has the port | [Fixed](bugs/dashboard-link-gives-its-key-away.md) in 0.6.0, by a key for each process |
 | A process on a tunnel's port sees a dashboard's answers | No fix possible over plain HTTP: such a process is a tunnel, and the same relay plays both in [the tests](../tests/web/test_relayed_dashboard.py). An open page gives it no key |
 | Plain HTTP gives the token to whoever has the port | No fix possible: the other client sends it while no peer is there. evoring's own client checks first, and the manual uses `https://` throughout |
-| Messages can be replayed to a restarted peer | Open. [A fix failed](bugs/restarted-peer-takes-replays.md), as it needs a handshake ([test](../tests/known_issues/test_replays.py)). Replays to a real peer changed no answer |
+| Messages can be replayed to a restarted peer | [Fixed](bugs/restarted-peer-takes-replays.md) in 0.6.0, by a challenge for each new sender |
 | The refusal for another secret can be forged | No fix possible while a peer with the wrong secret is told why: the two share no key. Only someone on the path can do it, and [not to a peer that is in a ring](../tests/host/test_network.py) |
 | The secret opens recorded traffic | No bug: the manual says so |
 | An imported certificate authority is trusted for every site | No bug: the manual says not to import it. Limiting its names would refuse `curl` and Prometheus, since `init` does not know the hosts |

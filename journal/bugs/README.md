@@ -4,6 +4,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Lost data and leaked secrets
 
+- [Private files went to joiners and backups](private-files-leave-the-machine.md)
 - [A run of 0.4.0 overwrote and deleted a user's files when it went on](private-folder-runs.md)
 - [A file that was ignored later still went to joiners and forks](file-ignored-later-is-sent.md)
 - [`minimize` sent what the user had removed before any machine joined](removed-file-is-still-shipped.md)
@@ -18,8 +19,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
 - [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md)
 - [Migrants that were dropped had displaced a peer's own results](shed-migrants-take-results-with-them.md)
-- [A restarted peer takes recorded messages again](restarted-peer-takes-replays.md) (open)
-- [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md) (open)
+- [A restarted peer took recorded messages again](restarted-peer-takes-replays.md)
+- [A dashboard's link gives its key to whoever has the port](dashboard-link-gives-its-key-away.md)
 - [Weights were acknowledged in a bare mount point, and a volume that came back was refused](volume-is-mounted-late.md)
 - [Torn weights passed for whole if their volume was mounted late](torn-draft-on-a-late-volume.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)

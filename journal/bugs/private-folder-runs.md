@@ -19,6 +19,7 @@
 | Option | Why not |
 |---|---|
 | Always go on in a working copy | It has no neighbours and no ignored files, so a problem that reads `../data` or `.env` would stop |
+| Advise `isolated = true` | It spares the files, but a copy is never tidied, so a template that is filled in in place would give wrong scores |
 | Bring back the private folders for old runs | About 1,000 lines, kept only for old programs |
 | Refuse every such run until the user vouches | Most problems write nothing, and people vouch without looking |
 | Plant decoys such as `x.csv` | A problem that reads `*.csv` would fail on them |

@@ -36,7 +36,6 @@ from evoring.model.search import Run, StopRules
 from evoring.model.tickets import Tickets
 from evoring.system.bundles.copies import Copies
 from evoring.system.bundles.unread import candidate_of, save_current, save_files, save_weights
-from evoring.web.access import viewing_key
 from evoring.web.link import Dropped, Endpoint, Link, Request
 
 T = TypeVar("T")
@@ -64,8 +63,18 @@ _FINAL_ERRORS: dict[int, type[EvoringError]] = {
 
 
 def dashboard_link(run: Run, address: str) -> str:
-    """The link that opens the dashboard of the peer at HOST:PORT. It lets its holder read, and change nothing."""
-    return f"{Endpoint.parse(address).url}/?key={viewing_key(run.api_token)}"
+    """The link that opens the dashboard of the peer at HOST:PORT. It lets its holder read, and change nothing.
+
+    The peer gives the key, which opens nothing once that process has ended. If it does not answer, the link has none.
+    """
+    url = Endpoint.parse(address).url
+    with suppress(EvoringError), Client(run, address) as client:
+        return f"{url}/?key={client._read('/v1/keys', _Keys).link}"
+    return f"{url}/"
+
+
+class _Keys(msgspec.Struct):
+    link: str
 
 
 class Tries:

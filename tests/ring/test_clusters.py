@@ -13,7 +13,7 @@ from urllib.request import urlopen
 import pytest
 from msgspec.structs import replace
 
-from evoring.client import Client, dashboard_link
+from evoring.client import Client
 from evoring.launch import takeover
 from evoring.launch.addresses import reserve
 from evoring.launch.folder import RingFolder, Whereabouts
@@ -144,7 +144,7 @@ def test_prometheus_follows_a_peer_to_its_new_port_and_forgets_a_finished_run(tm
         "job_name": "evoring",
         "honor_labels": True,
         "tls_config": {"ca_file": "ring.pem"},
-        "authorization": {"credentials": dashboard_link(ring.load_run(), "127.0.0.1:1").partition("key=")[2]},
+        "authorization": {"credentials": evoring("viewing-key", "--dir", ring.path).stdout.strip()},
         "file_sd_configs": [{"files": [f"{ring.path}/targets/*.json"]}],
     }
     (tmp_path / "config").write_text(json.dumps({"global": {"scrape_interval": "1s"}, "scrape_configs": [job]}))

@@ -85,7 +85,8 @@ def test_a_stall_a_partition_and_a_blocked_finish(ring, page):
     expect_badge(page, "stale")
     expect(page.locator("#best")).to_have_text("\N{EN DASH}")
     links = {link.get_attribute("href") for link in page.locator("#offline a").all()}
-    assert links == {dashboard_link(ring.run, address) for address in ring.http[1:]}
+    assert {link.partition("?")[0] for link in links} == {f"http://{address}/" for address in ring.http[1:]}
+    assert [page.request.get(link).status for link in links] == [200] * 3
     until(lambda: ring.clients[1].submit({"x": 0.25}), "a record that the stalled peer misses")
     ring.processes[0].send_signal(signal.SIGCONT)
     expect(page.locator("#best")).to_have_text("0")

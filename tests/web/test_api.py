@@ -37,7 +37,8 @@ def test_the_link_opens_the_page_and_its_key_only_reads(served):
     status, page = served.ask("GET", f"/?{link.query}", headers={})
     assert status == 200 and b"<title>evoring" in page
     assert served.ask("GET", f"/v1/best?{link.query}", headers={})[0] == 401
-    assert served.ask("GET", f"/?key={served.run.api_token}", headers={})[0] == 401
+    for lasting in (served.run.api_token, viewing_key(served.run.api_token)):
+        assert served.ask("GET", f"/?key={lasting}", headers={})[0] == 401
     viewer = {"Authorization": f"Bearer {viewing_key(served.run.api_token)}"}
     assert [served.ask(method, path, headers=viewer)[0] for method, path in WRITES] == [403] * len(WRITES)
     assert not served.api.calls

@@ -10,6 +10,7 @@ from evoring import Client
 from evoring.client import dashboard_link
 from evoring.model.errors import Conflict, EvaluationFailed, InvalidInput, NotFound, Unsure
 from evoring.model.search import StopRules
+from evoring.web.link import Endpoint
 from tests.web.fakes import FakeApi, make_run, serving
 
 
@@ -165,10 +166,10 @@ def test_a_wrong_address_is_named(address):
 
 def test_clear_text_is_only_for_loopback():
     run = make_run()
-    assert dashboard_link(run, "0.0.0.0:80").startswith("http://127.0.0.1:80/")
-    assert dashboard_link(run, "[::1]:80").startswith("http://[::1]:80/")
-    assert dashboard_link(run, "192.0.2.1:80").startswith("https://192.0.2.1:80/")
-    assert dashboard_link(run, "host7:80").startswith("https://host7:80/")
+    assert Endpoint.parse("0.0.0.0:80").url == "http://127.0.0.1:80"
+    assert Endpoint.parse("[::1]:80").url == "http://[::1]:80"
+    assert Endpoint.parse("192.0.2.1:80").url == "https://192.0.2.1:80"
+    assert Endpoint.parse("host7:80").url == "https://host7:80"
     with pytest.raises(InvalidInput, match="clear text"):
         dashboard_link(run, "http://192.0.2.1:80")
 

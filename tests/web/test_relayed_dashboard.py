@@ -34,11 +34,13 @@ def test_a_relay_to_another_peer_is_asked_only_for_proofs_and_the_page_goes_on_w
         assert viewing_key(live.run.api_token) not in str(heard)
         with serving(FakeApi(peers=3), live.run, port):
             expect(page.locator("#state")).to_contain_text("running")
+            expect(page).to_have_url(dashboard_link(live.run, stopped.address))
+            assert page.reload().status == 200
 
 
 def test_the_page_works_through_a_tunnel_and_what_it_sends_there_reads_nothing_else(page, live):
     with relay(live) as (address, heard), serving(FakeApi(peers=3), live.run) as other:
-        page.goto(dashboard_link(live.run, address))
+        page.goto(dashboard_link(live.run, live.address).replace(live.address, address))
         expect(page.locator("#top tbody tr").first).to_contain_text("0.38")
         requests = [each for each in heard if each[0].startswith("/v1/")]
         assert viewing_key(live.run.api_token) not in str(requests)

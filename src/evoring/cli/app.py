@@ -28,6 +28,7 @@ def command(name: str, function: str, summary: str, parent: App = app) -> None:
 command("run", "run:run", "Run a whole ring on this machine, or resume it.")
 command("init", "init:init", "Write the run file that every peer gets.")
 command("client-file", "init:client_file", "Copy a run file without the peers' secret.")
+command("viewing-key", "viewing_key:viewing_key", "Print the key that only reads, as for Prometheus.")
 command("fork", "fork:fork", "Write the file of a new run that begins with the results of an old one.")
 command("launch", "launch:launch", "Keep this machine's peers running.")
 command("invite", "join:invite", "Write the one file that another machine needs to join.")

@@ -4,6 +4,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.present_code import OLD_CODE, beside_disks, is_behind_its_disks, is_behind_the_ring
@@ -11,8 +13,11 @@ from evoring.cli.target import ANY, Json, RunFile, Target
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.credentials import stored_with_keys
+from evoring.evaluate.project.withholding import require_sendable
 from evoring.launch.folder import RingFolder
-from evoring.model.errors import Unsure
+from evoring.model.errors import InvalidInput, Unsure
+from evoring.model.files import load_run
+from evoring.model.search import Run
 from evoring.results.backup import restoring, taking
 from evoring.results.backup.folder import Backup, warn_of_a_later_one
 from evoring.results.backup.mark import WHOLE
@@ -50,13 +55,7 @@ def backup(
                     with suppress(Unsure):  # a backup outlasts the peer that it was pointed at
                         is_behind = is_behind_the_ring(run, client)
         lacks += [OLD_CODE] * is_behind
-        if run.operator and (exposed := stored_with_keys(run)):
-            lacks.append(
-                f"it has no snapshot, since the run's holds a key in {some_of(exposed)}. Move that out of the project, "
-                "and take a new snapshot with `evoring update --same-fitness`"
-            )
-        else:
-            lacks += writer.add_snapshot()
+        lacks += _why_it_gets_no_snapshot(run) or writer.add_snapshot()
         if run.problem.is_a_call:
             writer.add_call(_files_of_the_call(run_file, target, data, source))
         seal = writer.commit(seal, lacks).seal
@@ -79,6 +78,21 @@ def backup(
             f"{words.named(seal.unread)} could not be read. Every acknowledged entry is in the backup, but their "
             "islands and history come from copies, which may lack some"
         )
+
+
+def _why_it_gets_no_snapshot(run: Run) -> list[str]:
+    if run.operator and (exposed := stored_with_keys(run)):
+        return [
+            f"it has no snapshot, since the run's holds a key in {some_of(exposed)}. Move that out of the project, "
+            "and take a new snapshot with `evoring update --same-fitness`"
+        ]
+    if run.problem.is_a_call and run.folder and (shipped := RingFolder(Path(run.folder)).shipped).exists():
+        run = replace(run, problem=replace(run.problem, directory=load_run(shipped).problem.directory))
+    try:
+        require_sendable(run)
+    except InvalidInput as error:
+        return [f"it has no snapshot, since it would be sent {error}"]
+    return []
 
 
 def _files_of_the_call(run_file: RunFile, target: Target, data: Disks, source: Sealed | None) -> dict[str, bytes]:

@@ -16,7 +16,7 @@ from typing import Any
 
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.memory import Memory, recall
-from evoring.evaluate.project import updates
+from evoring.evaluate.project.withholding import require_sendable
 from evoring.evaluate.trials import rungs
 from evoring.evaluate.workers.culprits import Attempts, Culprits
 from evoring.evaluate.workers.pool import WorkerPool
@@ -74,8 +74,8 @@ class Lifetime:
         self._options = options
         self._setup = setup
         self._adapt = adapt
-        ignored = tuple(updates.ignored_files(run))
-        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from), ignored=ignored)
+        self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from))
+        self._started_s, self._http_address = int(time.time()), ""  # the ledger has whole seconds too
         self._scrapes = Scrapes()
         self._told_to_exit = asyncio.Event()
         self._is_hurried = False  # by Ctrl-C
@@ -122,6 +122,7 @@ class Lifetime:
             http = Address(*self._setup.http.getsockname()[:2])
             is_on_own_host = http.is_wildcard or http.host == parse_address(network.address).host
             served_at = f":{http.port}" if is_on_own_host else str(http)
+            self._http_address = network.address.rpartition(":")[0] * is_on_own_host + served_at
             ports = Ports(check.network, disk, pool, Random(), time.time, self._log_and_label, seat, folder.mark)
             ports = dataclasses.replace(
                 ports,
@@ -269,10 +270,11 @@ class Lifetime:
         """
         await asyncio.sleep(0 if self._setup.folder.is_fresh else HTTP_DELAY_S)
         await late.load("evoring.web.server")
-        from evoring.web.server import serve
+        from evoring.web.server import Process, serve
 
-        workers = len(self._setup.workers)
-        async with serve(PeerApi(peer), self._run, self._setup.http, self._scrapes, workers, self._in_use):
+        run, http, workers = self._run, self._setup.http, len(self._setup.workers)
+        sendable, process = partial(require_sendable, run), Process(self._http_address, self._started_s)
+        async with serve(PeerApi(peer), run, http, self._scrapes, workers, self._in_use, sendable, process):
             await _forever()
 
     async def _rest_when_told(self, peer: Peer) -> None:

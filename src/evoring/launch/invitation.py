@@ -6,7 +6,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from evoring.evaluate.project.contents import some_of
 from evoring.launch.folder import RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import load_run, write_run
@@ -22,7 +21,7 @@ def write_invitation(run: Run, contacts: Contacts, path: Path) -> None:
 
 def for_joiners(run: Run) -> Run:
     """Raises InvalidInput if no machine could join with it."""
-    from evoring.evaluate.project import updates  # slow to import, and clients load this module
+    from evoring.evaluate.project.withholding import require_sendable  # slow to import, and clients load this module
 
     if not run.secret:
         raise InvalidInput("a client's file cannot invite; give the run file that has the `secret`, or a peer's --dir")
@@ -32,11 +31,10 @@ def for_joiners(run: Run) -> Run:
         if not (run.project.files and (shipped := RingFolder(Path(run.folder)).shipped).exists()):
             raise InvalidInput('this search has not shipped its function; call it again with listen="HOST:PORT"')
         return load_run(shipped)
-    if ignored := updates.ignored_files(run):
-        raise InvalidInput(
-            f"machines that join would be sent {some_of(ignored)}, which the run's snapshot holds though it is now "
-            "ignored. Take it out with `evoring update`, or fork the run"
-        )
+    try:
+        require_sendable(run)
+    except InvalidInput as error:
+        raise InvalidInput(f"machines that join would be sent {error}") from None
     return run
 
 

@@ -32,8 +32,16 @@ def proof_at(api_token: str, challenge: str, host: str, port: int) -> str:
 
 
 def viewing_key(api_token: str) -> str:
-    """A token that only reads. Links end up in terminals and browser histories, so they carry this one."""
+    """A token that only reads. It lasts as long as the run, so Prometheus uses it, and no link holds it."""
     return hmac.digest(api_token.encode(), b"evoring viewing key 1", "sha256")[:16].hex()
+
+
+def link_key(viewing_key: bytes, address: str, time_ms: int) -> str:
+    """Opens the dashboard at that address, but only of a process that had started by then.
+
+    A link may be opened when its peer has gone and anybody has the port. Its key then opens nothing any more.
+    """
+    return f"{time_ms:012x}{_signed(viewing_key, f'evoring link {address} {time_ms}')[:20]}"
 
 
 def _signed(key: bytes, text: str) -> str:

@@ -5,6 +5,7 @@ A project may hold private data, so the clients' token is not enough: a request 
 
 import hmac
 import os
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +18,8 @@ from evoring.model.search import Run, stays_inside
 from evoring.web.access import proof
 
 PART_BYTES = 1024 * 1024  # a shorter part is a file's last
+
+Sendable = Callable[[list[str]], None]  # raises InvalidInput if one of these files must stay on this machine
 
 
 class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -32,7 +35,6 @@ class InUse(msgspec.Struct):
     snapshot: str = ""
     folders: tuple[str, ...] = ()  # where it looks for updates
     serial: int = 0  # of the last update that it has found
-    ignored: tuple[str, ...] = ()  # files that it sends to nobody, though a snapshot holds them
     takes_turns: bool = False  # its evaluations run one at a time
 
 
@@ -40,11 +42,11 @@ def key_of(run: Run) -> str:
     return proof(run.secret.encode(), "project")
 
 
-def read_part(run: Run, wanted: Wanted, ignored: tuple[str, ...] = ()) -> bytes:
+def read_part(run: Run, wanted: Wanted, require_sendable: Sendable = lambda names: None) -> bytes:
     if not hmac.compare_digest(wanted.key.encode(), key_of(run).encode()):
         raise InvalidInput("only the holder of an invitation may fetch the project")
-    if wanted.name in ignored:
-        raise InvalidInput("that file is now ignored, so take it out of the run's snapshot with `evoring update`")
+    if wanted.snapshot and stays_inside(wanted.name):
+        require_sendable([wanted.name])
     name = f"{wanted.snapshot}/files/{wanted.name}" if wanted.snapshot else f"update-{run.run_id}.json"
     for folder in filter(None, (run.folder, *run.copied_from)) if stays_inside(name) else ():
         with suppress(OSError, UnicodeError), Path(folder, STORE, name).open("rb") as file:

@@ -59,10 +59,12 @@ class _Peers(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Routes:
-    def __init__(self, api: "PeerApi", run: Run, budget: Budget, in_use: project.InUse) -> None:
+    def __init__(
+        self, api: "PeerApi", run: Run, budget: Budget, in_use: project.InUse, sendable: project.Sendable
+    ) -> None:
         self.closing = asyncio.Event()
         self._api = api
-        self._in_use = in_use
+        self._in_use, self._sendable = in_use, sendable
         self._budget = budget
         self._poll_price_s = min(run.peers or _POLL_FAN_OUT, _POLL_FAN_OUT) * limits.POLLED_PEER_PRICE_S
         self._run = run
@@ -181,7 +183,7 @@ class Routes:
 
     async def _project(self, request: web.BaseRequest) -> web.StreamResponse:
         wanted = await _read_json(request, project.Wanted)
-        arguments = self._run, wanted, self._in_use.ignored
+        arguments = self._run, wanted, self._sendable
         async with self._downloads.of(lambda: asyncio.to_thread(project.read_part, *arguments)) as part:
             self._budget.charge(limits.LOOKUP_PRICE_S + len(part) * limits.BYTE_PRICE_S)
             return await send(request, answer(part, "application/octet-stream"))

@@ -5,22 +5,23 @@ import contextlib
 import functools
 import hmac
 import logging
+import re
 import socket
 import ssl
 import time
 from collections.abc import AsyncIterator
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING, NamedTuple, cast
 
 from aiohttp import web
 
 from evoring.model.errors import EvoringError, Unsure
 from evoring.model.search import Run
 from evoring.web import dashboard, limits, scrapes
-from evoring.web.access import proof, proof_at, signature, viewing_key
+from evoring.web.access import link_key, proof, proof_at, signature, viewing_key
 from evoring.web.answers import Refused, as_json, overloaded, refusal
 from evoring.web.budget import Budget
 from evoring.web.connections import Connection, Door
-from evoring.web.project import InUse
+from evoring.web.project import InUse, Sendable
 from evoring.web.routes import Routes, send
 
 if TYPE_CHECKING:
@@ -32,6 +33,14 @@ _log = logging.getLogger(__name__)
 _SHUTDOWN_S = 0.5
 _DRAIN_S = 5.0
 _SIGNATURE_HOLDS_S = 60
+_KEYS = "/v1/keys"
+
+
+class Process(NamedTuple):
+    """What a dashboard's link is bound to."""
+
+    address: str  # at which the other members say that it serves clients
+    started_s: float  # no later than its row of the ledger says
 
 
 @contextlib.asynccontextmanager
@@ -42,6 +51,8 @@ async def serve(
     scraped: scrapes.Scrapes | None = None,
     cores: int = 1,
     in_use: InUse | None = None,
+    sendable: Sendable = lambda names: None,
+    process: Process | None = None,
 ) -> AsyncIterator[None]:
     """Serve `api` on a bound TCP socket for the length of the block, and then close the socket."""
 
@@ -57,7 +68,9 @@ async def serve(
     door = Door(tls_for, Budget(min(cores * limits.DOOR_SHARE, limits.MOST_DOOR_SHARE), limits.BURST_S))
     budget = Budget(min(cores * limits.CLIENTS_SHARE, limits.MOST_CLIENTS_SHARE), limits.BURST_S)
     place = "{}:{}".format(*sock.getsockname())
-    gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes(), place, in_use or InUse())
+    routes = Routes(api, run, budget, in_use or InUse(), sendable)
+    process = process or Process(place, time.time())
+    gate = _Gate(api, run, door, budget, scraped or scrapes.Scrapes(), place, routes, process)
     server = web.Server(gate.handle, handler_cancellation=True)
     with sock:
         sock.setblocking(False)
@@ -97,7 +110,15 @@ class _Parser(web.RequestHandler):
 
 class _Gate:
     def __init__(
-        self, api: "PeerApi", run: Run, door: Door, budget: Budget, scraped: scrapes.Scrapes, place: str, in_use: InUse
+        self,
+        api: "PeerApi",
+        run: Run,
+        door: Door,
+        budget: Budget,
+        scraped: scrapes.Scrapes,
+        place: str,
+        routes: Routes,
+        process: Process,
     ) -> None:
         self._listens_at = place
         self._door = door
@@ -106,7 +127,8 @@ class _Gate:
         self._viewing_key = viewing_key(run.api_token).encode()
         self._api = api
         self._budget, self._share_while_searching = budget, budget.share
-        self._routes = Routes(api, run, self._budget, in_use)
+        self._routes = routes
+        self._address, self._started_ms = process.address, int(1000 * process.started_s)
         self._in_flight: set[asyncio.Timeout] = set()
         self._closes_at: float | None = None
 
@@ -153,12 +175,18 @@ class _Gate:
         credential = shown.strip().encode(errors="replace")
         if credential and scheme.lower() == "bearer" and hmac.compare_digest(credential, self._token):
             return None
-        if not is_signed and not hmac.compare_digest(credential, self._viewing_key):
+        is_viewer = scheme.lower() == "bearer" and hmac.compare_digest(credential, self._viewing_key)
+        if not (is_signed or is_viewer or (request.path in ("/", _KEYS) and self._is_a_link_key(credential))):
             message = "send the run's api_token as `Authorization: Bearer TOKEN`, or open the link that evoring prints"
             return Refused(401, message, {"WWW-Authenticate": "Bearer"})
         if request.method not in ("GET", "HEAD"):
             return Refused(403, "the dashboard's key only reads; this needs the run's api_token")
         return None
+
+    def _is_a_link_key(self, shown: bytes) -> bool:
+        time_ms = int(shown[:12], 16) if re.fullmatch(rb"[0-9a-f]{32}", shown) else -1
+        expected = link_key(self._viewing_key, self._address, time_ms).encode()
+        return time_ms >= self._started_ms and hmac.compare_digest(shown, expected)
 
     def _is_signed(self, request: web.BaseRequest, at: str, shown: str) -> bool:
         """`at` is the time that this peer gave with its proof."""
@@ -179,6 +207,9 @@ class _Gate:
             response: web.StreamResponse = as_json(self._prove(request))
         elif refused:
             response = refuse(refused)
+        elif request.path == _KEYS:
+            key = link_key(self._viewing_key, self._address, self._started_ms)
+            response = as_json({"link": key, "viewing": self._viewing_key.decode()})
         elif (response := await self._call(request)).status == 200 and scrapes.HEADER in request.headers:
             self._scraped.note(began, *(request.get_extra_info("peername") or ("", 0))[:2])
         if (not is_proof and self._door.takes_a_place_back()) or not request.content.is_eof():
@@ -190,7 +221,8 @@ class _Gate:
         if "here" in request.query and (address := request.get_extra_info("sockname")):
             return proof_at(self._token.decode(), challenge, *address[:2])
         place, now = self._place(request), f"{time.time():.0f}"
-        return {"place": place, "time": now, "proof": proof(self._viewing_key, f"{place} {now} {challenge}")}
+        shown = proof(self._viewing_key, f"{place} {now} {challenge}")
+        return {"place": place, "time": now, "proof": shown, "started": str(self._started_ms)}
 
     async def _call(self, request: web.BaseRequest) -> web.StreamResponse:
         self._in_flight.add(deadline := asyncio.timeout_at(self._closes_at))

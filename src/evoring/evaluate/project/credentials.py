@@ -55,8 +55,8 @@ class Credentials:
         content = _content(path)
         return any(key in content for key in self._keys)
 
-    def keep_out(self, name: str, path: Path) -> bool:
-        """Whether the snapshot leaves this file out. Raises InvalidInput if it has a key among other things."""
+    def keep_out(self, name: str, path: Path, stays: bool = False) -> bool:
+        """Whether the file is a key. Raises InvalidInput if it has one among other things, unless it `stays` here."""
         content = _content(path)
         keys = [key for key in self._keys if key in content]
         if _as_run_file(content) or (name.endswith(".toml") and is_search(_as_toml(content))):
@@ -69,7 +69,7 @@ class Credentials:
         found = [self._keys[key] for key in keys]
         found += ["a run's keys"] * bool(b"api_token" in content and _LINE_OF_A_RUN_FILE.search(content))
         found += ["a private key"] * bool(_WITH_ITS_BODY.search(content))
-        if found:
+        if found and not stays:
             raise InvalidInput(
                 f"{name} holds {found[0]}, and a snapshot goes to other machines and into backups. Take the key out, "
                 f"move the file out of the project, or add `ignore = {msgspec.json.encode([name]).decode()}` under "

@@ -51,7 +51,8 @@ def dry_run(run: Run, store: Path, products: set[str]) -> None:
         raise InvalidInput(
             f"{story}, and in a copy of that it {done}. Your files are untouched. Have the problem work in a "
             "`tempfile.TemporaryDirectory()`, and run `evoring update --same-fitness`. Or move away the files that it "
-            f"does not need. If it may do this to them, add `outputs = {listed}` under [problem]"
+            f"does not need. If they are its own, and no score depends on them, add "
+            f"`outputs = {listed}` under [problem]"
         )
     if failure:
         raise InvalidInput(f"{story}, so it must first be tried in a copy. There it failed: {failure}")

@@ -24,15 +24,23 @@ _WITHHOLDS = re.compile(rb"(?ms)^\s*(\[\s*problem\b.*^\s*|problem\.)(ignore|inpu
 def with_later_ignores(run: Run, pinned: Collection[str], products: Iterable[str] = ()) -> Run:
     """`pinned` are the files of its present snapshot. Raises InvalidInput if a search file cannot be understood."""
     problem, searches = run.problem, list(_searches(run, pinned))
-    likeliest = [each for each in searches if each.factory == problem.factory]
-    likeliest = [each for each in likeliest if each.options == problem.options] or likeliest
-    likeliest = [each for each in likeliest if {*each.ignore} >= {*problem.ignore}] or likeliest
-    problem = _ignoring(problem, (pattern for each in likeliest for pattern in each.ignore))
+    problem = _ignoring(problem, (pattern for each in _likeliest(problem, searches) for pattern in each.ignore))
     problem = _ignoring(problem, (_pattern_of(name) for name in sorted(products) if name not in pinned))
     rules, files = list(map(Withheld, searches)), Selection(problem, {}).files if searches else {}
     new = (name for name in files if name not in pinned)
     withheld = (name for name in new if any(each.pattern_for(str(files[name])) for each in rules))
     return replace(run, problem=_ignoring(problem, map(_pattern_of, withheld)))
+
+
+def likeliest_searches(run: Run, pinned: Collection[str]) -> list[ProblemSettings]:
+    """Those that the run may have been made from, as they are now. Raises InvalidInput."""
+    return _likeliest(run.problem, list(_searches(run, pinned)))
+
+
+def _likeliest(problem: ProblemSettings, searches: list[ProblemSettings]) -> list[ProblemSettings]:
+    likeliest = [each for each in searches if each.factory == problem.factory]
+    likeliest = [each for each in likeliest if each.options == problem.options] or likeliest
+    return [each for each in likeliest if {*each.ignore} >= {*problem.ignore}] or likeliest
 
 
 def _pattern_of(name: str) -> str:

@@ -77,7 +77,7 @@ class Withheld:
 
 def ignored_among(settings: ProblemSettings, names: Iterable[str]) -> list[str]:
     """Those that `ignore` covers. It may have been edited since they were put in a snapshot."""
-    if not settings.ignore or settings.is_a_call:  # each call of `minimize` checks what it ships
+    if settings.is_a_call:  # each call of `minimize` checks what it ships
         return []
     withheld = Withheld(replace(settings, inputs=(), outputs=(), trials_dir=""))
     return [name for name in names if withheld.pattern_for(settings.path_of(name))]
@@ -87,7 +87,7 @@ class Selection:
     def __init__(self, settings: ProblemSettings, added: Mapping[str, Path]) -> None:
         """The `added` files join the project's under those names. Raises InvalidInput if they are too many."""
         self._home = home = settings.path_of(".")
-        self._withheld = Withheld(settings)
+        self.settings, self._withheld = settings, Withheld(settings)
         self._is_a_ring = _is_a_ring(home, os.listdir(home))
         self._own_logs = set(map(os.path.realpath, ("/dev/stdout", "/dev/stderr")))
         self._own_cache = os.path.realpath(own_cache())

@@ -28,12 +28,14 @@ from evoring.evaluate.project.contents import (
     walk,
 )
 from evoring.evaluate.project.credentials import Credentials
+from evoring.evaluate.project.privacy import Privacy
 from evoring.evaluate.project.selection import ABSENT, Selection
 from evoring.evaluate.project.selection import MOST_BYTES as MOST_BYTES
 from evoring.model.errors import InvalidInput
 from evoring.model.files import STORE as STORE
 from evoring.model.search import ProblemSettings, Run, Snapshot
 from evoring.model.syncing import sync_written
+from evoring.system.terminal import warn
 
 NAMED_INPUTS = 1000  # a declared folder of more files has one digest for them all
 EXECUTABLE = "+x"  # follows the digest of a program
@@ -128,10 +130,17 @@ def _copy_project(chosen: Selection, target: Path, runs: Iterable[Run]) -> tuple
     files = {name: "" if path.is_dir() else _copy(path, target / name) for name, path in chosen.files.items()}
     copies = {name: target / name for name in files if files[name]}
     credentials = Credentials(runs, (*copies.values(), *chosen.run_files_left_out()))
-    for name in (private := [name for name, copy in copies.items() if credentials.keep_out(name, copy)]):
-        copies[name].unlink()
-        del files[name]
-    return files, sorted([*chosen.left_out(), *private])
+    privacy = Privacy(chosen.settings, copies, chosen.files)
+    private = {name: reason for name in files if (reason := privacy.reason_for(name))}
+    keys = {name for name, copy in copies.items() if credentials.keep_out(name, copy, name in private)}
+    notable = {reason for name, reason in private.items() if name in copies and name not in keys}
+    private = {name: reason for name, reason in private.items() if reason in notable}
+    for name in keys | private.keys():
+        if files.pop(name):
+            copies[name].unlink()
+    if notable:
+        warn(privacy.in_words(sorted(notable)))
+    return files, sorted({*chosen.left_out(), *(keys - private.keys()), *notable})
 
 
 def _copy(source: Path, target: Path) -> str:

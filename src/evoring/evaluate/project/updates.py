@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.credentials import key_file
-from evoring.evaluate.project.selection import ignored_among
 from evoring.evaluate.project.workspace import remember_the_project
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import write_private
@@ -96,11 +95,6 @@ def _holds_snapshots(run: Run, folder: str) -> bool:
 def latest(run: Run) -> Run:
     """With the snapshot that its peers should run now."""
     return _with(run, _latest(run))
-
-
-def ignored_files(run: Run) -> list[str]:
-    """Those of the latest snapshot that no machine may be sent."""
-    return ignored_among(run.problem, (name for name, entry in latest(run).project.files.items() if entry))
 
 
 def later(run: Run, serial: int) -> tuple[Run, int] | None:

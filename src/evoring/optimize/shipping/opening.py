@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from evoring.evaluate.project import snapshot
 from evoring.evaluate.project.contents import some_of, variable_digest
 from evoring.evaluate.project.packages import with_packages
+from evoring.evaluate.project.privacy import Privacy
 from evoring.evaluate.project.selection import Withheld
 from evoring.evaluate.workers.spawn import FORK_SERVER
 from evoring.host.network.terms import differences, terms_of
@@ -61,7 +62,7 @@ def _kept(folder: RingFolder, run: Run, shipment: Shipment) -> Run | None:
         if has_joiners(folder):
             raise InvalidInput(
                 f"the machines that have joined this search were sent {some_of(ignored)}, as the next would be. "
-                "Give a new dir, and this one as start_from"
+                'Give a new dir, and this one as start_from. A private file is sent if `ignore` has it as "!NAME"'
             )
         is_alike = False
     if has_joiners(folder):
@@ -88,13 +89,17 @@ def _is_current(shipped: Run, shipment: Shipment) -> bool:
 
 def _ignored_now(run: Run, shipped: Run, shipment: Shipment) -> list[str]:
     withheld = Withheld(problem := replace(shipped.problem, ignore=run.problem.ignore))
+    files = [name for name, entry in shipped.project.files.items() if entry]
+    privacy = Privacy(problem, files, {name: Path(path) for name, path in shipment.files.items()})
 
     def is_ignored(name: str) -> bool:
+        if privacy.reason_for(name):
+            return True
         if name in shipment.files:
             return bool(withheld.pattern_for_added(name, shipment.files[name]))
         return bool(withheld.pattern_for(problem.path_of(name)))
 
-    return [name for name, entry in shipped.project.files.items() if entry and is_ignored(name)]
+    return list(filter(is_ignored, files))
 
 
 def _ship(folder: RingFolder, run: Run, request: Request, note: Callable[[str], None]) -> Run:

@@ -125,7 +125,7 @@ async function refreshOnce() {
   if (status.best && !document.hidden && !isExploring) gatherInsights(overview.value).catch(showOwnFault);
   const lineagesMs = Math.max(TOP_REFRESH_MS, SURVEY_MS_A_PEER * status.peers);
   await keepingTheVerdictCurrent([
-    ring.refresh(() => read("ring"), TABLE_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_FACTOR : 1), `${status.epoch} ${status.state}`),
+    ring.refresh(readTheRing, TABLE_MS_A_PEER * status.peers * (document.hidden ? HIDDEN_FACTOR : 1), `${status.epoch} ${status.state}`),
     status.best && refreshLeaders(status),
     status.best && !document.hidden && lineages.refresh(() => read(`lineages?k=${LINEAGES}`), lineagesMs, `${status.best.id} ${status.epoch}`),
   ]);
@@ -201,8 +201,10 @@ async function keepRefreshing() {
 
 // Peers may exit just after the finish, between two refreshes, so one request always waits for it at the peer.
 // A browser makes only six connections to a peer, so one tab waits for all.
-function watchForTheFinish() {
-  const tabs = new BroadcastChannel(viewingKey);
+async function watchForTheFinish() {
+  while (!viewingKey) await sleep(REFRESH_MS / 10);
+  const name = await sign("tabs"); // any page of this origin can list the names of locks
+  const tabs = new BroadcastChannel(name);
   const finish = (answer) => {
     if (answer.status.epoch < overview.value?.status.epoch) return wake(); // the run has been continued, or begun again
     overview.set(answer);
@@ -215,7 +217,7 @@ function watchForTheFinish() {
     wake();
   };
   tabs.onmessage = ({ data }) => finish(data);
-  navigator.locks.request(`finish ${viewingKey}`, async () => {
+  navigator.locks.request(`finish ${name}`, async () => {
     for (;;) {
       const isOver = overview.value?.status.state === "finished";
       const answer = !isOver && (await read(`overview?wait_s=${WATCH_S}`, 1000 * WATCH_S + TIMEOUT_MS).catch(() => null));

@@ -2,7 +2,9 @@
 
 const TIMEOUT_MS = 6000;
 const CHECK_HOLDS_MS = 1000;
-const viewingKey = new URLSearchParams(location.search).get("key");
+let viewingKey; // the run's, which the peer gives for the link's. It stays out of all that a later page here could read
+let peersStart;
+const linkKeys = new Map(); // for other members' dashboards, by address and start
 let check = { at: -Infinity };
 let peersPlace; // where the peer that served this page listens, which behind a tunnel is not the page's address
 let clockOffsetS = 0; // the peer's clock less the browser's
@@ -28,12 +30,40 @@ async function sign(text) {
 // Any process may take the port of a peer that has stopped, and pass on another peer's answers. So the page talks only to
 // one that has just shown to have the key, and to listen where the first did. Gives that peer's time.
 async function checkThePeer() {
+  viewingKey ??= await redeemTheLink();
   const challenge = crypto.randomUUID();
-  const { place, time, proof } = (await (await send(`proof?challenge=${challenge}`, {}, TIMEOUT_MS)).json().catch(() => null)) ?? {};
+  const { place, time, proof, started } = (await (await send(`proof?challenge=${challenge}`, {}, TIMEOUT_MS)).json().catch(() => null)) ?? {};
   const wrong = (message) => Object.assign(new Error(message), { status: 401 });
   if (proof !== (await sign(`proof ${place} ${time} ${challenge}`))) throw wrong("it does not have this run's key");
   if (place !== (peersPlace ??= place)) throw wrong("it passes on the answers of another peer");
+  if (started !== (peersStart ??= started)) renewTheLink(started).catch(() => {});
   return time;
+}
+
+async function redeemTheLink() {
+  const key = new URLSearchParams(location.search).get("key");
+  const response = await send("keys", { Authorization: `Bearer ${key}` }, TIMEOUT_MS);
+  if (!response.ok) throw Object.assign(new Error((await response.json()).message), { status: response.status });
+  return (await response.json()).viewing;
+}
+
+// The link's key has ended with the peer's last process, and a reload needs that of this one.
+async function renewTheLink(started) {
+  const { link } = await read("keys");
+  history.replaceState(history.state, "", `?key=${link}${location.hash}`);
+  peersStart = started;
+}
+
+// Gives the ring, with the `link_key` of each member's present process.
+async function readTheRing() {
+  const ring = await read("ring");
+  for (const member of ring.members.filter(({ http, started }) => http && started)) {
+    const ms = Math.ceil(1000 * member.started);
+    const text = `link ${member.http} ${ms}`;
+    if (!linkKeys.has(text)) linkKeys.set(text, ms.toString(16).padStart(12, "0") + (await sign(text)).slice(0, 20));
+    member.link_key = linkKeys.get(text);
+  }
+  return ring;
 }
 
 // The key itself is never sent. What this throws has a `status` if the peer answered.

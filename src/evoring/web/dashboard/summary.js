@@ -78,9 +78,9 @@ function otherPeers(members, status) {
   return others.filter((_, index) => index % Math.ceil(others.length / OTHER_PEERS) === 0);
 }
 
-function dashboardLink({ http }) {
+function dashboardLink({ http, link_key: key = "" }) {
   const scheme = /^(127\.[\d.]+|\[::1\]):\d+$/.test(http) ? "http" : "https";
-  return html("a", { href: `${scheme}://${http}/?key=${encodeURIComponent(viewingKey)}` }, http);
+  return html("a", { href: `${scheme}://${http}/?key=${key}` }, http);
 }
 
 // After the finish, they are about peers that have since exited too.

@@ -1,0 +1,84 @@
+"""Tells which files of a project must stay on its machine until the user names them, as in `ignore = ["!data.csv"]`.
+
+Those are the files that fewer users may read than may read the problem's code. Under `umask 077` no mode says anything,
+so the usual names of credentials count too. See journal/bugs/private-files-leave-the-machine.md.
+"""
+
+import itertools
+import os
+import re
+import stat
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from evoring.evaluate.project.contents import some_of
+from evoring.evaluate.project.plan import ADDED
+from evoring.evaluate.project.selection import Withheld
+from evoring.model.search import ProblemSettings
+
+NAMING = "!"  # begins a pattern of `ignore` that names such files
+_CREDENTIALS = re.compile(
+    r"(\.?credentials|\.?secrets?|client_secret.*)\.(json|toml|ya?ml|ini)|\.?credentials|token\.json"
+)
+_SAMPLE = 100  # of the modules nearest to the top, if the factory's is not among them
+_OTHERS = stat.S_IRGRP | stat.S_IROTH
+
+
+class Privacy:
+    def __init__(
+        self, settings: ProblemSettings, files: Iterable[str], added: Mapping[str, Path] | None = None
+    ) -> None:
+        """`files` are the names in the snapshot, and the `added` ones lie elsewhere."""
+        self._settings, self._added = settings, added or {}
+        named = tuple(each.removeprefix(NAMING) for each in settings.ignore if each.startswith(NAMING))
+        self._named = Withheld(replace(settings, ignore=named, inputs=(), outputs=(), trials_dir=""))
+        own = sorted((name for name in files if not name.startswith(ADDED)), key=lambda name: name.count("/"))
+        module = settings.factory.partition(":")[0].replace(".", "/")
+        code = [name for name in own if f"/{name}".endswith((f"/{module}.py", f"/{module}/__init__.py"))][:1]
+        code = code or [name for name in own if name.endswith((".py", ".ipynb"))] or own
+        modes = Counter(_readers(settings.path_of(name)) for name in code[:_SAMPLE])
+        self._readers = max(modes.keys() - {None}, key=lambda each: (modes[each], each), default=0) or 0
+
+    def reason_for(self, name: str) -> str:
+        """The file, or the folder above it, that is private and not named. Empty if there is none."""
+        if name.startswith(ADDED):  # the function itself is in a file of evoring's own
+            _, _, inner = name.partition("/")
+            is_private = bool(inner) and name in self._added and self._is_private(str(self._added[name]))
+            return name * (is_private and not self._named.pattern_for(self._settings.path_of(inner)))
+        if self._named.pattern_for(self._settings.path_of(name)):
+            return ""
+        above = itertools.accumulate(name.split("/"), os.path.join)
+        return next((each for each in above if self._is_private(self._settings.path_of(each))), "")
+
+    def in_words(self, names: list[str]) -> str:
+        advice = how_to_name(names)
+        return (
+            f"the snapshot leaves out {some_of(names)}, as private. Evaluations on this machine can still read that, "
+            "but no other machine or backup gets it, and it is not pinned. To put it in, "
+            + (advice.replace("under [problem]", "to the call") if self._settings.is_a_call else advice)
+        )
+
+    def _is_private(self, path: str) -> bool:
+        if _CREDENTIALS.fullmatch(os.path.basename(path)) and not os.path.isdir(path):
+            return True
+        return (readers := _readers(path)) is not None and bool(self._readers & ~readers)
+
+
+def _readers(path: str) -> int | None:
+    """Who else may read a file, or enter a folder. None if it is not here."""
+    with suppress(OSError):
+        mode = os.stat(path).st_mode
+        readers = (mode << 2 if stat.S_ISDIR(mode) else mode) & _OTHERS
+        return _OTHERS if readers & stat.S_IROTH else readers
+    return None
+
+
+def how_to_name(names: Iterable[str]) -> str:
+    plain = (name.partition("/")[2] if name.startswith(ADDED) else name for name in names)
+    patterns = [NAMING + name for name in itertools.islice(plain, 20)]
+    return f"add `ignore = {msgspec.json.encode(patterns).decode()}` under [problem]"
