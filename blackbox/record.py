@@ -21,7 +21,6 @@ FaultKind = Literal[
     "overload",
     "shrunk",  # the ring may have as few members as these slots
     "split",  # `recover` has given up members that still exist, so each side is a ring
-    "wild",  # a planted result is so good that it is evaluated again
 ]
 
 

@@ -10,6 +10,7 @@ from blackbox.checks.verdict import Verdict
 from blackbox.record import Call, Launch, Record
 
 LAG_S = 5
+REPEAT = 3  # evaluations, for which a record may be missing beyond that
 SETTLED_S = 10
 OR_SO = 0.75  # `init` says that "the best N or so" will fit
 
@@ -19,6 +20,7 @@ class Kept:
     score: float
     time: float
     slot: int | None  # None once it is acknowledged
+    repeat_s: float = 0.0  # if it is a record
 
 
 def surely_kept(timeline: Timeline, launch: Launch) -> int:
@@ -42,9 +44,17 @@ def surely_kept(timeline: Timeline, launch: Launch) -> int:
     return max(count, 0)
 
 
+def bests_shown(record: Record) -> list[tuple[float, float]]:
+    """Each with its time. A result is a record if it beats all that were shown 5 s before it."""
+    named = [(call.end, call.body) for call in record.answers("best")]
+    named += [(call.end, each) for call in record.answers("top") for each in call.body["candidates"][:1]]
+    return [(time, record.setup.sign * each["fitness"]) for time, each in named]
+
+
 def kept_results(record: Record, timeline: Timeline) -> list[Kept]:
     """Best first. A repeat may be a check whose result is thrown away, so only first evaluations count."""
     first: dict[str, Kept | None] = {}
+    shown, best = sorted(bests_shown(record), reverse=True), -math.inf
     results = [
         (each, launch.slot, index < count)
         for launch in record.launches
@@ -53,7 +63,11 @@ def kept_results(record: Record, timeline: Timeline) -> list[Kept]:
         if not each.name.startswith("submit")
     ]
     for each, slot, is_kept in sorted(results, key=lambda result: result[0].end):
-        first.setdefault(each.name, Kept(record.setup.sign * each.fitness, each.end, slot) if is_kept else None)
+        while shown and shown[-1][0] < each.end - LAG_S:
+            best = max(best, shown.pop()[1])
+        score = record.setup.sign * each.fitness
+        repeat_s = REPEAT * (each.end - each.start) if score > best and not record.setup.noisy else 0.0
+        first.setdefault(each.name, Kept(score, each.end, slot, repeat_s) if is_kept else None)
     for call in record.answers("submit"):
         first.setdefault(
             call.request["structure"]["name"], Kept(record.setup.sign * call.body["fitness"], call.end, None)
@@ -74,7 +88,7 @@ def best_owed(results: list[Kept], call: Call, in_reach: set[int], last: float) 
     """All above `last`, and at least as many as were asked for. A long run has too many to list for every read."""
     due, owed = call.start - LAG_S, list[Kept]()
     for kept in results:
-        if call.audit or (kept.time < due and (kept.slot is None or kept.slot in in_reach)):
+        if call.audit or (kept.time + kept.repeat_s < due and (kept.slot is None or kept.slot in in_reach)):
             if kept.score <= last and len(owed) >= call.request["k"]:
                 break
             owed.append(kept)

@@ -1,14 +1,13 @@
-"""Results far above the best, which the ring checks before it believes them, and must not lose meanwhile."""
+"""Records, which the ring repeats before it believes them, and must not lose meanwhile."""
 
 import json
 from asyncio import sleep
-from contextlib import nullcontext
 from itertools import count
 
 from blackbox.ring import Ring
 from blackbox.scenarios.registry import scenario
 
-WIDE, WILD = 15, 50  # journal/one-fitness.md: added to a best that the others are about 3 below; times the best
+LEAP = 15  # added to a best that the others are about 3 below
 SAVED_S = 0.2
 NAMES = (f"planted-{number}" for number in count())
 
@@ -45,24 +44,19 @@ async def is_shown(ring: Ring, score: float, within_s: float, after: str) -> Non
 @scenario(peers=4, cost_s=2, size=10, rise_per_s=0, submits_per_s=0)
 async def finders_of_records_die(ring: Ring) -> None:
     await ring.begin(25)
-    for is_wild in (False, True):
-        for slot, end in ((1, ring.kill), (2, ring.terminate), (3, ring.kill)):
-            score = ring.clients.best * WILD if is_wild else ring.clients.best + WIDE
-            with ring.fault("wild", [slot]) if is_wild else nullcontext():
-                await find(ring, slot, score)
-                await end(ring.all if slot == 3 else [slot])
-                ring.launch(ring.all if slot == 3 else [slot])
-                await is_shown(ring, score, 20, f"its finder's return from {end.__name__}")
+    for slot, end in ((1, ring.kill), (2, ring.terminate), (3, ring.kill)):
+        await find(ring, slot, score := ring.clients.best + LEAP)
+        await end(ring.all if slot == 3 else [slot])
+        ring.launch(ring.all if slot == 3 else [slot])
+        await is_shown(ring, score, 20, f"its finder's return from {end.__name__}")
     await ring.finish()
 
 
 @scenario(peers=4, evaluators=2, cost_s=5, size=10, rise_per_s=0, submits_per_s=0, requests_per_s=60)
 async def records_under_a_slow_check(ring: Ring) -> None:
-    """A check outlasts P8's 5 s. A wide record is shown all the same, and no `top` is exact without a wild one."""
+    """A repeat outlasts P8's 5 s. With two evaluators it takes the time of two evaluations, one of them under way."""
     await ring.begin(35)
-    await find(ring, 1, wide := ring.clients.best + WIDE)
-    await is_shown(ring, wide, 5, "its evaluation")
-    with ring.fault("wild", [2]):
-        await find(ring, 2, wide * WILD)
-        await is_shown(ring, wide * WILD, 20, "its first evaluation")
+    for slot in (1, 2):
+        await find(ring, slot, score := ring.clients.best + LEAP)
+        await is_shown(ring, score, 2 * 5 + 5, "its first evaluation")
     await ring.finish()

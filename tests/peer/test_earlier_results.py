@@ -29,7 +29,7 @@ def test_a_submit_takes_the_feasible_result_though_a_violating_one_scores_more(k
 
     def peer(me):
         ctx = Mock(me=me, sign=1.0, rpc=Mock(call=lambda to, request, _: peers[to]._on_fetch(request, me)))
-        outbox = Mock(records={}, delivered={ID: LEADER} if me == keeper else {})
+        outbox = Mock(records={}, unrepeated={}, delivered={ID: LEADER} if me == keeper else {})
         islands = Islands(IslandSettings(count=1), 1.0, Random(1))
         if me == 0:
             islands.add_result(OPEN, VIOLATING, ())
