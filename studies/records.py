@@ -8,12 +8,13 @@ With `--climb`, every result tends to be better than those before it, so records
 import argparse
 import asyncio
 import statistics
+from collections.abc import Sequence
 from random import Random
 
 from msgspec.structs import replace
 
-from evoring import Result
 from evoring.evaluate.checks import records
+from evoring.model.candidate import Candidate, Result, Structure
 from evoring.model.search import IslandSettings
 from evoring.peer.ports import Repeating
 from evoring.proving.history import Call, Evaluation, Event
@@ -23,16 +24,16 @@ from evoring.proving.workload import Shape
 
 
 class Climb:
-    def __init__(self):
-        self._scores = {}
+    def __init__(self) -> None:
+        self._scores: dict[float, float] = {}
 
-    def random(self, rng):
+    def random(self, rng: Random) -> Structure:
         return rng.random()
 
-    def breed(self, parents, rng):
+    def breed(self, parents: Sequence[Candidate], rng: Random) -> Structure:
         return rng.random()
 
-    def evaluate(self, structure, parents):
+    def evaluate(self, structure: Structure, parents: Sequence[Candidate]) -> Result:
         try:
             now = asyncio.get_running_loop().time()
         except RuntimeError:
@@ -40,7 +41,7 @@ class Climb:
         return Result(self._scores.setdefault(structure, now + Random(structure).random()))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"peers": 75, "evaluators": 8, "cost-s": 0.8, "duration-s": 120.0}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
@@ -62,7 +63,7 @@ def main():
     run = simulate(scenario, Climb() if given.climb else None)
     made, events = run.history.all(Evaluation), run.history.all(Event)
     repeats = [each for each in events if each.event == "record_repeated"]
-    ends, copied = {each.id: each.end for each in made}, {}
+    ends, copied = {each.id: each.end for each in made}, dict[str, float]()
     for each in (each for each in events if each.event == "replicated"):
         copied.setdefault(each.fields["id"], each.time)
     ids = [each.fields["id"] for each in repeats]

@@ -59,7 +59,7 @@ def compare(
 def _sample(rows: list[Evaluation], sign: float) -> Iterator[Evaluation]:
     scored = sorted((row for row in rows if row.fitness is not None), key=lambda row: (row.fitness or 0) * sign)
     counts = Counter(row.fitness for row in scored)
-    most_common = sorted(scored[::-1], key=lambda row: -counts[row.fitness])[:1]  # the best, if no two are alike
+    most_common = sorted(scored, key=lambda row: counts[row.fitness])[-1:]  # the best, if no two are alike
     infeasible = [row for row in rows if row.outcome == "infeasible"][:1]
     others = random.Random(len(rows)).sample(scored, min(AT_RANDOM, len(scored)))
     return iter({row.id: row for row in (*scored[:1], *most_common, *infeasible, *scored[-1:], *others)}.values())
