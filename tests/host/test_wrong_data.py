@@ -47,8 +47,8 @@ async def test_checkpoints_are_held_to_every_byte_of_a_large_file(home):
 
 
 @on_uvloop
-async def test_a_named_file_that_another_program_rewrites_costs_the_checkpoints_once(home):
-    rewrites = 'os.system("date +%N | tee " + "last.txt"); saved.write_text'
+async def test_a_named_file_that_a_program_reads_and_rewrites_costs_the_checkpoints_once(home):
+    rewrites = 'os.system("cat last.txt; date +%N | tee " + "last.txt"); saved.write_text'
     (home / "sum.py").write_text(PROBLEM.replace("saved.write_text", rewrites))
     (home / "last.txt").write_text("none")
     await cut_short(home)

@@ -5,7 +5,8 @@ entered before the evaluation reads it, as a kill may come at any time after tha
 
 A file is *unsure* if the problem may write it unseen: it is open for update, or only named. It is taken for data,
 unless it has changed while the evaluation ran. Then one that has merely grown is a log. Any other change costs the
-checkpoints, but only once, or an evaluation that rewrites it might never end.
+checkpoints, but only once, or an evaluation that rewrites it might never end. It costs nothing if `sightings` show that
+a program has written it anew.
 """
 
 import os
@@ -19,6 +20,7 @@ import msgspec
 from evoring.evaluate.project.contents import Digests, digest
 from evoring.evaluate.protocol import UNSURE
 from evoring.evaluate.trials.checkpoints import Checkpoints
+from evoring.evaluate.trials.sightings import Evaluation, Sightings
 from evoring.evaluate.watch.audit import Unwatched
 from evoring.evaluate.watch.inputs import Inputs
 
@@ -36,12 +38,16 @@ class Entry(msgspec.Struct, array_like=True, frozen=True):
     is_unsure: bool = False  # without a digest: it has cost the checkpoints once
 
 
+_UNSEEN_READ = Entry("\0unseen")  # of a file in a listed folder, which has no entry
+
+
 class Provenance:
     def __init__(self, inputs: Inputs, is_alive: Callable[[], None]) -> None:
         """`is_alive` is called while a file is read, which is no part of the timeout."""
         self._inputs, self._is_alive = inputs, is_alive
         self.has_read_an_edit = False  # this evaluation, of a file of the snapshot
         self._read: dict[str, tuple[object, Entry]] = {}  # the latest state of each input, and its entry
+        self._sightings = Sightings(inputs)
 
     def look(self) -> None:
         """A report calls it, after the step has been saved."""
@@ -56,7 +62,8 @@ class Provenance:
         outputs = inputs.outputs | {each.name for each in marks if not each.is_unsure}
         suspects = {each for each in marks if each.is_unsure}
         busy = self._busy(checkpoints, {each.name for each in entries if each.is_unsure})
-        changed = {each for each in entries - marks if each.name not in outputs and not self._holds(each, busy)}
+        read = None if _UNSEEN_READ in entries else [each.name for each in entries - marks if each.name not in outputs]
+        changed = {each for each in entries - marks if each.name not in outputs and not self._holds(each, busy, read)}
         unentered = inputs.changed_reads(str(checkpoints.reads)) - outputs - {each.name for each in entries}
         is_recorded = any(each.name == (_SNAPSHOT if inputs.snapshot else _CODE) for each in entries)
         is_unknown = not is_recorded and any(checkpoints.files.iterdir())
@@ -69,8 +76,8 @@ class Provenance:
 
         def enter(entry: Entry) -> None:
             if entry not in entries:
-                checkpoints.add_input(b"\n" + msgspec.json.encode(entry))
                 entries.add(entry)
+                checkpoints.add_input(b"\n" + msgspec.json.encode(entry))
 
         def note(name: str) -> None:
             if checkpoints.is_open:
@@ -86,11 +93,15 @@ class Provenance:
             enter(Entry(_SNAPSHOT, None, _EDITED))
 
         inputs.keep_reads_in(str(checkpoints.reads))
+        inputs.has_had_checkpoints = True
         inputs.on_read, inputs.has_checkpoints = note, lambda: checkpoints.is_open
         for entry in (*suspects, *(_mark(each) for each in changed if each.is_unsure)):
             enter(entry)
         for name in (_CODE, _SNAPSHOT, *inputs.states):
             note(name)
+        self._sightings.follow(
+            Evaluation(checkpoints, watched, lambda name: enter(_mark(Entry(name))), lambda: enter(_UNSEEN_READ))
+        )
         if inputs.project:
             inputs.project.on_edit = note_edit
             inputs.project.look()
@@ -115,7 +126,7 @@ class Provenance:
             return unsure - later.difference(os.fsdecode(alive.read()).split("\0"))
         return unsure
 
-    def _holds(self, entry: Entry, busy: set[str]) -> bool:
+    def _holds(self, entry: Entry, busy: set[str], read: list[str] | None) -> bool:
         if self._inputs.is_outdated(entry.name):
             return False
         is_of_this_snapshot = entry == Entry(_SNAPSHOT, None, self._inputs.snapshot)
@@ -123,7 +134,7 @@ class Provenance:
             return True
         with repeating(self._is_alive):
             size = entry.state[0] if entry.is_unsure and entry.name in busy and entry.state else None
-            return self._inputs.has_only_grown(entry.name, size, entry.digest)
+            return self._inputs.has_only_grown(entry.name, size, entry.digest, read)
 
     def _as_read(self, name: str) -> Entry:
         if name in self._inputs.outputs:

@@ -69,6 +69,7 @@ class Inputs:
         self.on_output: Callable[[str], None] = lambda name: None
         self.on_read: Callable[[str], None] = lambda name: None  # for each state, before the problem reads or writes it
         self.has_checkpoints: Callable[[], bool] = lambda: False
+        self.has_had_checkpoints = False
         self.states: dict[str, object] = {}  # as last read
         self._environment = {name: value for name, value in os.environ.items() if name not in VOLATILE}
         self._missed: set[str] = set()  # files that this evaluation has failed to find
@@ -187,7 +188,10 @@ class Inputs:
             self._foreign, self._has_news = sorted(self.project.foreign), True
         self.look()
         self._declared.used.clear()
-        self._has_news |= self._unread.look(self._is_accounted_for)
+        if self._settings.noisy:
+            self._has_news |= self._unread.look(self._is_accounted_for)
+        elif self._evaluations and not self.has_had_checkpoints:
+            self._unread.end()
         while self._missed:
             if (
                 not os.path.lexists(self._files.path_of(name := self._missed.pop()))
@@ -205,7 +209,7 @@ class Inputs:
             late = [(name, state) for name, state in self.states.items() if name not in self._loaded]
             late += [(f"${name}", self._environment.get(name)) for name in sorted(self._variables)]
             late += [(MISSING + name, None) for name in sorted(self._missing)]
-            late += [(f"\0{name}", None) for name in sorted(self._unread.doubted)]
+            late += [(f"\0{name}", None) for name in sorted(self._unread.doubted) if self._settings.noisy]
             late += [(FOREIGN, self._foreign)] * bool(self.project)
             self._latest, self._has_news = (self._latest[0], *(fingerprint(*each) for each in late)), False
         return (self._latest[0], *torn, *self._latest[1:]) if torn else self._latest
@@ -265,22 +269,41 @@ class Inputs:
         is_earlier = name == listing_of(name) and name in self.states and name not in (*self._opened, *self._loaded)
         return is_earlier and self.states[name] != state_of(self._files.path_of(name))
 
-    def has_only_grown(self, name: str, size: int | None, prefix: str) -> bool:
-        """Whether an unsure file still begins as it did, or a listing has only gained names that are not read."""
+    def name_of(self, path: str) -> str | None:
+        return self._files.name_of(path)
+
+    @property
+    def has_listed(self) -> bool:
+        return self._unread.has_folders
+
+    def may_have_read_others(self) -> bool:
+        """Files in a listed folder that Python has passed over."""
+        self._unread.take(self._is_accounted_for)
+        return bool(self._unread.doubted)
+
+    def has_only_grown(self, name: str, size: int | None, prefix: str, read: Iterable[str] | None) -> bool:
+        """Whether an unsure file still begins as it did, or a listing has only gained names that are not read.
+
+        It may have had such names before, if all that was `read` of it then has been read again. None: that is unknown.
+        """
         if is_listing(name):
-            return any(each.startswith(prefix) for each in self._parts(name, (*self._opened, *self._loaded))[:1])
+            used = {*self._opened, *self._loaded}
+            is_alike = read is not None and used.issuperset(each for each in read if listing_of(each) == name)
+            parts = self._parts(name, used, has_earlier=is_alike and not self.may_have_read_others())
+            return any(each.startswith(prefix) for each in parts)
         with suppress(OSError):
             return size is not None and contents.prefix_digest(self._files.path_of(name), size).startswith(prefix)
         return False
 
-    def _parts(self, listing: str, inputs: Iterable[str]) -> tuple[str, ...]:
+    def _parts(self, listing: str, inputs: Iterable[str], has_earlier: bool) -> tuple[str, ...]:
         """The digest of its names that are used, and then any earlier ones. Empty if there are too many inputs."""
         if len(self.states) >= LATE_FILES:
             return ()
         names = self._names.get(listing) or contents.names_in(self._files.path_of(listing))
         used = contents.used_names(listing, names, (each for each in (*inputs, *self._too_new) if "*" not in each))
-        earlier = self._unread.earlier_digests(listing, self._files.path_of(listing), names, used)
-        return contents.names_digest(used), *(earlier if self._settings.noisy else ())
+        path = self._files.path_of(listing)
+        earlier = self._unread.earlier_digests(listing, path, names, used) if has_earlier else ()
+        return contents.names_digest(used), *earlier
 
     def _is_accounted_for(self, name: str) -> bool:
         return any(name in each for each in (self.states, self._expected, self._too_new, self.outputs))
@@ -321,7 +344,7 @@ class Inputs:
             tuple(digest(name) for name in request.others or () if files.get(name, UNSURE) != UNSURE),
             self._broken_at_load or self._declared.broken(),
             versions() if request.others is None else {},
-            {name: self._parts(name, self._in_use(name)) for name in files if is_listing(name)},
+            {name: self._parts(name, self._in_use(name), self._settings.noisy) for name in files if is_listing(name)},
         )
 
     def _in_use(self, listing: str) -> Iterable[str]:
@@ -387,8 +410,7 @@ class Inputs:
                 if each in self.states or each in self._expected:
                     self._give_up(each)
         elif use is Use.LIST and name.strip("./") and (state := state_of(path + FOLDER)):
-            if self._settings.noisy:
-                self._unread.watch(path, name)
+            self._unread.watch(path, name)
             self._listed[name], kinds = state, (f"{name}/*.", name + SUBFOLDERS)
             for each in (name + FOLDER, *(each for each in tuple(self.states) if each.startswith(kinds))):
                 self._read(each, is_sure=not each.endswith(FOLDER))
