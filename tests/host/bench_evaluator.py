@@ -27,13 +27,15 @@ from tests.host.support import a_run
 
 # Seconds an evaluation, bytes of weights, evaluations in an order, orders in a round.
 CASES = {"quick": (0.0, 100, 70, 20), "single": (0.0, 100, 1, 350), "cold": (0.05, 25_000, 1, 28)}
+CASES["logs"] = CASES["quick"]  # each evaluation appends to a log in the project
 PROBLEM = """
 from time import thread_time
 from evoring import Result
 
 class Burner:
-    def __init__(self, cost_s, size):
+    def __init__(self, cost_s, size, logs):
         self.cost_s, self.weights, self.own_s = cost_s, bytes(size), 0.0
+        self.log = logs and open("fitness.log", "ab", buffering=0)
         self.memory = bytearray(8_000_000 if cost_s else 0)
 
     def breed(self, parents, rng):
@@ -43,6 +45,8 @@ class Burner:
     random = print
 
     def evaluate(self, structure, parents):
+        if self.log:
+            self.log.write(b"1")
         if not self.cost_s:
             return Result(structure["n"] / 2**32, self.weights)
         began = thread_time()
@@ -81,7 +85,8 @@ async def measure(name, home):
     cost_s, size, together, orders = CASES[name]
     (project := home / "project").mkdir()
     (project / "burner.py").write_text(PROBLEM)
-    settings = ProblemSettings("burner:Burner", options={"cost_s": cost_s, "size": size}, directory=str(project))
+    options = {"cost_s": cost_s, "size": size, "logs": name == "logs"}
+    settings = ProblemSettings("burner:Burner", options=options, directory=str(project))
     members = [seal(os.urandom(16), b'{"kind":"gru"}', (), Result(0, os.urandom(size))) for _ in range(800)]
     numbers, figures, own_s = itertools.count(1000, 1000), [], 0.0
     with contextlib.closing(Workspace(run := with_snapshot(a_run(problem=settings)))) as workspace:
