@@ -1,6 +1,7 @@
 """`evoring backup` and `evoring restore`, which save a whole run to a folder and make a new ring from it."""
 
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,11 +11,14 @@ from evoring.cli import words
 from evoring.cli.export import Disks, stopped_source
 from evoring.cli.present_code import OLD_CODE, beside_disks, is_behind_its_disks, is_behind_the_ring
 from evoring.cli.target import ANY, Json, RunFile, Target
+from evoring.evaluate.checks.memory import SHIFTS, baseline_of, decoded
+from evoring.evaluate.checks.state import Tested
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.credentials import stored_with_keys
 from evoring.evaluate.project.withholding import require_sendable
 from evoring.launch.folder import RingFolder
+from evoring.model.baseline import Baseline
 from evoring.model.errors import InvalidInput, Unsure
 from evoring.model.files import load_run
 from evoring.model.search import Run
@@ -56,6 +60,9 @@ def backup(
                         is_behind = is_behind_the_ring(run, client)
         lacks += [OLD_CODE] * is_behind
         lacks += _why_it_gets_no_snapshot(run) or writer.add_snapshot()
+        if run.problem.noisy or run.problem.objectives:
+            for baseline in _baselines(run, run_file, target, data, source):
+                writer.add_baseline(baseline)
         if run.problem.is_a_call:
             writer.add_call(_files_of_the_call(run_file, target, data, source))
         seal = writer.commit(seal, lacks).seal
@@ -93,6 +100,13 @@ def _why_it_gets_no_snapshot(run: Run) -> list[str]:
     except InvalidInput as error:
         return [f"it has no snapshot, since it would be sent {error}"]
     return []
+
+
+def _baselines(run: Run, run_file: RunFile, target: Target, data: Disks, source: Sealed | None) -> Iterator[Baseline]:
+    yield baseline_of(run, [*data, *(RingFolder(target.dir).all_data() if target.dir else ())])
+    if not source:
+        with suppress(Unsure), target.connect(run_file, usual_wait_s=10.0) as client:
+            yield from (decoded(each.get(SHIFTS, b""), Tested).baseline for each in taking.files_of_the_call(client))
 
 
 def _files_of_the_call(run_file: RunFile, target: Target, data: Disks, source: Sealed | None) -> dict[str, bytes]:

@@ -8,6 +8,7 @@ from cyclopts import Parameter
 from msgspec.structs import replace
 
 from evoring.cli.init import new_run, write_new_run
+from evoring.evaluate.checks.memory import baseline_of
 from evoring.evaluate.seeding import without_seeds
 from evoring.host.beside import has_read_undeclared
 from evoring.launch.folder import RingFolder
@@ -70,10 +71,8 @@ def fork(
     refuse_existing(out)
     folders.refuse_half_an_import(old, folders_in)
     folders_in = folders_in or (run_file if is_backup(run_file) else None)
-    run = _forked(old, settings, (old.peers or None) if peers is None else peers, folders_in, search)
-    run = replace(
-        run, fork=replace(run.fork, rescore=rescore or run.fork.rescore, drop_peers=drop_peer, drop_code=drop_code)
-    )
+    run = _forked(old, settings, (old.peers or None) if peers is None else peers, folders_in, search, rescore)
+    run = replace(run, fork=replace(run.fork, drop_peers=drop_peer, drop_code=drop_code))
     cost = describe(run, folders_in)
     write_new_run(_bound_to_its_backup(run, folders_in), out)
     say(f"Wrote {out}: run {run.run_id}, a fork of {old.run_id}. Keep it private. {cost}")
@@ -134,9 +133,15 @@ def describe(run: Run, old: Path | None) -> str:
     )
 
 
-def _forked(old: Run, search: Search, peers: int | None, folders_in: Path | None, file: Path | None) -> Run:
+def _forked(
+    old: Run, search: Search, peers: int | None, folders_in: Path | None, file: Path | None, rescore: bool = False
+) -> Run:
+    """Old scores that are kept bring their baseline, so that the new peers are tested against them."""
     run = new_run(search, peers, old, file)
-    rescore = not _is_known_to_score_alike(run, old) or _has_read_undeclared(old, folders_in)
+    rescore = rescore or not _is_known_to_score_alike(run, old) or _has_read_undeclared(old, folders_in)
+    baseline = baseline_of(old, () if is_backup(folders_in) else folders.data_folders(folders_in))
+    if not (rescore := rescore or bool(run.problem.still_flagged(baseline))) and baseline.structure:
+        run = run.with_baseline(baseline)
     fork = Fork(
         old.run_id, old.peers, old.islands.population, old.problem.sign, rescore, format_at_init=old.format_at_init
     )

@@ -56,7 +56,8 @@ NO_PROGRESS = struct.pack("6q", 0, 0, NO_JOB, 0, 0, 0)
 URGENT, BREEDS, EVALUATIONS = range(3)
 NEXT_LOOK = 3  # by the monotonic clock
 CALLED = 4  # set by a worker that rings for a pass over all slots, and cleared by the peer before each pass
-BOARD_BYTES = 40
+HOLDS_RESULTS = 5  # set by the peer: every result is `Doubted`, as the run's baseline may have to come first
+BOARD_BYTES = 48
 
 # The fields of `Breed` and `Evaluate`. Parents go as the count for each child, and all their names; see `parents`.
 BreedOrder = tuple[int, str, list[int], bytes]  # the seed is in hex, as it may not fit 64 bits

@@ -3,7 +3,7 @@
 from contextlib import suppress
 from pathlib import Path
 
-from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.memory import SHIFTS, recall
 from evoring.evaluate.checks.state import Passes
 from evoring.evaluate.project.contents import digest
 from evoring.evaluate.watch.fingerprints import fingerprint
@@ -26,9 +26,9 @@ def has_read_undeclared(run: Run, data: Path) -> bool:
 
 
 def files_of_the_call(run: Run, data: Path) -> dict[str, bytes]:
-    """With this peer's notes of the files that the function has read. Raises OSError."""
+    """With this peer's notes of the files that the function has read, and in any run its baseline. Raises OSError."""
     found = files_in(data.parent, *OF_A_CALL) if run.problem.is_a_call and (data.parent / FUNCTION).exists() else {}
-    return found and found | files_in(data, PASSES)
+    return (found and found | files_in(data, PASSES)) | files_in(data, SHIFTS)
 
 
 def files_in(folder: Path, *names: str) -> dict[str, bytes]:

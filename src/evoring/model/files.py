@@ -142,6 +142,8 @@ def write_run(run: Run, path: Path, *, update: bool = False) -> None:
     holds = "the peers' secret" if run.secret else "the clients' token"
     document = msgspec.to_builtins(replace(run, format=RUN_FORMAT))
     del document["folder"]
+    if run.problem.measured is None:
+        del document["problem"]["measured"]
     if not run.contacts.http:
         del document["contacts"]
     text = f"# Written by evoring. Keep it private, as it holds {holds}.\n"

@@ -10,6 +10,7 @@ from msgspec import Meta, field
 
 from evoring.migrate.documents import clamp_settings
 from evoring.model import limits
+from evoring.model.baseline import Baseline, Flagged
 from evoring.model.candidate import Result, structure_id
 from evoring.model.record import Record, Traits, seal
 
@@ -65,6 +66,8 @@ class ProblemSettings(Section, frozen=True):
     tolerance: Annotated[float, Meta(ge=0, le=1e9)] = (
         1e-4  # by which they may differ otherwise, as a share of the fitness
     )
+    # The objectives that vary with the machine, as times do. Unset: without `noisy`, all that vary; with it, none.
+    measured: Names | None = None
     # For each evaluator; 0.5: two share one. It keeps evaluators from crowding one GPU, a gain that was never measured.
     # At 0 none is assigned, as most problems need none. Set it if yours trains on one. See journal/long-evaluations.md.
     gpus: Annotated[float, Meta(ge=0, le=1024)] = 0.0
@@ -81,6 +84,8 @@ class ProblemSettings(Section, frozen=True):
             raise ValueError(f"niches makes {cells:,} cells; the limit is {limits.NICHES:,}")
         if unknown := sorted(self.steps.keys() - list(self.objectives)[1:]):
             raise ValueError(f"steps names {unknown[0]!r}, but only the objectives after the first have a grid")
+        if unknown := [name for name in self.measured or () if name not in (*self.objective_names, "violation")]:
+            raise ValueError(f"measured names {unknown[0]!r}; it may name {list(self.objective_names)} or violation")
         msgspec.structs.force_setattr(self, "direction", next(iter(self.objectives.values()), self.direction))
 
     @property
@@ -96,6 +101,17 @@ class ProblemSettings(Section, frozen=True):
     def has_project(self) -> bool:
         """The built-in problem has no code there, and its identity covers its data."""
         return bool(self.directory) and not self.is_pitch
+
+    @property
+    def objective_names(self) -> tuple[str, ...]:
+        return tuple(self.objectives) or ("fitness",)
+
+    def may_be_measured(self, objective: str) -> bool:
+        return not self.noisy if self.measured is None else objective in self.measured
+
+    def still_flagged(self, baseline: Baseline) -> list[Flagged]:
+        """A shift is excused once its objective has been declared as measured."""
+        return [each for each in baseline.flagged if each.was_measured or not self.may_be_measured(each.objective)]
 
     def path_of(self, name: str) -> str:
         return os.path.abspath(os.path.join(self.directory, os.path.expanduser(name)))
@@ -226,6 +242,7 @@ class Reference(Section, frozen=True, omit_defaults=True, kw_only=False):
     requirements: dict[str, str] = {}  # what pip calls each of them, as in "scikit-learn==1.5.0"
     traits: Traits | None = None  # of the structure's result
     installed: dict[str, str] = {}  # the version of every package on the machine of `init`, for a fork to compare
+    baseline: Baseline = Baseline()  # if scores vary; see `evaluate.checks.shifts`
 
     def record(self) -> Record | None:
         if not self.structure:
@@ -288,6 +305,9 @@ class Run(Search, frozen=True, kw_only=True):
     def is_pitch(self) -> bool:
         """Whether the problem is the built-in one, or a subclass of it."""
         return self.problem.is_pitch or PITCH in self.identity
+
+    def with_baseline(self, baseline: Baseline) -> "Run":
+        return msgspec.structs.replace(self, reference=msgspec.structs.replace(self.reference, baseline=baseline))
 
     def with_founders(self) -> "Run":
         """Pitch's random networks are cheap, and its average needs their variety. Seeds all need a place."""

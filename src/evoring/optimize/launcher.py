@@ -21,7 +21,9 @@ from msgspec.structs import replace
 
 from evoring.client import Client, dashboard_link
 from evoring.evaluate.checks.clashes import CLASH, IF_NOISY, REMEDY
-from evoring.evaluate.checks.state import ADVICE
+from evoring.evaluate.checks.memory import baseline_of
+from evoring.evaluate.checks.shifts import FLAGGED, SHIFTED
+from evoring.evaluate.checks.state import ADVICE, DIFFERS
 from evoring.evaluate.project.contents import file_clock_ns, some_of
 from evoring.evaluate.project.snapshot import with_snapshot
 from evoring.evaluate.workers.probe import check_identity
@@ -269,6 +271,7 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
     if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
         _let_caller_interrupt()
         _note(f"evaluating the leaders {budget:,} more times, as the fitness is noisy")
+        run = run.with_baseline(baseline_of(run, folder.all_data()))
         ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
         _require_unchanged(read)
         if failures := ranking[0].failures:
@@ -355,7 +358,7 @@ def _resumed(folder: RingFolder, request: Request) -> Run:
         _let_caller_interrupt()
     peers = saved.peers or request.peers or 1  # a restored run has none until it first runs
     run = with_snapshot(replace(saved, problem=request.search.problem, peers=peers))
-    run = replace(run, reference=Reference(seconds=sameness.training_s(folder, run)))
+    run = replace(run, reference=Reference(seconds=sameness.training_s(folder, run), baseline=saved.reference.baseline))
     if giving.news(folder, run, request) and _is_spent(folder, run, request):
         raise _finished_without_them(folder)
     if mixture := outcome.mixture(folder):
@@ -426,6 +429,7 @@ class _Event(msgspec.Struct):
     message: str | None = None
     error: str | None = None
     traceback: str | None = None
+    remedy: str | None = None
 
 
 @contextmanager
@@ -436,12 +440,13 @@ def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[Callable
     After a clash no score can be trusted, so the folder is marked. What it gives raises that without more tries.
     """
     logs = [_EventTail(folder.data(peer) / EVENTS) for peer in peers]
-    causes, findings = set[str](), list[str]()
+    causes, findings, shifts = set[str](), list[str](), list[_Event]()
 
     def show() -> None:
         events = [each for log in logs for each in log.read()]
         findings.extend(str(each.message) for each in events if each.event == "fitness_differs")
-        for event in (each for each in events if each.event == "evaluation_failed"):
+        shifts.extend(each for each in events if each.event == "fitness_differs" and SHIFTED in str(each.message))
+        for event in (each for each in events if each.event == "evaluation_failed" and SHIFTED not in str(each.error)):
             cause = cause_of(str(event.error))
             if cause not in causes and len(causes) < CAUSES_SHOWN:
                 causes.add(cause)
@@ -451,6 +456,10 @@ def _showing_failures(folder: RingFolder, peers: list[int]) -> Iterator[Callable
         if clash := next((each[each.index(CLASH) :] for each in findings if CLASH in each), None):
             _mark_as_mixed(folder, clash)
             raise InvalidInput(f"{clash}. {REMEDY}, or pass `workers=1`. {IF_NOISY}") from None
+        for shift in shifts:
+            if FLAGGED in (found := str(shift.message).removeprefix(f"{DIFFERS}: ")):
+                raise InvalidInput(f"the function has changed during the search: {found}. {shift.remedy}") from None
+            raise _Changed(f"{folder.path} holds the search of another function: {found}", shift.remedy) from None
         if names := next(filter(None, (each.partition(" It differs in ")[2] for each in findings)), None):
             raise InvalidInput(f"{names} changed {_RESTORE_ADVICE}. If the function writes it, list it in `outputs`")
 

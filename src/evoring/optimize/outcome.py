@@ -11,9 +11,11 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
+from evoring.evaluate.checks.memory import baseline_of
 from evoring.host.folder import FUNCTION, LAUNCHER_LOCK
 from evoring.launch.folder import RingFolder
 from evoring.migrate.documents import upgrade_function
+from evoring.model.baseline import in_words
 from evoring.model.candidate import WEIGHTS_NOT_KEPT, Candidate, Structure
 from evoring.model.elites import Kind
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NotFound
@@ -212,6 +214,8 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     elif error is None:
         warning = "no leader of this noisy search was evaluated again, so `best` is one draw, the luckiest draw of all"
         warnings.warn(warning, stacklevel=3)
+    if flagged := (run := folder.load_run()).problem.still_flagged(baseline_of(run, folder.all_data())):
+        warnings.warn(f"{in_words(flagged)} To score all again, give this folder as start_from", stacklevel=3)
     if WEIGHTS_NOT_KEPT in best.metrics:
         warnings.warn("`best` is from an earlier search that did not keep its weights; evaluate it again", stacklevel=3)
     structures = {each.id: each.structure for each in (*raw.top, *raw.front, *raw.niches.values())}

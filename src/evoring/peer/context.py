@@ -36,7 +36,7 @@ class Context:
         self.has_read_undeclared, self.files_of_the_call = ports.has_read_undeclared, ports.files_of_the_call
         self.history = ports.history
         self.in_flight, self.takes_turns = ports.in_flight, ports.takes_turns
-        self.on_evolving = ports.on_evolving
+        self.on_evolving, self.verify, self.flagged = ports.on_evolving, ports.verify, ports.flagged
         self.wall_clock: Callable[[], float] = ports.wall_clock
         self.session = ports.rng.getrandbits(48)  # names this node for good; its incarnation number may be renumbered
         self.began = int(ports.wall_clock())

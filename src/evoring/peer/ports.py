@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any, Protocol, TypeVar
 
+from evoring.model.baseline import Flagged
 from evoring.model.errors import EvoringError
 from evoring.model.gaps import NO_SESSION, Count, Descent
 from evoring.model.record import Bundle, Record
@@ -322,6 +323,9 @@ class Ports:
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
     takes_turns: Callable[[], bool] = bool  # whether its machine runs one evaluation at a time
+    # Returns True once this machine's varying scores are known not to have shifted under its results so far.
+    verify: Callable[[], Awaitable[bool]] | None = None
+    flagged: Callable[[], list[Flagged]] = list  # results that some peer made after its last sound test for a shift
     unnamed_seat: str = ""  # the seat that it would have if its machine had not been given a name
     zone: str = ""  # ZONE or ZONE/RACK; peers that share either can fail together
     bundles: Bundles = field(default_factory=Bundles)

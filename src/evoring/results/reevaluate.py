@@ -14,11 +14,13 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from evoring.evaluate.checks.figures import measured
 from evoring.evaluate.checks.hashing import advice_for, hash_for, require_hashes, which_files
-from evoring.evaluate.checks.memory import recall
+from evoring.evaluate.checks.memory import baseline_of, recall
 from evoring.evaluate.checks.reproduction import LARGEST_SCALE, Repeat, Subject, other_traits
 from evoring.evaluate.checks.samples import BEST
-from evoring.evaluate.checks.state import Passes
+from evoring.evaluate.checks.shifts import advice, finding
+from evoring.evaluate.checks.state import DIFFERS, Passes
 from evoring.evaluate.project import updates
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import OUTPUT, SCRATCH, Hash, Values
@@ -36,6 +38,8 @@ from evoring.model.record import Record, Traits, seal
 from evoring.model.search import Run
 from evoring.model.winner import inherits
 from evoring.peer.orders import COMPLAINT, Breed, Evaluate, Evaluated, Failed, Output, Parents
+from evoring.results.baseline import Evaluator as Evaluator
+from evoring.results.baseline import shift_in
 from evoring.results.trial import do
 from evoring.system.bundles.format import BUNDLES, DRAFT, path_of
 from evoring.system.bundles.unread import copies_of, without_bundle
@@ -43,8 +47,6 @@ from evoring.system.bundles.unread import copies_of, without_bundle
 LEADERS_WITH_PARENTS = 30  # among which an update looks for a leader's parents
 BREEDING_TRIES = 8  # of each method, in an update
 MEASURING_SHARE = 0.15  # of the budget, for the winner once it is chosen
-
-Evaluator = Callable[[Sequence[tuple[bytes, Structure]]], list[Output]]  # of structures with their ids
 
 
 def reevaluate(
@@ -81,6 +83,8 @@ def reevaluate(
         arms = [arm for arm in successive_halving(len(leaders), budget - measuring, sample) if arm.scores]
         if arms and measuring:
             arms[0] = measure(arms[0], sample([arms[0].index] * measuring))
+        if shift := shift_in(evaluate, workers, run.problem, baseline_of(run, disks)):
+            raise InvalidInput(f"{DIFFERS}, so no repeat counts: {finding(shift)}. {advice(shift, run)}")
     if not arms:
         raise EvaluationFailed(f"no leader could be evaluated again: {errors[-1]}")
     if errors:
@@ -144,7 +148,9 @@ def refuse_other_scores(run: Run, leaders: Sequence[Candidate]) -> tuple[int, Va
         worker = pool.first_worker
         for sample in samples:
             if isinstance(again := runner.run(worker.repeat(sample, scale)), Repeat) and again.agrees:
-                now = runner.run(other_traits(worker, sample, again.record, run.problem.tolerance))
+                now = runner.run(
+                    other_traits(worker, sample, again.record, run.problem.tolerance, measured(run.problem))
+                )
             else:
                 now = f"fails: {again.error}" if isinstance(again, Failed) else f"gives {again.record.fitness!r}"
             if now:

@@ -23,7 +23,8 @@ from evoring.evaluate.checks.hashing import (
 )
 from evoring.evaluate.checks.reproduction import Reproduction, Subject
 from evoring.evaluate.checks.samples import FIRST, Exchange, Samples
-from evoring.evaluate.checks.state import LONGEST_PAUSE_S, CheckState, Passes
+from evoring.evaluate.checks.shifts import Shifts
+from evoring.evaluate.checks.state import LONGEST_PAUSE_S, CheckState, Passes, Tested
 from evoring.evaluate.project.contents import Digests, some_of
 from evoring.evaluate.protocol import OUTPUT, Hash, Hashed
 from evoring.evaluate.watch.fingerprints import Fingerprints, changed
@@ -43,9 +44,16 @@ FOUNDERS_PATIENCE_S = 30.0  # for a machine with the run's hashes to turn up
 
 class Admission:
     def __init__(
-        self, run: Run, network: Network, seeds: Sequence[str], state: CheckState, reproduction: Reproduction
+        self,
+        run: Run,
+        network: Network,
+        seeds: Sequence[str],
+        state: CheckState,
+        reproduction: Reproduction,
+        tested: Tested,
     ) -> None:
         self.network = Exchange(network, seeds, self._told)
+        self.shifts = Shifts(run, state, self.network, tested, reproduction.has_varying_objective)
         self.owes_a_recheck = False  # a test was too dear to wait for
         self._problem, self._run, self._whole_run = run.problem, run.reference, run
         self._state, self._reproduction = state, reproduction
@@ -63,7 +71,7 @@ class Admission:
         A test accepts fingerprints without noting their files, so a known fingerprint may still be a first read.
         """
         read = {each[: len(SETUP)] for each in inputs[1:] if is_outcome}
-        if not self._state.trusts(inputs):
+        if are_new := not self._state.trusts(inputs):
             async with self._state.turn:
                 if not self._state.trusts(inputs):
                     inputs = await self._examine(worker, inputs)
@@ -75,6 +83,8 @@ class Admission:
                     inputs = await self._examine(worker, inputs)
                 self._noted |= read
         self._state.accept(inputs)
+        if not is_outcome:
+            await self.shifts.admit(worker, are_new)
         self._state.has_passed.set()
 
     def note_files(self, seen: Digests) -> None:

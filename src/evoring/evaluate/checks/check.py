@@ -10,6 +10,7 @@ It tests workers, and needs no other peer's opinion:
   `init` did not see, and a machine on which one of those differs has another hash.
 - Now and then, and for each record that is repeated (see `records`), a worker reproduces the reference between jobs.
 - The reference's other `figures` must come out again too, unless they have been seen to vary.
+- Scores that vary are compared with a baseline of draws; see `shifts`.
 - Some results of evaluations that share a file are handed over only after a repeat; see `clashes`.
 
 An evaluation that fails shows no difference, and is tried again later. A run file without a reference leaves its part
@@ -27,7 +28,7 @@ from evoring.evaluate.checks.admission import AFFORDABLE_S, Admission
 from evoring.evaluate.checks.drafts import CheckedBundles
 from evoring.evaluate.checks.reproduction import Reproduction, Subject
 from evoring.evaluate.checks.samples import Sample, Samples
-from evoring.evaluate.checks.state import CheckState, Passes, Standing
+from evoring.evaluate.checks.state import CheckState, Passes, Standing, Tested
 from evoring.evaluate.problem import is_close
 from evoring.evaluate.watch.fingerprints import Fingerprints, changed, is_torn
 from evoring.model.record import Record
@@ -49,15 +50,18 @@ class Check:
         seeds: Sequence[str],
         log: EventLog,
         kept: tuple[Passes, Samples],
-        keep: Callable[[Passes | Samples], None],
+        keep: Callable[[Passes | Samples | Tested], None],
         is_applicant: bool,
         bundles: CheckedBundles | None = None,
+        tested: Tested | None = None,
     ) -> None:
         """`kept` is what an earlier process gave to `keep`. The peer must use `self.network`."""
         self.bundles = bundles or CheckedBundles()
         self.state = state = CheckState(log, kept, keep, is_applicant, self.bundles)
         self.reproduction = Reproduction(run, state)
-        self._admission = Admission(run, network, seeds, state, self.reproduction)
+        self._admission = Admission(run, network, seeds, state, self.reproduction, tested or Tested())
+        self.shifts = self._admission.shifts
+        self.shifts.examine = self.vouches_for
         self.has_passed, self.network = state.has_passed, self._admission.network
         self.trusts, self.refused, self.complain, self.save = state.trusts, state.refused, state.complain, state.save
         self.admit, self.note_files = self._admission.admit, self._admission.note_files
@@ -136,6 +140,7 @@ class Check:
         """For all results that are handed over. Whether it is time for `recheck`."""
         first, sign = results.job - order.job, self._sign
         self.reproduction.latest, self.reproduction.invented = (order, first), ()
+        self.shifts.note(order, results)
         if self._problem.noisy:
             return False
         parents = order.parents[first : first + len(results.fitness)]

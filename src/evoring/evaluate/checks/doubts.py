@@ -34,6 +34,8 @@ class Doubts:
     async def _confirm(self, check: Check, doubted: Doubted, outcome: Scored, parents: Parents) -> Record | None:
         assert outcome.record
         record = await check.confirm(self._worker, (outcome.record, *parents), outcome.inputs)
+        if record and await check.shifts.precede(self._worker, record, bool(parents), outcome.seconds):
+            return None
         if record and doubted.shared:
             self.unrepeated = settled(outcome, record)
             try:

@@ -9,8 +9,15 @@ from msgspec.structs import replace
 
 from evoring.evaluate.problem import is_close
 from evoring.model.record import Record, Traits
+from evoring.model.search import ProblemSettings
 
-VIOLATION = "the violation"
+VIOLATION, OBJECTIVE = "the violation", "objective"
+
+
+def measured(problem: ProblemSettings) -> set[str]:
+    """The figures that are declared to vary."""
+    figures = {name: f"{OBJECTIVE} {at}" for at, name in enumerate(problem.objective_names[1:], 2)}
+    return {each for name, each in ({"violation": VIOLATION} | figures).items() if name in (problem.measured or ())}
 
 
 def beside_repeats(old: Traits | None, repeats: Sequence[Record]) -> dict[str, tuple[float, list[float]]]:
@@ -51,7 +58,7 @@ def without_violation(old: Traits | None) -> Traits | None:
 def _figures(traits: Traits | None) -> dict[str, float]:
     traits = traits or Traits()
     return {
-        **{f"objective {at}": each for at, each in enumerate(traits.objectives[1:], 2)},
+        **{f"{OBJECTIVE} {at}": each for at, each in enumerate(traits.objectives[1:], 2)},
         **{f"niche.{at}": each for at, each in enumerate(traits.niche)},
         VIOLATION: traits.violation,
     }

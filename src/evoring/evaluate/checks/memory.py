@@ -3,23 +3,35 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import os
 import queue
 import threading
 import zlib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from evoring.evaluate.checks.samples import Samples
-from evoring.evaluate.checks.state import Passes
+from evoring.evaluate.checks.state import Passes, Tested, Variables
 from evoring.evaluate.workers.culprits import Attempts
+from evoring.model.baseline import Baseline
+from evoring.model.search import Run
 
-T = TypeVar("T", Passes, Samples, Attempts)
+T = TypeVar("T", Passes, Samples, Tested, Variables, Attempts)
+Kept = Passes | Samples | Tested | Variables | Attempts
 CLOSE_S = 1.0
 WRITE_S = 5.0
-_NAMES = {Passes: "check.passes", Samples: "check.samples", Attempts: "submits"}
+SHIFTS = "check.shifts"
+_NAMES = {
+    Passes: "check.passes",
+    Samples: "check.samples",
+    Tested: SHIFTS,
+    Variables: "check.variables",
+    Attempts: "submits",
+}
 
 
 def recall(folder: Path, kind: type[T]) -> T:
@@ -29,11 +41,23 @@ def recall(folder: Path, kind: type[T]) -> T:
 
 
 def recall_or_raise(folder: Path, kind: type[T]) -> T:
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
-        content = (folder / _NAMES[kind]).read_bytes()
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        return decoded((folder / _NAMES[kind]).read_bytes(), kind)
+    return kind()
+
+
+def decoded(content: bytes, kind: type[T]) -> T:
+    with contextlib.suppress(msgspec.DecodeError):
         if content[:4] == zlib.crc32(content[4:]).to_bytes(4):
             return msgspec.msgpack.decode(content[4:], type=kind)
     return kind()
+
+
+def baseline_of(run: Run, folders: Iterable[Path]) -> Baseline:
+    """With what these data folders have gained since the run file was written."""
+    return functools.reduce(
+        Baseline.merged, (recall(each, Tested).baseline for each in folders), run.reference.baseline
+    )
 
 
 class Memory:
@@ -41,7 +65,7 @@ class Memory:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self._latest: dict[str, Passes | Samples | Attempts] = {}
+        self._latest: dict[str, Kept] = {}
         self._wake: queue.SimpleQueue[concurrent.futures.Future[None] | bool] = queue.SimpleQueue()
         self._awaited: concurrent.futures.Future[None] | None = None
         self._thread = threading.Thread(target=self._write_all, daemon=True, name="checks")
@@ -50,7 +74,7 @@ class Memory:
     def read(self) -> tuple[Passes, Samples]:
         return recall(self._folder, Passes), recall(self._folder, Samples)
 
-    def keep(self, value: Passes | Samples | Attempts) -> None:
+    def keep(self, value: Kept) -> None:
         self._latest[_NAMES[type(value)]] = value
         self._wake.put(True)
 

@@ -1,13 +1,13 @@
 """Has a worker evaluate earlier results again, and refuses the machine if they do not come out."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Container
-from typing import Protocol
+from collections.abc import Awaitable, Callable, Container, Coroutine
+from typing import Any, Protocol
 
 import msgspec
 
 from evoring.evaluate.checks.drafts import LACKS_WEIGHTS
-from evoring.evaluate.checks.figures import VIOLATION, steady_change, unrepeated
+from evoring.evaluate.checks.figures import OBJECTIVE, VIOLATION, measured, steady_change, unrepeated
 from evoring.evaluate.checks.samples import Sample, Samples
 from evoring.evaluate.checks.state import LONGEST_PAUSE_S, CheckState
 from evoring.evaluate.problem import ANY_SCORE, is_close
@@ -40,6 +40,14 @@ class Subject(Protocol):
 
     async def new_one_works(self, works: Works) -> bool: ...
 
+    async def invent(self) -> Record | None:
+        """A random structure."""
+
+    def renew(self) -> None:
+        """A new process answers the next request."""
+
+    def spawn(self, check: Coroutine[Any, Any, object]) -> object: ...
+
 
 async def other_traits(
     worker: Subject, sample: Sample, again: Record, tolerance: float, varying: Container[str] = ()
@@ -65,7 +73,10 @@ class Reproduction:
         self.latest: tuple[Evaluate, int] | None = None
         self.invented: Sample = ()
         self._problem, self._state = run.problem, state
-        self._varying: set[str] = set()  # figures that have failed to repeat, and may yet agree by chance
+        self._varying = measured(run.problem)  # and figures that have failed to repeat, and may yet agree by chance
+
+    def has_varying_objective(self) -> bool:
+        return any(name.startswith(OBJECTIVE) for name in self._varying)
 
     def typical(self) -> list[Sample]:
         return [(self.reference,)] if self.reference else self._state.samples.first

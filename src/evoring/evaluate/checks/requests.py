@@ -18,7 +18,7 @@ from evoring.evaluate.checks.samples import Sample
 from evoring.evaluate.workers.replies import failure_of
 from evoring.model.candidate import Result
 from evoring.model.errors import Unsure
-from evoring.model.record import seal
+from evoring.model.record import Record, seal
 from evoring.peer.orders import Failed
 from evoring.peer.waiting import resolve
 from evoring.system.background import spawn
@@ -65,11 +65,15 @@ class Requests:
         answer = await self._ask(protocol.Inspect())
         return answer if isinstance(answer, protocol.Values) else None
 
-    async def new_one_works(self, works: Works) -> bool:
+    async def invent(self) -> Record | None:
         new = await self._ask(protocol.Invent(random.getrandbits(63)))
-        if not isinstance(new, protocol.Children):
-            return False
-        return await works(self, (seal(new.ids[0], new.structures[0], (), Result(0.0)),))
+        return seal(new.ids[0], new.structures[0], (), Result(0.0)) if isinstance(new, protocol.Children) else None
+
+    async def new_one_works(self, works: Works) -> bool:
+        return (new := await self.invent()) is not None and await works(self, (new,))
+
+    def renew(self) -> None:
+        self._send(protocol.Leave())
 
     async def passes(self, test: Coroutine[Any, Any, bool]) -> bool:
         """Not if the worker dies of it."""

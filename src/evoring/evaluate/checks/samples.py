@@ -13,6 +13,7 @@ import msgspec
 
 from evoring.evaluate.checks.figures import without_violation
 from evoring.evaluate.workers.culprits import Attempts
+from evoring.model.baseline import Baseline
 from evoring.model.candidate import Result
 from evoring.model.record import Bundle, Record, seal
 from evoring.peer.ports import Network
@@ -104,7 +105,15 @@ class Answer(msgspec.Struct, array_like=True, tag=1):
     is_evaluating: bool = False
 
 
-_decode = msgspec.msgpack.Decoder[Ask | Answer | Attempts](Ask | Answer | Attempts).decode
+class News(msgspec.Struct, array_like=True, tag=3):
+    """See `shifts`. It is answered if it asks, or if the receiver knows more."""
+
+    sender: str
+    baseline: Baseline
+    asks: bool
+
+
+_decode = msgspec.msgpack.Decoder[Ask | Answer | Attempts | News](Ask | Answer | Attempts | News).decode
 
 
 class Exchange:
@@ -119,6 +128,7 @@ class Exchange:
         self.hear: Callable[[Attempts], None] = lambda news: None
         self.is_evaluating: Callable[[], bool] = lambda: False
         self.evaluating_seen_at = -math.inf  # when a seed last said that it was
+        self.hear_news: Callable[[News], None] = lambda news: None
         self._network = network
         self._known = known
         self._answers: dict[str, Answer] = {}
@@ -128,7 +138,7 @@ class Exchange:
     def attach(self, receive: Callable[[bytes], None], hung_up: Callable[[str], None]) -> None:
         self._network.attach(lambda payload: (self._take if payload[:1] == MARK else receive)(payload), hung_up)
 
-    def tell(self, address: str, message: Ask | Answer | Attempts) -> None:
+    def tell(self, address: str, message: Ask | Answer | Attempts | News) -> None:
         self.send(address, MARK + msgspec.msgpack.encode(message))
 
     async def survey(self, within_s: float) -> list[Answer]:
@@ -161,6 +171,8 @@ class Exchange:
                 self.evaluating_seen_at = asyncio.get_running_loop().time()
         elif isinstance(message, Attempts):
             self.hear(message)
+        elif isinstance(message, News):
+            self.hear_news(message)
         else:
             hashes, files, samples = self._known()
             answer = Answer(message.asked, hashes, bool(samples.first), samples if message.for_samples else None, files)

@@ -17,6 +17,7 @@ from evoring.evaluate.project.contents import Digests
 from evoring.evaluate.protocol import Hashed
 from evoring.evaluate.watch.fingerprints import Fingerprints, changed, last_states
 from evoring.evaluate.watch.inputs import LATE_FILES
+from evoring.model.baseline import Baseline, Flagged
 from evoring.peer.orders import COMPLAINT, Failed
 from evoring.peer.ports import EventLog, PeerStopped
 
@@ -46,12 +47,26 @@ class Passes(msgspec.Struct, array_like=True, frozen=True):
     files: Digests = {}  # that have been noted; see `hashing`
 
 
+class Tested(msgspec.Struct, array_like=True, frozen=True):
+    """What this data folder knows for `shifts`."""
+
+    baseline: Baseline = Baseline()
+    unchecked: Flagged | None = None  # what a shift would flag
+    draft: Baseline = Baseline()
+
+
+class Variables(msgspec.Struct, array_like=True, frozen=True):
+    """Those that a noisy problem reads, as this data folder's last process had them."""
+
+    digests: Digests = {}
+
+
 class CheckState:
     def __init__(
         self,
         log: EventLog,
         kept: tuple[Passes, Samples],
-        keep: Callable[[Passes | Samples], None],
+        keep: Callable[[Passes | Samples | Tested], None],
         is_applicant: bool,
         bundles: CheckedBundles,
     ) -> None:
@@ -93,7 +108,7 @@ class CheckState:
         message = f"{DIFFERS}: {finding}.{which_files(self.hashed)}".removesuffix(".")
         self.refusal, self.is_doubted, self.is_saved = f"{message}. {advice}", True, True
         self.stand(Standing.REFUSED)
-        self.log("fitness_differs", message=message)
+        self.log("fitness_differs", message=message, remedy=advice)
         self.pass_on(Failed(COMPLAINT, message, "", 0.0))
         self._refused.set()
         while True:

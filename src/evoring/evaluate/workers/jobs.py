@@ -55,6 +55,9 @@ class JobQueue:
         self._evaluations = 0  # orders
         self._parents = ParentStore(self.arena, workers)
 
+    def hold_results(self, holds: bool) -> None:
+        self._figures[protocol.HOLDS_RESULTS] = holds
+
     def set_next_look(self, monotonic_s: float) -> None:
         self._figures[protocol.NEXT_LOOK] = monotonic_s
 

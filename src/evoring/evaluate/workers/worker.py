@@ -335,7 +335,7 @@ class Worker:
                 result.traits,
             )
             shared = shared if shared and self._can_be_repeated(is_loser) else ()
-            if inputs == self._passed_inputs and not shared:
+            if inputs == self._passed_inputs and not (shared or self._taker.figures[protocol.HOLDS_RESULTS]):
                 return scored
             bare = problem.Checked(result.fitness, b"", result.metrics, traits=result.traits)
             record = record or self._sealed(id, structure, parents, bare, began_at)

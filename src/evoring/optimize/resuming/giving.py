@@ -7,8 +7,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from evoring.evaluate.checks.memory import baseline_of
+from evoring.evaluate.checks.shifts import finding
 from evoring.evaluate.project.contents import some_of
 from evoring.launch.folder import RingFolder
+from evoring.model.baseline import Baseline
 from evoring.model.candidate import WEIGHTS_NOT_KEPT, structure_id
 from evoring.model.search import Run
 from evoring.optimize import outcome
@@ -16,8 +19,10 @@ from evoring.optimize.reports import Earlier, Request, aims_of
 from evoring.optimize.resuming import reads, sameness
 from evoring.optimize.resuming.identities import voucher_for
 from evoring.results import gathered
+from evoring.results.baseline import AT_ONCE, shift_in
 from evoring.results.fork import given
 from evoring.results.fork.given import Batch, Batches, Given
+from evoring.results.reevaluate import evaluators
 from evoring.system.bundles.unread import copies_of
 
 SHARE_OF_THE_BUDGET = 4  # at most one in so many evaluations goes to earlier leaders
@@ -137,6 +142,8 @@ def _why_not_kept(earlier: Earlier, run: Run, request: Request) -> str | None:
         return "one of them did not come out again"
     if aims_of(folder.load_run().problem) != aims_of(run.problem):
         return "it had other objectives or niches"
+    if run.problem.still_flagged(baseline := baseline_of(folder.load_run(), folder.all_data())):
+        return "the function shifted during that search"
     changed, doubts = sameness.compare(folder, request, earlier.excused)
     if earlier.changed or changed:
         return sameness.in_words(earlier.changed or changed)
@@ -153,4 +160,11 @@ def _why_not_kept(earlier: Earlier, run: Run, request: Request) -> str | None:
     elif not run.problem.noisy:  # a noisy best is a lucky draw
         places = [0, *places[1:]]
     samples, traits = [earlier.results[at][:2] for at in places], [earlier.traits[at] for at in places]
-    return sameness.other_scores(run, request, samples, traits)
+    return sameness.other_scores(run, request, samples, traits) or _shift(run, request, baseline)
+
+
+def _shift(run: Run, request: Request, baseline: Baseline) -> str | None:
+    if not baseline.draws:
+        return None
+    with evaluators(run, workers := min(request.workers, AT_ONCE)) as evaluate:
+        return finding(shift) if (shift := shift_in(evaluate, workers, run.problem, baseline)) else None

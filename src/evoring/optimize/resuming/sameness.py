@@ -16,7 +16,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from evoring.evaluate.checks.admission import AFFORDABLE_S
-from evoring.evaluate.checks.figures import VIOLATION, beside_repeats, steady_change, without_violation
+from evoring.evaluate.checks.figures import VIOLATION, beside_repeats, measured, steady_change, without_violation
 from evoring.evaluate.checks.hashing import comparable
 from evoring.evaluate.checks.state import VARYING_ADVICE
 from evoring.evaluate.problem import is_close
@@ -29,7 +29,7 @@ from evoring.model.candidate import Candidate, Structure, structure_id
 from evoring.model.errors import EvaluationFailed, InvalidInput, NotFound
 from evoring.model.record import Record, Traits
 from evoring.model.rows import Evaluation
-from evoring.model.search import SLOW_REFERENCE_S, Run
+from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
 from evoring.optimize import outcome
 from evoring.optimize.reports import Request
 from evoring.optimize.resuming import additions, inputs, reads
@@ -176,8 +176,8 @@ def other_scores(
     """`traits` are those of the samples, if they are known. `scale` is as for `is_close`."""
     with evaluators(run, min(request.workers, len(samples) * (NOISY_REPEATS[0] if run.problem.noisy else 1))) as again:
         if not run.problem.noisy:
-            return _exact_difference(again, samples, traits, run.problem.tolerance, scale)
-        return _noisy_difference(again, samples, traits, run.problem.tolerance)
+            return _exact_difference(again, samples, traits, run.problem, scale)
+        return _noisy_difference(again, samples, traits, run.problem)
 
 
 def could_draw(fitness: float, draws: Sequence[float], tolerance: float) -> bool:
@@ -199,6 +199,7 @@ def _rows(folder: RingFolder, run: Run) -> list[Evaluation]:
 def _samples(folder: RingFolder, run: Run, rows: list[Evaluation]) -> tuple[list[Sample], list[Traits]]:
     """The best and random others. A noisy best is a lucky draw, which would not be repeated."""
     scored: list[tuple[Candidate | Evaluation, float]] = [(row, row.fitness) for row in rows if row.fitness is not None]
+    scored = [each for each in scored if not (run.problem.noisy and getattr(each[0], "purpose", "") == "check")]
     scored = random.sample(scored, min(SAMPLES, len(scored)))
     if not run.problem.noisy:
         with suppress(InvalidInput, NotFound):  # no peer has run, or nothing has succeeded
@@ -221,9 +222,13 @@ def _mended(run: Run, failed: list[Evaluation], workers: int) -> str | None:
 
 
 def _exact_difference(
-    again: Evaluator, samples: list[Sample], traits: Sequence[Traits | None], tolerance: float, scale: float = 0.0
+    again: Evaluator,
+    samples: list[Sample],
+    traits: Sequence[Traits | None],
+    problem: ProblemSettings,
+    scale: float = 0.0,
 ) -> str | None:
-    found = _results(again, samples, 1)
+    found, tolerance = _results(again, samples, 1), problem.tolerance
     for (structure, fitness), results in zip(samples, found, strict=True):
         if not results:
             return f"it now finds a structure infeasible that scored {fitness:.6g}"
@@ -232,14 +237,14 @@ def _exact_difference(
                 raise InvalidInput(f"the function scores one structure differently each time. {VARYING_ADVICE}")
             return f"it now gives {now:.6g} where it gave {fitness:.6g}"
     for sample, old, (new,) in zip(samples, traits, found, strict=False):
-        repeats = _results(again, [sample], 2)[0] if _has_changed(old, [new], tolerance) else []
-        if repeats and _has_changed(old, [new, *repeats], tolerance):
+        repeats = _results(again, [sample], 2)[0] if _has_changed(old, [new], problem) else []
+        if repeats and _has_changed(old, [new, *repeats], problem):
             return OTHER_TRAITS
-    return _moved_figure(again, samples, traits, found, tolerance)
+    return _moved_figure(again, samples, traits, found, problem)
 
 
 def _noisy_difference(
-    again: Evaluator, samples: list[Sample], traits: Sequence[Traits | None], tolerance: float
+    again: Evaluator, samples: list[Sample], traits: Sequence[Traits | None], problem: ProblemSettings
 ) -> str | None:
     """One outlier is no evidence; it takes half of the samples."""
     doubted: dict[int, list[Record]] = {at: [] for at in range(len(samples))}
@@ -247,8 +252,8 @@ def _noisy_difference(
 
     def finding(at: int) -> str | None:
         fitness, draws = samples[at][1], [each.fitness for each in doubted[at]]
-        if draws and could_draw(fitness, draws, tolerance):
-            return OTHER_TRAITS if traits and _has_changed(traits[at], doubted[at], tolerance) else None
+        if draws and could_draw(fitness, draws, problem.tolerance):
+            return OTHER_TRAITS if traits and _has_changed(traits[at], doubted[at], problem) else None
         now = f"{min(draws):.6g} to {max(draws):.6g}" if draws else "no fitness"
         return f"it now gives {now} where it gave {fitness:.6g}"
 
@@ -257,13 +262,14 @@ def _noisy_difference(
             doubted[at] += further
         doubted = {at: results for at, results in doubted.items() if finding(at)}
         if 2 * len(doubted) < len(samples):
-            return _moved_figure(again, samples, traits, found, tolerance)
+            return _moved_figure(again, samples, traits, found, problem)
     return finding(min(doubted))
 
 
-def _has_changed(old: Traits | None, repeats: list[Record], tolerance: float) -> bool:
+def _has_changed(old: Traits | None, repeats: list[Record], problem: ProblemSettings) -> bool:
     """A violation that has gone is no evidence, as the old one was measured only once, perhaps on a busier machine."""
-    return bool(steady_change(old if repeats[0].violation else without_violation(old), repeats, tolerance))
+    old = old if repeats[0].violation else without_violation(old)
+    return bool(steady_change(old, repeats, problem.tolerance, measured(problem)))
 
 
 def _moved_figure(
@@ -271,14 +277,16 @@ def _moved_figure(
     samples: list[Sample],
     traits: Sequence[Traits | None],
     found: list[list[Record]],
-    tolerance: float,
+    problem: ProblemSettings,
 ) -> str | None:
     """A figure that varies has changed if, in every sample, neither its noise nor the machine's speed explains it."""
 
     def moved(old: Traits | None, results: list[Record]) -> set[str]:
         figures = beside_repeats(old, results)
         figures.pop(VIOLATION, None)  # a time's excess over a limit can change by any factor
-        return {name for name, each in figures.items() if not _could_measure(*each, tolerance)}
+        return {name for name, each in figures.items() if not _could_measure(*each, problem.tolerance)} - measured(
+            problem
+        )
 
     if not (traits and set.intersection(*map(moved, traits, found))):
         return None

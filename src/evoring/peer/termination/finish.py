@@ -1,7 +1,8 @@
 """Stop rules, this peer's done report, and the declaration that the run is finished (P5, P7).
 
 A peer is done when a stop rule is met, nothing is in flight, its outbox is empty and its state is saved, here or on a
-holder. In a fork, the ring must also owe no old folder, unless an operator has stopped it.
+holder. If scores vary, its machine must have passed a last test for a shift.
+In a fork, the ring must also owe no old folder, unless an operator has stopped it.
 
 Only a change of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job
 of Safra's message counts. When every peer is done or retired, the token's holder proposes a config in which the run is
@@ -196,6 +197,8 @@ class Termination:
         self._breeder.failures.stop_if_hopeless(FAILURES_AT_THE_END)
         if self.done:
             return True
+        if self._ctx.verify and not await within(FLUSH_S, self._ctx.verify()):
+            return False
         await within(FLUSH_S, self._replicator.flush())
         # Some disk must know why, or after a power cut this peer would go back to work.
         if self.reason() == EXHAUSTED:

@@ -13,7 +13,7 @@ from random import Random
 from typing import Any, TypeVar
 
 from evoring.evaluate.checks.samples import Samples
-from evoring.evaluate.checks.state import Passes
+from evoring.evaluate.checks.state import Passes, Tested
 from evoring.host.disk import LOOK_S, STALLED_LOOKS
 from evoring.peer.orders import Spooled
 from evoring.peer.ports import DiskDamaged, DiskError
@@ -56,9 +56,12 @@ class Medium:
         self.of_twin = of_twin
         self.spool: list[Spooled] = []
         self.note: bytes | None = None
-        self.checks = Passes(), Samples()
+        self.checks, self.tested = (Passes(), Samples()), Tested()
 
-    def keep_check(self, value: Passes | Samples) -> None:
+    def keep_check(self, value: Passes | Samples | Tested) -> None:
+        if isinstance(value, Tested):
+            self.tested = value
+            return
         self.checks = (value, self.checks[1]) if isinstance(value, Passes) else (self.checks[0], value)
 
     def image(self) -> bytes:

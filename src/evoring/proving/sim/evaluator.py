@@ -30,7 +30,7 @@ from evoring.evaluate.protocol import (
 from evoring.evaluate.workers.jobs import part
 from evoring.evaluate.workers.spool import KEEP_S
 from evoring.model.candidate import Candidate, Infeasible, Origin, Problem, Result, Structure, fitness_of, structure_id
-from evoring.model.record import SETUP, Record, Traits
+from evoring.model.record import SETUP, Record, Traits, seal
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Reference
 from evoring.peer.orders import (
     COMPLAINT,
@@ -216,6 +216,8 @@ class Evaluator:
         self.salvaged = medium.spool
         self.queues: tuple[deque[Job], ...] = deque(), deque(), deque()  # by priority
         self._workers = [_Worker(self) for _ in range(slots)]
+        if self.check:
+            self.check.shifts.workers, self.check.shifts.slots = lambda: self._workers, slots
         self._unseen: dict[_Worker | None, list[Output]] = {}
         self._outputs: list[Output] = []
         self._has_outputs = asyncio.Event()
@@ -374,6 +376,12 @@ class _Worker:
     async def new_one_works(self, works: Works) -> bool:
         raise AssertionError("a simulated machine lacks no file")
 
+    async def invent(self) -> Record | None:
+        return seal(*user_code.breed(self._pool.unlogged, Random(0), ()), (), Result(0.0))
+
+    def renew(self) -> None:
+        """A simulated worker has no state of its own."""
+
     async def repeat(self, sample: Sample, scale: float) -> Repeat | Failed:
         answer: asyncio.Future[Repeat | Failed] = self._loop.create_future()
         self._repeats.append((sample, scale, answer))
@@ -511,7 +519,7 @@ class _Worker:
         if self._pool.files and record.fitness * self._pool.sign >= job.bars[0]:
             record = self._pool.files.written(record)
         check, inputs = self._pool.check, self._pool.installation.inputs
-        if check and inputs != self._passed_inputs:
+        if check and (inputs != self._passed_inputs or check.shifts.holds_results):
             self._doubted, self._is_held = job, True
             self.spawn(self._await_verdict(check, job, record, inputs))
             return []
@@ -519,6 +527,8 @@ class _Worker:
 
     async def _await_verdict(self, check: Check, job: Evaluate, found: Record, inputs: tuple[bytes, ...]) -> None:
         record = await check.confirm(self, (found, *job.parents[0]), inputs)
+        if record and await check.shifts.precede(self, record, bool(job.parents[0]), self._evaluation_s):
+            record = None
         self._doubted, self._is_held = None, False
         if record is None:
             self._pool.submit([job])

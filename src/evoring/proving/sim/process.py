@@ -10,7 +10,7 @@ import msgspec
 
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.samples import Samples
-from evoring.evaluate.checks.state import Passes
+from evoring.evaluate.checks.state import Passes, Tested
 from evoring.model.errors import EvoringError
 from evoring.model.record import Record
 from evoring.peer.api import PeerApi
@@ -79,7 +79,16 @@ class Process:
         scenario = stage.scenario
         kept = self.medium.checks
         is_applicant = self._id is None and not kept[0].hashes
-        check = Check(stage.run, self._socket, self.join, self._log, kept, self._keep_check, is_applicant)
+        check = Check(
+            stage.run,
+            self._socket,
+            self.join,
+            self._log,
+            kept,
+            self._keep_check,
+            is_applicant,
+            tested=self.medium.tested,
+        )
         problem = stage.costed(place.id, self.pid, log := FitnessLog(self._record))
         checked = Checked(check, stage.costed(place.id, self.pid), place.installation, scenario.problem, log)
         width = scenario.machines.burnt, scenario.ring.widths[place.id]
@@ -108,7 +117,7 @@ class Process:
         if refused.done():
             await refused
 
-    def _keep_check(self, value: Passes | Samples) -> None:
+    def _keep_check(self, value: Passes | Samples | Tested) -> None:
         if not self.loop.dead:
             self.medium.keep_check(value)
 

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from evoring.evaluate.project import snapshot
 from evoring.model import segments
+from evoring.model.baseline import Baseline
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private, write_run
 from evoring.model.history import ROTATED, SEGMENT, Catalogue, catalogue, size_of
@@ -152,6 +153,10 @@ class Writer:
     def add_call(self, files: Mapping[str, bytes]) -> None:
         """With none, the backup keeps those of the one before."""
         self.call = {name: self._put(FILES, [content]) for name, content in files.items()} or self.call
+
+    def add_baseline(self, baseline: Baseline) -> None:
+        """One that peers have gained goes into the backup's run file."""
+        self._run = self._run.with_baseline(self._run.reference.baseline.merged(baseline))
 
     def add_snapshot(self) -> list[str]:
         """From beside the run file, or from the project. Gives what it lacks, in words."""

@@ -1,0 +1,72 @@
+"""A sequential test of whether a machine's draws of one structure still come from the distribution of its baseline.
+
+A draw's *rank* is the share of the baseline that it lies beyond, in one direction, and ties count half. Ranks average
+0.5 on a sound machine. After a shift by three standard deviations they average 0.98 under Gaussian noise, and at least
+0.89 under any noise. The test sums by how much each rank exceeds an *allowance* between the two, as a CUSUM does, for
+each objective and direction. A sum that falls far enough is closed, and one that rises to `HOLD` is a shift.
+
+The allowance is that of a shift by about 1.5 standard deviations, so machines may differ or drift by a good part of
+one. Ranks are bounded, so no outlier counts for more than any other draw. See journal/shifts.md.
+"""
+
+import math
+import statistics
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from evoring.evaluate.problem import is_close
+from evoring.model.search import ProblemSettings
+
+HOLD = 30.0  # so many draws, if each lies beyond the whole baseline
+FIRM = 8.0  # the head start of a test that must not miss a shift. It takes about four draws, and one without it 1.4
+SPEEDUP = 100.0  # a measured objective may be better by this factor, and worse by any
+
+Draw = tuple[float, ...]  # the objectives, or only the fitness
+
+
+class Shift(NamedTuple):
+    objective: str
+    before: float  # these two are medians
+    now: float
+
+
+class ShiftTest:
+    def __init__(self, baseline: Sequence[Draw], problem: ProblemSettings, head_start: float = 0.0) -> None:
+        self.shift: Shift | None = None
+        self.draws: list[Draw] = []
+        self._problem, self._head_start = problem, head_start
+        self._columns = list(zip(*baseline, strict=True))
+        self._allowance = 0.75 + 0.8 / math.sqrt(len(baseline))  # a small baseline may be a lucky one
+        self._sums = dict.fromkeys(self._sides(), 0.0)
+
+    @property
+    def is_open(self) -> bool:
+        return bool(self._sums) and not self.shift
+
+    def add(self, draw: Draw) -> None:
+        self.draws.append(draw)
+        for side in list(self._sums):
+            self._sums[side] += (self._rank(draw, *side) - self._allowance) / (1 - self._allowance)
+            if self._sums[side] >= HOLD:
+                at, now = side[0], [each[side[0]] for each in self.draws]
+                self.shift = Shift(self._problem.objective_names[at], *map(statistics.median, (self._columns[at], now)))
+            elif self._sums[side] <= -self._head_start:
+                del self._sums[side]
+
+    def _sides(self) -> list[tuple[int, float, bool]]:
+        """An objective, a direction, and whether it is measured. Without noise, the exact check has the steady ones."""
+        problem, sides = self._problem, list[tuple[int, float, bool]]()
+        for at, (name, sign) in enumerate(zip(problem.objective_names, problem.signs or [problem.sign], strict=True)):
+            if problem.noisy or (at and len(set(self._columns[at])) > 1):
+                is_measured = problem.may_be_measured(name)
+                sides += [(at, sign, True)] if is_measured else [(at, 1.0, False), (at, -1.0, False)]
+        return sides
+
+    def _rank(self, draw: Draw, at: int, sign: float, is_measured: bool) -> float:
+        value, total = draw[at], 0.0
+        if is_measured:
+            value = sign * min(sign * value * SPEEDUP, sign * value / SPEEDUP)
+        for old in self._columns[at]:
+            has_no_ratio = is_measured and value * old <= 0  # as when a time is rounded to 0
+            total += 0.5 if has_no_ratio or is_close(value, old, self._problem.tolerance) else sign * value > sign * old
+        return total / len(self._columns[at])
