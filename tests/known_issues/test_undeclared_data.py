@@ -19,14 +19,6 @@ async def test_rows_that_are_added_to_a_named_file_at_the_kill_cost_the_checkpoi
     demand((outcome := await resumed(home)) == (3, 0), outcome)
 
 
-@known("an evaluator compares a report only by the files that it has read itself")
-@on_uvloop
-async def test_a_report_on_wrong_data_is_no_rival_of_one_that_does_not_read_it(home, monkeypatch):  # noqa: F811
-    problem = REPORTING.replace(READS, f'{READS} if job["own"] == "one" else 3')
-    last = await last_with_own_files(home, monkeypatch, problem, (100, 1, "one"), (3, 2, "other"))
-    demand(hasattr(last, "record"), last)
-
-
 @known("a file that only peers have noted may be a cache of theirs")
 @on_uvloop
 async def test_a_machine_that_lacks_a_file_which_init_did_not_see_is_refused(tmp_path):

@@ -134,3 +134,18 @@ def test_an_exact_run_or_a_librarys_look_at_the_processor_isolates_nothing(tmp_p
 def test_try_says_what_a_new_run_will_do(project):
     assert "each evaluator works in its own copy" in evoring("try", project(), "-n", 2).stdout
     assert "A new run is refused" in evoring("try", project("noisy = true\noutputs = ['log']"), "-n", 2).stdout
+
+
+def test_a_run_that_takes_turns_can_be_resumed_isolated(tmp_path, project):
+    def go_on(keys, code=0):
+        search = project(keys, "evaluations = 5")
+        return evoring("run", search, "--peers", 1, "--evaluators", 2, "--dir", ring, code=code)
+
+    ring = tmp_path / "ring"
+    go_on("")
+    assert "its outputs log lie in the project" in go_on("isolated = true\noutputs = ['log']", code=2).stderr
+    go_on("isolated = true")
+    before = (tmp_path / "lab/project/log").read_text()
+    evoring("continue", "--dir", ring, "--evaluations", 30)
+    assert scores_its_own("--dir", ring) and (tmp_path / "lab/project/log").read_text() == before
+    assert not copies(tmp_path) and has_kept_every_row(tmp_path)

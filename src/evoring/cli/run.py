@@ -106,6 +106,8 @@ def run(
     else:
         forked = old and fork.for_local_ring(search_file, old, folder, peers, listens=bool(listen))
         the_run = _create(folder, forked or search, search_file, peers, evaluators)
+    if search and "problem.isolated" not in settings_in(search_file):  # the default was settled as the run began
+        search = replace(search, problem=replace(search.problem, isolated=the_run.problem.isolated))
     remember(the_run, old, folder)
     plan = _plan(folder, the_run, evaluators)
     with folder.claim(plan.peers or [0]):
@@ -151,8 +153,6 @@ def go_on(folder: RingFolder, changes: Mapping[str, float | None], evaluators: i
 
 def _as_fitted(search: Search, file: Path | None, run: Run) -> Search:
     """The defaults that were fitted as the run began are no change to its search."""
-    if "problem.isolated" not in settings_in(file):
-        search = replace(search, problem=replace(search.problem, isolated=run.problem.isolated))
     for name, value in fitted(replace(run, islands=search.islands, archive=search.archive), settings_in(file)).items():
         section, key = name.split(".")
         if getattr(getattr(run, section), key) == value:

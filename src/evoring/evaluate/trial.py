@@ -21,6 +21,7 @@ from evoring.evaluate.protocol import TrialFields
 from evoring.evaluate.trials.checkpoints import Checkpoints, remove_tree
 from evoring.evaluate.trials.folds import Folds
 from evoring.evaluate.trials.kin import Kin
+from evoring.evaluate.trials.noted import NotedFiles
 from evoring.evaluate.trials.provenance import Provenance
 from evoring.evaluate.trials.rungs import FOLDER, Rungs
 from evoring.evaluate.watch.inputs import Inputs
@@ -223,6 +224,7 @@ class Trials:
         _worker = self
         self.settings, self.shared = settings, protocol.trial_fields(words)
         self.provenance, self.was_signalled = Provenance(inputs, self.show_life), False
+        self.noted = NotedFiles(settings)
         self._pid = os.getpid()
         self._false_alarm_at = -math.inf  # the last signal that no notice followed
         self._loading_programs = _ended_programs()
@@ -316,7 +318,7 @@ def rungs() -> Rungs | None:
     root = os.environ.get(protocol.TRIALS) if _worker and _worker.settings.prune else None
     if not (_worker and root):
         return None
-    return Rungs(Path(root, FOLDER), _worker.settings.prune_after, _worker.provenance.digests)
+    return Rungs(Path(root, FOLDER), _worker.settings.prune_after, _worker.provenance.digests, _worker.noted)
 
 
 def trial() -> Trial:

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from evoring.evaluate.isolation.obstacles import require_a_copy
 from evoring.launch.folder import FORMAT, RingFolder
 from evoring.model.errors import InvalidInput
 from evoring.model.files import read_text, write_private, write_run
@@ -16,7 +17,7 @@ from evoring.model.search import ProblemSettings, Run, Search, StopRules, config
 EDITABLE = (
     *("problem.directory", "problem.noisy", "problem.tolerance", "islands.founders", "history.disk_mb"),
     *("problem.gpus", "problem.prune", "problem.trials_dir", "problem.checkpoint_mb"),
-    *("problem.outputs", "problem.ignore"),
+    *("problem.outputs", "problem.ignore", "problem.isolated"),
 )
 STILL_RUNNING = "peers that are still running follow the edited file only once they are started again"
 _MAY_DIFFER = (*Search.__struct_fields__, "format", "reference", "copied_from", "folder")
@@ -71,6 +72,8 @@ def refuse_launch_changes(folder: RingFolder, held: Run, run: Run) -> None:
 def apply_edits(folder: RingFolder, run: Run, search: Search) -> bool:
     """Peers read the folder's own copy of the run file. Gives whether that has changed."""
     if is_edited := repr(edited := _edited(run, search)) != repr(run):  # NaN differs from itself
+        if (edited.problem.isolated, edited.problem.outputs) != (run.problem.isolated, run.problem.outputs):
+            require_a_copy(edited)
         write_run(edited, folder.run_file, update=True)
     return is_edited
 

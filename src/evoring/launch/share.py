@@ -2,13 +2,16 @@
 
 import re
 from collections.abc import Sequence
+from pathlib import Path
 
+from evoring.evaluate.isolation.copies import require_room
 from evoring.evaluate.workers.devices import environment_of, within_gpus
 from evoring.host.footprint import check_room
 from evoring.host.resources import allowed_cores
 from evoring.launch.folder import PeerName, RingFolder
 from evoring.model import limits
 from evoring.model.errors import InvalidInput
+from evoring.model.files import STORE
 from evoring.model.search import Run, Search
 
 
@@ -25,7 +28,10 @@ def evaluators_here(search: Search) -> int:
 def room_for(run: Run, folder: RingFolder, peers: Sequence[PeerName], evaluators: int) -> list[str]:
     """As `check_room`, for those of these peers that are not yet taking their share. Too few GPUs are refused."""
     environment_of(len(peers) * evaluators - 1, run.problem.gpus)
-    return check_room(run, [folder.data(peer) for peer in peers if not folder.is_running(peer)], evaluators)
+    starting = [folder.data(peer) for peer in peers if not folder.is_running(peer)]
+    if run.problem.isolated:  # each peer checks only for its own copies, and they start together
+        require_room(run, Path(run.folder, STORE, run.snapshot, "files"), folder.path, len(starting) * evaluators)
+    return check_room(run, starting, evaluators)
 
 
 def even_share(machine: int, machines: int, peers: int) -> list[int]:

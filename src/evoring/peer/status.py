@@ -299,7 +299,8 @@ def _turns(node: Node) -> Iterator[views.Obstacle]:
     if peers := list(node.progress.flagged(Flag.TAKES_TURNS) & node.ctx.members.up):
         message = "Evaluations run one at a time on some machines, since files change in the project while they run."
         remedy = "Write scratch files in a temporary folder, and list logs and results in `problem.outputs`."
-        yield views.Obstacle("slow", message, peers, f"{remedy} The `taking_turns` event names the first such files.")
+        remedy += " Or set `problem.isolated`. The `taking_turns` event names the first such files."
+        yield views.Obstacle("slow", message, peers, remedy)
 
 
 def _large_weights(node: Node) -> Iterator[views.Obstacle]:

@@ -4,16 +4,10 @@ A noisy run has no score to repeat, and nothing tells a program's use of a file 
 isolated if its problem starts programs. Nobody gets the weaker watch on the project without choosing it.
 """
 
-from collections.abc import Iterator
-
 from msgspec.structs import replace
 
-from evoring.evaluate.isolation.copies import require_a_place
 from evoring.evaluate.isolation.leftovers import LEFT
-from evoring.evaluate.isolation.obstacles import obstacles
-from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.snapshot import with_links
-from evoring.model.errors import InvalidInput
 from evoring.model.search import Run
 
 BY_DEFAULT = (
@@ -30,23 +24,6 @@ def may_isolate(run: Run, chosen: set[str]) -> bool:
 
 def isolated(run: Run) -> Run:
     return with_links(replace(run, problem=replace(run.problem, isolated=True)))
-
-
-def require_a_copy(run: Run) -> None:
-    """Raises InvalidInput if the run is isolated, and no copy would do."""
-    if run.problem.isolated and run.problem.has_project and (found := list(obstacles(run))):
-        raise InvalidInput(f"the problem cannot be isolated, since {'. Also, '.join(found)}")
-
-
-def obstacles_of(tried: Run, read: list[str]) -> Iterator[str]:
-    """For a run that was tried in the project, and has `read` these files outside its snapshot."""
-    yield from obstacles(isolated(tried))
-    if left_out := [name for name in read if not name.startswith(("/", "../"))]:
-        yield f"it reads {some_of(left_out)}, which the snapshot leaves out. List such files in `inputs`"
-    try:
-        require_a_place(tried)
-    except InvalidInput as error:
-        yield str(error)
 
 
 def must_choose(found: list[str]) -> str:

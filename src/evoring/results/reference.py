@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from evoring.evaluate.checks.figures import VIOLATION, unrepeated, without_violation
 from evoring.evaluate.checks.reproduction import TRIES
 from evoring.evaluate.checks.state import VARYING_ADVICE
+from evoring.evaluate.isolation.obstacles import obstacles, require_a_copy
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.protocol import Hash
 from evoring.evaluate.watch import starts
@@ -24,7 +25,7 @@ from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
 from evoring.peer.orders import Bred, Breed, Evaluate, Evaluated, Failed, Output
 from evoring.results import isolating
-from evoring.results.trial import do, inputs_in_words, one_evaluator, read_outside, reference_from
+from evoring.results.trial import do, inputs_in_words, one_evaluator, reference_from
 
 STRUCTURES = 5
 QUICK_S = 0.5  # after which one result will do
@@ -33,7 +34,7 @@ WEIGHTS_BYTES = 256_000
 
 def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None, may_isolate: bool = False) -> Run:
     """Raises InvalidInput if the problem cannot be loaded, or is noisy and does not say so."""
-    isolating.require_a_copy(run)
+    require_a_copy(run)
     with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
         workspace.environment[starts.REPORT] = report = f"{data}/starts" * may_isolate
         before = workspace.listing()
@@ -48,7 +49,7 @@ def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None, ma
 
 def _isolated(run: Run, tried: Run) -> tuple[Run, list[str]]:
     """It is tried once more, in a copy. What the first trial has seen decides where that lies."""
-    lines, found = [isolating.BY_DEFAULT], list(isolating.obstacles_of(tried, read_outside(tried)))
+    lines, found = [isolating.BY_DEFAULT], list(obstacles(isolating.isolated(tried)))
     if not found:
         try:
             again = with_reference(isolating.isolated(replace(run, reference=tried.reference)), lines.append)

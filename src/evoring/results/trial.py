@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from evoring.evaluate.isolation.leftovers import LEFT
+from evoring.evaluate.isolation.obstacles import obstacles, require_a_copy
 from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.packages import requirements_of
 from evoring.evaluate.project.workspace import Workspace
@@ -88,7 +89,7 @@ async def _try_problem(
                 step.attempt.differences = await _differences(pool, step, data)
     lines = list(inputs_in_words(run, workspace.written(before)))
     if os.path.exists(workspace.environment[starts.REPORT]):
-        found = list(isolating.obstacles_of(run, read_outside(run)))
+        found = list(obstacles(isolating.isolated(run)))
         lines = list(inputs_in_words(run, []))
         lines.append(f"A new run is refused: {isolating.must_choose(found)}." if found else isolating.BY_DEFAULT)
     return Trial(load_s, memory_bytes, attempts, lines)
@@ -155,7 +156,7 @@ async def one_evaluator(
 
 
 def run_trial(run: Run, count: int, seed: int, show: Callable[[Attempt], None], may_isolate: bool = False) -> Trial:
-    isolating.require_a_copy(run)
+    require_a_copy(run)
     with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
         workspace.environment[starts.REPORT] = f"{data}/starts" * may_isolate
         return asyncio.run(_try_problem(run, workspace, data, count, seed, show))
@@ -174,10 +175,6 @@ def undeclared_files(run: Run) -> list[str]:
     return data if run.problem.has_project else []
 
 
-def read_outside(run: Run) -> list[str]:
-    return [*undeclared_files(run), *run.reference.sources]
-
-
 def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
     """What the snapshot holds, what the problem was seen to use beside it, and the line that would declare each."""
     if not (run.snapshot and run.problem.has_project):
@@ -190,7 +187,7 @@ def inputs_in_words(run: Run, written: list[str]) -> Iterator[str]:
         "was tried with": [" ".join(each).strip() for each in run.reference.packages.items()],
     }
     yield f"Snapshot {run.snapshot} {'; '.join(f'{verb} {some_of(each)}' for verb, each in parts.items() if each)}."
-    read = read_outside(run)
+    read = [*undeclared_files(run), *run.reference.sources]
     folders = [os.path.dirname(name) for name in read if "*" in name]
     if read := [*dict.fromkeys(folders), *(name for name in read if os.path.dirname(name) not in folders)]:
         yield _advice("The problem reads files outside the snapshot. If the fitness depends on them", "inputs", read)

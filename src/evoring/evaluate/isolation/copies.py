@@ -32,8 +32,7 @@ class Copies:
         """`own` is their place if they cannot lie beside the project. Raises InvalidInput or OSError."""
         problem, project = run.problem, os.path.realpath(run.problem.path_of("."))
         files = {name: entry for name, entry in run.project.files.items() if not name.startswith(ADDED)}
-        is_here = any(entry and os.path.lexists(f"{project}/{name}") for name, entry in files.items())
-        (place := _place(run, project, is_here) or (own := own.resolve())).mkdir(parents=True, exist_ok=True)
+        (place := _place(run) or (own := own.resolve())).mkdir(parents=True, exist_ok=True)
         self._left = Path(project if os.access(project, os.W_OK) else place, LEFT)
         # Locks may not reach other machines. A container has a new name at each start, but the same peer's folder.
         owner = PREFIX + digest((project, os.uname().nodename if place != own else ""), 3).hex()
@@ -43,13 +42,12 @@ class Copies:
         for name in (each for each in problem.outputs if not inside((each,))):
             os.makedirs(problem.path_of(os.path.dirname(name)), exist_ok=True)
         links = users_links(run)
-        inputs = tuple(name for name in inside(problem.inputs) if name not in links)
-        sources = [str(store / name) for name in files if files[name]]
-        _require_room(place, [*sources, *(p for n in inputs for p in snapshot.input_files(problem, n))], evaluators)
+        inputs = copied_inputs(run)
+        require_room(run, store, own, evaluators)
         self._records = place / f"{owner}-{time.strftime('%Y%m%dT%H%M%S')}-{os.urandom(3).hex()}"
         self._lock, self._janitor = _begin(self._records, self._left)
         files |= dict.fromkeys(inside(tuple(map(os.path.dirname, problem.outputs))), "")  # a joined machine has no link
-        homes = tuple(map(os.fsencode, {project, problem.path_of(".")})) * is_here
+        homes = tuple(map(os.fsencode, {project, problem.path_of(".")})) * _is_here(run)
         left_out = (*run.project.left_out, *map(os.path.normpath, problem.ignore))
         paths = os.fsencode(project), bytes(store.resolve()), bytes(self._records)
         self.plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, copies=Layout(homes, inputs, links))
@@ -101,6 +99,11 @@ def users_links(run: Run) -> dict[str, bytes]:
     return {name: os.fsencode(_from(f"{project}/{name}", target, project)) for name, target in targets.items()}
 
 
+def copied_inputs(run: Run) -> tuple[str, ...]:
+    links = users_links(run)
+    return tuple(name for name in inside(run.problem.inputs) if name not in links)
+
+
 def _from(link: str, target: str, project: str) -> str:
     return os.path.relpath(target, os.path.dirname(link)) if target.startswith(f"{project}/") else target
 
@@ -112,10 +115,16 @@ def _paths_above(run: Run) -> Iterator[str]:
     return (name for name in dict.fromkeys(names) if name.startswith("../"))
 
 
-def _place(run: Run, project: str, is_here: bool) -> Path | None:
+def _is_here(run: Run) -> bool:
+    """Whether this machine has the project, in whatever state."""
+    return any(entry and os.path.lexists(run.problem.path_of(name)) for name, entry in run.project.files.items())
+
+
+def _place(run: Run) -> Path | None:
     """The folder above a project that is mounted, as in a container, may not outlast what is written there."""
     require_a_place(run)
-    is_wanted = any(_paths_above(run)) or (is_here and not os.path.ismount(project))
+    project = os.path.realpath(run.problem.path_of("."))
+    is_wanted = any(_paths_above(run)) or (_is_here(run) and not os.path.ismount(project))
     return Path(project).parent if is_wanted and os.access(Path(project).parent, os.W_OK) else None
 
 
@@ -128,8 +137,14 @@ def require_a_place(run: Run) -> None:
         )
 
 
-def _require_room(place: Path, files: list[str], copies: int) -> None:
-    disk = os.statvfs(place)
+def require_room(run: Run, store: Path, own: Path, copies: int) -> None:
+    """`store` has the snapshot's files."""
+    place = _place(run) or next(filter(Path.exists, (own, *own.absolute().parents)))
+    inputs = (path for name in copied_inputs(run) for path in snapshot.input_files(run.problem, name))
+    disk, files = (
+        os.statvfs(place),
+        [*filter(os.path.isfile, (f"{store}/{name}" for name in run.project.files)), *inputs],
+    )
     needed = copies * sum(-(-os.path.getsize(each) // disk.f_frsize) * disk.f_frsize for each in files)
     if needed > (free := disk.f_bavail * disk.f_frsize):
         lack = f"{needed / 1e6:,.0f} MB, but {place} has {free / 1e6:,.0f} MB free"

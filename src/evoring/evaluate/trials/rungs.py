@@ -13,6 +13,7 @@ violation, the only rivals are those that have ended without one.
 
 Each rung is a file of JSON lines, which all evaluators that see the folder append to without a lock. A line that is
 torn or lost changes at most who is pruned. One that was made with other contents of a common file is passed over.
+So are all that were there when a `noted` file changed.
 Peers bring each other's lines into their own folders (`peer/search/bulletin.py`).
 """
 
@@ -29,6 +30,7 @@ from statistics import fmean
 import msgspec
 
 from evoring.evaluate.project.contents import Digests, digest
+from evoring.evaluate.trials.noted import NotedFiles, mark_of
 from evoring.model.candidate import Structure
 
 REDUCTION = 3
@@ -57,9 +59,11 @@ class Entry(msgspec.Struct, array_like=True):
 
 
 class Rungs:
-    def __init__(self, folder: Path, first_step: float, inputs: Callable[[], Digests] = dict) -> None:
+    def __init__(
+        self, folder: Path, first_step: float, inputs: Callable[[], Digests] = dict, noted: NotedFiles | None = None
+    ) -> None:
         """`inputs` gives those of this evaluator. Its code comes first, under an empty name."""
-        self._folder, self._first_step, self._inputs = folder, first_step, inputs
+        self._folder, self._first_step, self._inputs, self._noted = folder, first_step, inputs, noted
 
     def rung_of(self, step: float) -> int:
         """The highest that this step has reached, or -1."""
@@ -113,7 +117,8 @@ class Rungs:
         """The latest entries, one for each structure."""
         entries: dict[str, Entry] = {}
         (names, contents), own = _stamp_of(inputs := self._inputs()), _first_of(inputs)
-        for line in _latest(self._folder / name):
+        cleared = self._cleared()
+        for line in (line for line in _latest(self._folder / name) if not (cleared and mark_of(line) in cleared)):
             with suppress(msgspec.DecodeError, UnicodeError):
                 entry = _decode(line)
                 agrees = all(own.get(key, each) == each for key, each in entry.inputs.items())
@@ -121,12 +126,20 @@ class Rungs:
                     entries[entry.id] = entry
         return list(entries.values())
 
+    def _cleared(self) -> set[str]:
+        folder = self._folder
+        held = (line for path in _files(folder) for line in _latest(path))
+        return self._noted.cleared(folder, held) if self._noted else set()
+
     def _append(
         self, name: str, id: str, structure: bytes, step: float, score: float, folds: Sequence[float] = ()
     ) -> None:
         shown = msgspec.Raw(structure if len(structure) <= STRUCTURE_BYTES else b"null")
         entry = Entry(id, step, score, shown, _stamp_of(inputs := self._inputs()), folds, _first_of(inputs))
+        self._cleared()  # first, since this report may be the first on new data
         _add(self._folder / name, msgspec.json.encode(entry))
+        if self._noted:
+            self._noted.enter(self._folder, inputs)
 
 
 def merge(folder: Path, lines: Sequence[tuple[str, bytes]]) -> list[tuple[str, bytes]]:
