@@ -86,6 +86,12 @@ def a_loss_counted_after_one_wipe(record):
     last(record, "status").body["lost_entries"] = 1
 
 
+@caught_by(losses.nothing_is_unfound_in_a_whole_ring)
+def an_entry_unfound_with_every_member_in_reach(record):
+    last(record, "status", audit=True).body["unfound_entries"] = 1
+    record.faults, record.launches = [], record.launches[3:5]
+
+
 @caught_by(losses.every_loss_is_counted_once)
 def a_loss_counted_though_all_is_listed(record):
     call = last(record, "status", audit=True)

@@ -12,6 +12,7 @@ CHECKS = [
     ("P1", archive.holders_could_sync),
     ("P1", archive.acknowledged_entries_survive),
     ("P1", losses.only_losses_are_counted),
+    ("P1", losses.nothing_is_unfound_in_a_whole_ring),
     ("P1", losses.every_loss_is_counted_once),
     ("P1", requests.listings_are_whole),
     ("P2", restarts.reports_come_first),

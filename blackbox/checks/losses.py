@@ -30,6 +30,15 @@ def only_losses_are_counted(record: Record, timeline: Timeline, verdict: Verdict
         verdict.demand(count <= most, f"{said}, but only {most} can have lost every copy")
 
 
+def nothing_is_unfound_in_a_whole_ring(record: Record, timeline: Timeline, verdict: Verdict) -> None:
+    """`unfound_entries` are those that only a member out of reach can have."""
+    for call in record.answers("status", "overview"):
+        count = call.body.get("unfound_entries", 0)
+        said = f"at {record.at(call.end)} slot {call.slot} counted {count} unfound entries"
+        is_excused = not (count and timeline.is_calm(call.start - COUNTED_S, call.end))
+        verdict.demand(is_excused, f"{said}, though every member had been in reach for {COUNTED_S} s")
+
+
 def every_loss_is_counted_once(record: Record, timeline: Timeline, verdict: Verdict) -> None:
     """What the final listing lacks has been lost since the last disk was. Others may be back by the audit."""
     if not (pages := record.answers("page")) or any(page.body["unreachable"] for page in pages):

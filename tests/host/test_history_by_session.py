@@ -126,6 +126,20 @@ def test_every_lost_row_is_counted_across_more_sessions_than_a_state_lists(tmp_p
     assert missing(tmp_path, story) == sum(lost)
 
 
+def test_a_late_state_adds_its_failures_and_is_no_gap(tmp_path):
+    def story(start):
+        first = start(1)
+        saved, late = first.make(3), first.make(20)
+        for session in range(2, 3 * SESSIONS_KEPT):
+            saved = start(session, saved).make(1)
+        process = start(100, saved, late)
+        process = start(101, process.make(1), late)
+        assert process.state.evaluations == process.state.failures == 3 * SESSIONS_KEPT + 22
+        return process.count
+
+    assert missing(tmp_path, story) == 0
+
+
 @pytest.mark.parametrize("is_member", [True, False])
 def test_no_row_counts_twice_once_a_descent_has_gone_for_room(tmp_path, is_member):
     """Another holder may still have rows from before it. In a restored run, every old peer is a former member."""

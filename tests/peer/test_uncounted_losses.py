@@ -8,7 +8,6 @@ import pytest
 from evoring.cli.members import _account
 from evoring.model.search import ArchiveSettings, IslandSettings
 from evoring.peer.archive import witnesses
-from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.repair import Repair
 from evoring.peer.membership.place import Place
 from evoring.peer.membership.placement import Placement
@@ -58,7 +57,7 @@ def test_peers_that_were_down_while_the_majority_went_on_name_the_absent():
 
 
 def test_holders_that_have_not_run_since_an_upgrade_from_before_the_catalogue_are_named(monkeypatch):
-    monkeypatch.setattr(LossCounter, "cells_held", lambda _: ())  # as in their rows
+    monkeypatch.setattr("evoring.peer.termination.reporter.HAS_A_CATALOGUE", ())  # as in their rows
     recovery, _ = plan(Leave(at_s=35, victims=tuple(ORDER[:5])))
     assert recovery.lost.uncounted == sorted(ORDER[:5])
 

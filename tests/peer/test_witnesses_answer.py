@@ -26,11 +26,11 @@ def test_the_witnesses_know_of_an_acknowledgement_though_the_first_messages_were
         owner, *_, one, other = witnesses.usual(members.placement, members.position_of(id))
         acknowledge, cuts = nodes[owner].writer.on_archived, stage.network.cuts[owner]
 
-        def cut_and_acknowledge(ids, holders):
-            if id in ids and not cuts:
+        def cut_and_acknowledge(labels, holders):
+            if id in [each.id for each in labels] and not cuts:
                 cuts.append(frozenset([one, other]))
                 stage.loop.call_later(0.15, cuts.clear)
-            return acknowledge(ids, holders)
+            return acknowledge(labels, holders)
 
         nodes[owner].writer.on_archived = cut_and_acknowledge
         await machines[owner].request("submit", submission(1))

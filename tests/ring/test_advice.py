@@ -22,6 +22,7 @@ FOLLOWED_IN_VIRTUAL_TIME |= {"no_progress"}  # by peer/test_no_progress.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"done_early"}  # by peer/test_done_early.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"mixed_scores"}  # shown by peer/test_samples.py; ring/test_forks.py scores again
 FOLLOWED_IN_VIRTUAL_TIME |= {"lost_entries", "held_back", "old_counts"}  # by peer/test_true_status.py
+FOLLOWED_IN_VIRTUAL_TIME |= {"unfound_entries"}  # by peer/test_lost_entries.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"vital_zone", "lost_zone", "second_zone"}  # by peer/test_lost_zones.py
 FOLLOWED_IN_VIRTUAL_TIME |= {"slow_link", "slow_disk"}  # by peer/test_bundles.py
 ASK_FOR_NOTHING = {"forked", "forgetting", "no_token", "lost_weights"}  # they tell what happened, or mend themselves

@@ -19,6 +19,7 @@ META_TYPES = {
     "aside/": Aside,
     "best": Record,
     "catalogue/": list[int],
+    "catalogue-scores/": list[float],
     "commits": int,
     "config": Config,
     "edition": Proof,

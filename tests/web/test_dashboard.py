@@ -291,6 +291,13 @@ def test_it_shows_lost_entries_and_the_age_of_the_counts(page, small):
     expect(page.locator("#evaluations-note")).to_contain_text("counted 31")
 
 
+def test_it_shows_unfound_entries_apart_from_lost_ones(page, small):
+    small.api.changes = {"unfound_entries": 4, "missing_copies": 0}
+    visit(page, small)
+    expect(page.locator("#room-note")).to_contain_text("3 copies of each, no copy of 4 in reach")
+    expect(page.locator("#room-note")).not_to_contain_text("lost")
+
+
 def test_it_shows_each_zone_and_the_one_that_is_lost(page, small):
     zones = views.Zone("<b>a</b>", 6, 6, 48, False), views.Zone("", 3, 3, 12, True), views.Zone("d", 3, 1, 4, True)
     small.api.changes = {"zones": zones, "lost_zone": views.LostZone("c", 5)}

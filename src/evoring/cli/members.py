@@ -223,6 +223,6 @@ def _await_leaving(run_file: str | None, target: Target, ids: list[int]) -> None
             return _refuse_the_retired(ids, status)
         if (down := sorted(set(ids) & set(status.down))) and told != down:
             warn(f"waiting for {words.named(told := down)}, now down; start them again, or `retire` them")
-        if not lost and (lost := status.lost_entries):
+        if not lost and (lost := status.lost_entries + status.unfound_entries):
             warn("a peer stays while its disk may have a lost entry's weights; mend the disk, or stop and `retire` it")
         time.sleep(LOOK_S)

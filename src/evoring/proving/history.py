@@ -281,6 +281,7 @@ class Call(Item, frozen=True):
     elites: tuple[Elite, ...] = ()
     complete: bool = False
     lost_entries: int = 0  # status
+    unfound_entries: int = 0
 
     @property
     def ids(self) -> list[int]:
@@ -424,7 +425,7 @@ def _essentials(answer: object) -> dict[str, Any]:
             found.update(candidates=scored([answer.best] if answer.best else []), state=answer.state)
             found.update(epoch=answer.epoch, down=tuple(answer.down), evaluations=answer.evaluations)
             found["settings"] = answer.settings | dotted(msgspec.to_builtins(answer.stop))
-            found["lost_entries"] = answer.lost_entries
+            found.update(lost_entries=answer.lost_entries, unfound_entries=answer.unfound_entries)
             found["obstacles"] = tuple(each.kind for each in answer.obstacles)
         case views.Recovery():
             found["down"] = tuple(answer.given_up)

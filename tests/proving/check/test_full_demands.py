@@ -99,6 +99,14 @@ def test_no_entry_counts_as_lost_while_its_holders_are_only_down():
     assert "though no disk was lost" in story.evidence("P1")
 
 
+@pytest.mark.parametrize("are_down", [True, False])
+def test_entries_are_unfound_only_while_members_are_out_of_reach(are_down):
+    story, *holders, other = archived()
+    story.kill(20, *holders * are_down)
+    story.call(50, other, "status", unfound_entries=1)
+    assert (story.outcome("P1") == "breached") != are_down
+
+
 def test_a_ring_that_does_not_count_its_losses_is_caught(monkeypatch):
     scenario = load("leaders-lost")
     assert not simulate(scenario).failure

@@ -1,11 +1,11 @@
-"""The key of every acknowledged entry, which every peer keeps, so that an entry's loss leaves a trace (see `losses`).
+"""The key and score of each acknowledged entry. Every peer keeps them, so that a loss leaves a trace (see `losses`).
 
 A key is *fresh* at first. Its holders know it, and so do two `witnesses` that hold no copy. Fresh keys go up with the
 next census, which *publishes* them to all, with the fingerprint of all that were published. A peer that has missed some
 then sees that its own differs, and reconciles with another: they divide each span in which they differ, until it is
-small enough to list. Keys merge in any order, and one that is acknowledged twice counts once.
+small enough to list. Keys merge in any order, and one that is acknowledged twice counts once, with its best score.
 
-The latest verdict on which keys are lost travels in the same way.
+The latest verdict on which keys are lost or unfound travels in the same way.
 """
 
 import asyncio
@@ -14,8 +14,8 @@ import sqlite3
 from collections.abc import Collection, Iterable
 
 from evoring.peer.archive import witnesses
-from evoring.peer.archive.keyset import Fingerprint, KeySet, fingerprint, key_of
-from evoring.peer.archive.store import ArchiveStore
+from evoring.peer.archive.keyset import UNKNOWN, Fingerprint, KeySet, ScoredKeys, Scores, key_of
+from evoring.peer.archive.store import ArchiveStore, Label
 from evoring.peer.context import Context
 from evoring.peer.membership.config import KEYS, Span
 from evoring.peer.rpc.calls import Message, Request, transfer_timeout_s
@@ -23,10 +23,11 @@ from evoring.peer.storage import meta
 from evoring.peer.storage.archive import Retention
 
 PREFIX = "catalogue/"
+SCORES = "catalogue-scores/"  # in the order of the keys of the part with the same number
 VERDICT_KEY = "lost"
 KEYS_PER_CENSUS = 4096
 KEYS_PER_PART = 400  # on disk, where only the last part is written again
-KEYS_PER_REPLY = 1 << 15
+KEYS_PER_REPLY = 1 << 14
 SPANS_PER_REQUEST = 256
 BRANCHES = 16
 LISTED = 64  # a span with so few keys is not divided
@@ -40,48 +41,49 @@ EVERYWHERE: Span = (0, 0)
 
 class Verdict(Request[None], frozen=True, order=True):
     number: int = 0  # one more than that of the verdict before
-    lost: tuple[int, ...] = ()
+    lost: tuple[int, ...] = ()  # every member has said that it has no copy
+    unfound: tuple[int, ...] = ()  # so have those in reach
 
 
 class Edition(Message, frozen=True):
     """Peers that have the same one know the same."""
 
     published: Fingerprint
-    verdict: tuple[int, Fingerprint]
+    verdict: tuple[int, Fingerprint, Fingerprint]
 
 
 class CatalogueNews(Message, frozen=True):
-    keys: list[int]
+    keys: Scores
     edition: Edition | None = None  # the sender's, if these keys are hereby published
 
 
 class Witness(Request[bool], frozen=True):
-    keys: list[int]
+    keys: Scores
 
 
 class Compared(Message, frozen=True):
-    keys: list[int]
+    keys: Scores
     unsettled: list[Span]
     verdict: Verdict | None  # if it is not the asker's
 
 
 class CompareKeys(Request[Compared], frozen=True):
     spans: list[tuple[Span, Fingerprint]]
-    verdict: tuple[int, Fingerprint]
+    verdict: tuple[int, Fingerprint, Fingerprint]
     is_mutual: bool  # the receiver is to take what it lacks, too
 
 
 class Catalogue:
     def __init__(self, ctx: Context, archive: ArchiveStore) -> None:
-        self.published = KeySet()
-        self.fresh: dict[int, None] = {}
-        self.lost = KeySet()
+        self.published = ScoredKeys()
+        self.fresh: Scores = {}
+        self.lost, self.unfound = KeySet(), KeySet()
         self.is_current = False  # since its start, this peer has had all that a census in a majority published
         self._ctx = ctx
         self._archive = archive
         self._verdict = self._saved_verdict = Verdict()
-        self._unsaved: list[int] = []
-        self._last_part: list[int] = []
+        self._unsaved: list[tuple[int, float]] = []
+        self._last_part: list[tuple[int, float]] = []
         self._full_parts = 0
         self._differences = 0
         self._is_saving = self._is_reconciling = False
@@ -91,22 +93,22 @@ class Catalogue:
 
     @property
     def edition(self) -> Edition:
-        return Edition(self.published.fingerprint, (self._verdict.number, self.lost.fingerprint))
+        verdict = self._verdict.number, self.lost.fingerprint, self.unfound.fingerprint
+        return Edition(self.published.fingerprint, verdict)
 
     @property
     def verdict(self) -> Verdict:
         return self._verdict
 
-    def acknowledge(self, ids: list[bytes], holders: Collection[int]) -> list[asyncio.Task[None]]:
+    def acknowledge(self, labels: list[Label], holders: Collection[int]) -> list[asyncio.Task[None]]:
         """Entries of one segment. The witnesses leave a trace even if all holders fail before the next census.
 
         Gives what an acknowledgement is to wait for.
         """
-        keys, members = [key for key in map(key_of, ids) if key not in self.published], self._ctx.members
-        self._note(keys)
+        keys, members = self._note({key_of(each.id): each.score for each in labels}), self._ctx.members
         if not (keys and members.config.spans):  # damage may have taken the config
             return []
-        told = witnesses.to_tell(members, position := members.position_of(ids[0]), holders)
+        told = witnesses.to_tell(members, position := members.position_of(labels[0].id), holders)
         stand_ins = witnesses.stand_ins(members, position, [*told, *holders])
         return [self._ctx.spawn(self._tell(Witness(keys), told, stand_ins, holders))]
 
@@ -123,11 +125,11 @@ class Catalogue:
             peers, stand_ins = stand_ins[:lacking], stand_ins[lacking:]
 
     def news(self) -> CatalogueNews | None:
-        return CatalogueNews(list(itertools.islice(self.fresh, KEYS_PER_CENSUS))) if self.fresh else None
+        return CatalogueNews(dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS))) if self.fresh else None
 
     def publish(self) -> CatalogueNews:
         """For the peer that takes a census."""
-        self.add(keys := list(itertools.islice(self.fresh, KEYS_PER_CENSUS)))
+        self.add(keys := dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS)))
         return CatalogueNews(keys, self.edition)
 
     def hear(self, news: CatalogueNews) -> None:
@@ -140,27 +142,27 @@ class Catalogue:
         if self._differences > DIFFERENCES_BORNE * self.is_current:
             self._reconcile_soon(self._ctx.members.others(PEERS_COMPARED), is_mutual=True)
 
-    def add(self, keys: list[int]) -> None:
+    def add(self, keys: Scores) -> None:
         """As published. Peers that lack them get them by reconciling."""
-        for key in keys:
-            self.fresh.pop(key, None)
-        self._unsaved += self.published.add(keys)
+        for key in [key for key in keys if key in self.fresh and self.fresh[key] <= keys[key]]:
+            del self.fresh[key]
+        self._unsaved += self.published.add(keys).items()
         self._save_soon()
 
-    def judge(self, lost: Iterable[int]) -> Verdict:
-        self.accept(Verdict(self._verdict.number + 1, tuple(sorted(lost))))
+    def judge(self, lost: Iterable[int], unfound: Iterable[int] = ()) -> Verdict:
+        self.accept(Verdict(self._verdict.number + 1, tuple(sorted(lost)), tuple(sorted(unfound))))
         return self._verdict
 
     def accept(self, verdict: Verdict) -> None:
         if verdict > self._verdict:
-            self._verdict, self.lost = verdict, KeySet(verdict.lost)
+            self._verdict, self.lost, self.unfound = verdict, KeySet(verdict.lost), KeySet(verdict.unfound)
             self._save_soon()
 
     async def pull(self, peer: int, is_mutual: bool = False) -> bool:
         """Whether this peer now has all that the other had published."""
-        spans, timeout_s = [EVERYWHERE], transfer_timeout_s(8 * KEYS_PER_REPLY)
+        spans, timeout_s = [EVERYWHERE], transfer_timeout_s(16 * KEYS_PER_REPLY)
         while spans:
-            asked = [(span, fingerprint(self.published.within(span))) for span in spans[:SPANS_PER_REQUEST]]
+            asked = [(span, self.published.fingerprint_within(span)) for span in spans[:SPANS_PER_REQUEST]]
             request, is_mutual = CompareKeys(asked, self.edition.verdict, is_mutual), False
             if (reply := await self._ctx.rpc.call(peer, request, timeout_s / 2, tries=2)) is None:
                 return False
@@ -173,16 +175,20 @@ class Catalogue:
         """Before the archive, whose acknowledged entries are fresh if they are not in here."""
         store = self._ctx.store
         parts = await store.read(lambda connection: meta.items(connection, PREFIX, list[int])) or {}
-        self.published.add(itertools.chain(*parts.values()))
-        self._full_parts = max((int(name.removeprefix(PREFIX)) for name in parts), default=0)
-        self._last_part = parts.get(f"{PREFIX}{self._full_parts}", [])
+        scores = await store.read(lambda connection: meta.items(connection, SCORES, list[float])) or {}
+        known: Scores = {}
+        for number in sorted(int(name.removeprefix(PREFIX)) for name in parts):  # a later score of a key is higher
+            column = itertools.chain(scores.get(f"{SCORES}{number}", ()), itertools.repeat(UNKNOWN))
+            self._full_parts, self._last_part = number, list(zip(parts[f"{PREFIX}{number}"], column, strict=False))
+            known.update(self._last_part)
+        self.published.add(known)
         self._saved_verdict = await store.get(VERDICT_KEY, Verdict) or Verdict()
         self.accept(self._saved_verdict)
 
     def _on_entry(self, id: bytes) -> None:
         """An acknowledged leader that was lost may come back from an island, and must then outlast the floor."""
         if (label := self._archive.label(id)) and label.is_archived:
-            self._note([key_of(id)])
+            self._note({key_of(id): label.score})
         elif label and label.retention == Retention.LEADER and key_of(id) in self.published:
             self._ctx.spawn(self._archive.promote([id], Retention.PINNED, COMMIT_DELAY_S))
 
@@ -190,8 +196,11 @@ class Catalogue:
         self._note(witness.keys)
         return True
 
-    def _note(self, keys: Iterable[int]) -> None:
-        self.fresh.update((key, None) for key in keys if key not in self.published)
+    def _note(self, keys: Scores) -> Scores:
+        """Gives those that have yet to be published."""
+        news = {key: score for key, score in keys.items() if not self.published.covers(key, score)}
+        self.fresh.update((key, max(score, self.fresh.get(key, score))) for key, score in news.items())
+        return news
 
     def _reconcile_soon(self, peers: list[int], is_mutual: bool) -> None:
         async def reconcile() -> None:
@@ -204,14 +213,14 @@ class Catalogue:
             self._ctx.spawn(reconcile())
 
     def _on_compare(self, request: CompareKeys, sender: int) -> Compared:
-        reply = Compared([], [], self._verdict if request.verdict != self.edition.verdict else None)
+        reply = Compared({}, [], self._verdict if request.verdict != self.edition.verdict else None)
         for span, theirs in request.spans:
-            if fingerprint(keys := self.published.within(span)) == theirs:
+            if (ours := self.published.fingerprint_within(span)) == theirs:
                 continue
             if len(reply.keys) >= KEYS_PER_REPLY:
                 reply.unsettled.append(span)
-            elif len(keys) <= LISTED or (not theirs[0] and len(keys) <= KEYS_PER_REPLY):
-                reply.keys.extend(keys)
+            elif ours[0] <= LISTED or (not theirs[0] and ours[0] <= KEYS_PER_REPLY):
+                reply.keys.update(self.published.scores_within(span))
             else:
                 width = (span[1] - span[0] - 1) % KEYS + 1
                 cuts = ((span[0] + width * at // BRANCHES) % KEYS for at in range(BRANCHES + 1))
@@ -229,7 +238,10 @@ class Catalogue:
         """What fails is tried again with the next census."""
         count, keys, verdict = len(self._unsaved), self._last_part + self._unsaved, self._verdict
         parts = [keys[first : first + KEYS_PER_PART] for first in range(0, len(keys), KEYS_PER_PART)] or [[]]
-        values: dict[str, object] = {f"{PREFIX}{number}": part for number, part in enumerate(parts, self._full_parts)}
+        values: dict[str, object] = {}
+        for number, part in enumerate(parts, self._full_parts):
+            values[f"{PREFIX}{number}"] = [key for key, _ in part]
+            values[f"{SCORES}{number}"] = [score for _, score in part]
         if verdict is not self._saved_verdict:
             values[VERDICT_KEY] = verdict
 

@@ -1,12 +1,14 @@
 """Finds the acknowledged entries that have lost every copy, or would if some members were given up.
 
-Each member compares its own segment with the `catalogue`, and its row of progress says if it lacks other entries than
-those that are known to be lost. The token's holder then asks all peers which keys of those segments they hold. What
-nobody holds is lost, and every peer is told so. A disk that comes back takes the loss back in the same way, and so
-does a peer that still has the result among its islands, and archives it again.
+The first live holder of each segment compares it with the `catalogue`, and its row of progress says if it lacks other
+entries than those that are known to be lost. The token's holder then asks all peers which keys of those segments they
+hold, and of the segments whose holders are all down. Every peer is told the verdict on what nobody holds:
 
-A member that does not answer may have a copy. Its last row says in which parts of the ring, and nothing there is called
-lost until it answers or is removed.
+- It is *lost* if every member has answered.
+- Otherwise it is only *unfound*. Any member may have stood in for a holder, so one that is down may have a copy.
+
+A disk that comes back takes either back in the same way, and so does a peer that still has the result among its
+islands, and archives it again.
 """
 
 import contextlib
@@ -18,15 +20,15 @@ from evoring.model.errors import Unsure
 from evoring.model.record import Record
 from evoring.peer.archive import witnesses
 from evoring.peer.archive.budget import budget_of
-from evoring.peer.archive.catalogue import EVERYWHERE, Catalogue, Edition, Verdict
+from evoring.peer.archive.catalogue import Catalogue, Edition, Verdict
 from evoring.peer.archive.index import Index
-from evoring.peer.archive.keyset import Fingerprint, fingerprint, key_of
+from evoring.peer.archive.keyset import Fingerprint, Scores, fingerprint, key_of
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.store import ArchiveStore, Label, label_of
 from evoring.peer.consensus.register import Register
 from evoring.peer.context import Context
 from evoring.peer.membership import peerset
-from evoring.peer.membership.config import KEYS, Config, Span, Version
+from evoring.peer.membership.config import Config, Span, Version
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.rpc.calls import Message
 from evoring.peer.rpc.scatter_gather import Query, ScatterGather
@@ -35,11 +37,7 @@ from evoring.peer.waiting import now
 CHECK_EVERY_S = 4.0
 KEYS_CHECKED_AT_ONCE = 1 << 16  # beyond one segment
 LABELS_ASKED_AT_ONCE = 500
-CELL_BITS = 48  # a row names the ring's 65,536 cells, in place of keys
-CELLS = KEYS >> CELL_BITS
 CHANGED = "the members have just changed, or one has fallen silent; try again"
-
-Cells = tuple[int, int]  # the first, and how many follow it
 
 
 class Held(Message, frozen=True):
@@ -66,14 +64,14 @@ class AskReadable(Query[set[int]], frozen=True):
 
 class Known(Message, frozen=True):
     editions: dict[Edition, int]  # with a peer that has each
-    fresh: set[int]
+    fresh: Scores
     current: set[int]  # the peers whose catalogues are
 
 
 class AskKnown(Query[Known], frozen=True):
     def combine(self, answers: list[Known]) -> Known:
         editions = {edition: peer for answer in answers for edition, peer in answer.editions.items()}
-        fresh = {key for answer in answers for key in answer.fresh}
+        fresh = dict(sorted(each for answer in answers for each in answer.fresh.items()))
         return Known(editions, fresh, {peer for answer in answers for peer in answer.current})
 
 
@@ -87,7 +85,7 @@ class LossCounter:
         polls: LeaderPoll,
         scatter: ScatterGather,
         catalogue: Catalogue,
-        cells_held_by: Callable[[PeerSet], Awaitable[dict[int, tuple[Cells, ...]]]],
+        without_a_catalogue: Callable[[PeerSet], Awaitable[set[int]]],
     ) -> None:
         self._ctx = ctx
         self._register = register
@@ -96,10 +94,10 @@ class LossCounter:
         self._polls = polls
         self._scatter = scatter
         self._catalogue = catalogue
-        self._cells_held_by = cells_held_by
+        self._without_a_catalogue = without_a_catalogue
         self._checked_at = -math.inf
-        self._compared: tuple[object, bool] = None, False  # what `doubts_own_segment` last looked at, and found
-        self._searched = catalogue.lost  # the verdict that `still_in` last looked at
+        self._compared: dict[Span, tuple[object, bool]] = {}  # what `doubts_own_segment` last looked at, and found
+        self._searched = catalogue.verdict  # that `still_in` last looked at
         self._held_by_others: set[Label] = set()  # of the entries whose weights this peer has lost
         self._asked_at = -math.inf
         ctx.rpc.serve(AskHeld, self._on_ask_held)
@@ -107,30 +105,33 @@ class LossCounter:
         ctx.rpc.serve(AskKnown, self._on_ask_known)
         scatter.subscribe(Verdict, lambda verdict, _: catalogue.accept(verdict))
 
-    def cells_held(self) -> tuple[Cells, ...]:
-        """Where this peer has entries, or may get some before its next row."""
-        spans = {*self._archive.segments, *self._ctx.members.spans_held(self._register.copies)}
-        ends = ((first, first + (end - first - 1) % KEYS) for first, end in sorted(spans))
-        return tuple((first >> CELL_BITS, (last >> CELL_BITS) - (first >> CELL_BITS)) for first, last in ends)
-
     def doubts_own_segment(self) -> bool:
-        """Whether the entries that it lacks are others than those that are known to be lost."""
-        ctx, catalogue = self._ctx, self._catalogue
-        if not ctx.members.stays(ctx.me):
-            return False
-        span = ctx.config.span_of(ctx.config.by_id[ctx.me].first_key.to_bytes(8))
-        acknowledged, lost = catalogue.published.within(span), catalogue.lost.within(span)
-        segment = self._archive.segments.get(span)
-        if (state := (span, len(acknowledged), lost, segment and list(segment.digests))) != self._compared[0]:
-            self._compared = state, set(acknowledged).difference(self._keys_held(span)) != set(lost)
-        return self._compared[1]
+        """Whether the entries that it lacks are others than those that are known to be lost.
+
+        That includes the segments of which it is the first live holder.
+        """
+        ctx, catalogue, before, self._compared = self._ctx, self._catalogue, self._compared, {}
+        for span in ctx.members.spans_held(self._register.copies) if ctx.members.stays(ctx.me) else ():
+            if self._first_live_holder(span) == ctx.me:
+                acknowledged, lost = catalogue.published.within(span), catalogue.lost.within(span)
+                segment = self._archive.segments.get(span)
+                state = len(acknowledged), lost, segment and list(segment.digests)
+                if span not in before or before[span][0] != state:
+                    before[span] = state, set(acknowledged).difference(self._keys_held(span)) != set(lost)
+                self._compared[span] = before[span]
+        return any(doubts for _, doubts in self._compared.values())
 
     def still_in(self, records: Iterable[Record]) -> list[Record]:
-        """The lost entries among these, once for each verdict. A worse evaluation than the listed one is no copy."""
-        lost, searched, self._searched = self._catalogue.lost, self._searched, self._catalogue.lost
-        found = [each for each in records if key_of(each.id) in lost] if lost and lost is not searched else []
-        listed = ((each, self._index.get(each.id)) for each in found)
-        return [each for each, label in listed if not (label and label.outdoes(label_of(each, self._ctx.sign)))]
+        """The lost and unfound entries among these, once for each verdict. A worse evaluation is no copy."""
+        verdict, searched, self._searched = self._catalogue.verdict, self._searched, self._catalogue.verdict
+        if verdict is searched or not (sought := {*verdict.lost, *verdict.unfound}):
+            return []
+        return [each for each in records if key_of(each.id) in sought and self._is_as_good(each)]
+
+    def _is_as_good(self, record: Record) -> bool:
+        label, listed = label_of(record, self._ctx.sign), self._index.get(record.id)
+        is_outdone = listed and listed.outdoes(label)
+        return not is_outdone and label.score >= self._catalogue.published.score_of(key_of(record.id))
 
     def may_have_a_last_copy(self) -> bool:
         """For a leaver, of an acknowledged entry whose weights count as lost here. They may only be away."""
@@ -149,22 +150,28 @@ class LossCounter:
     async def check(self, doubting: PeerSet) -> None:
         """For the token's holder, with the members that doubt their segments. On a full core, the doubts wait."""
         ctx, catalogue, config = self._ctx, self._catalogue, self._ctx.config
-        if not (doubting or catalogue.lost) or now() - self._checked_at < CHECK_EVERY_S or ctx.health.is_overloaded:
+        members, before = ctx.members, catalogue.verdict
+        # A smaller side lacks much, and so does a finished ring whose peers exit.
+        counts_the_unfound = members.margin >= 0 and not self._register.finished
+        may_lack_holders = counts_the_unfound and len(config.everyone - members.up) >= self._register.copies
+        is_due = now() - self._checked_at >= CHECK_EVERY_S and not ctx.health.is_overloaded
+        if not (is_due and (doubting or before.lost or before.unfound or may_lack_holders)):
             return
-        owners = [(span, config.members[at].id) for span, at in config.spans.items()]
-        if not (spans := [span for span, owner in owners if self._is_in_doubt(span, owner, doubting)]):
+        if not (spans := [span for span in config.spans if self._is_in_doubt(span, doubting, may_lack_holders)]):
             return
-        self._checked_at, before = now(), catalogue.lost
+        self._checked_at = now()
         ctx.rng.shuffle(spans)
-        if doubting and before:  # more may be lost where the owner's catalogue or its row is behind
-            spans += [span for span, owner in owners if ctx.members.is_alive(owner)]
+        if doubting and before.lost:  # more may be lost where the owner's catalogue or its row is behind
+            spans += [span for span, at in config.spans.items() if members.is_alive(config.members[at].id)]
         asked = self._acknowledged_in(dict.fromkeys(spans), KEYS_CHECKED_AT_ONCE)
         unheld, silent = await self._unheld(asked, config)
-        new = {key for key in unheld if key not in before}
-        new = await self._beyond_the_reach_of(silent, new) if new and silent else new
-        found = {key for keys in asked.values() for key in keys if key in before} - unheld
-        if (new or found) and config is ctx.config and before is catalogue.lost:
-            self._scatter.broadcast(catalogue.judge({*before.within(EVERYWHERE), *new} - found))
+        found = {key for keys in asked.values() for key in keys} - unheld
+        lost = {*before.lost, *(() if silent else unheld)} - found
+        is_unfound = counts_the_unfound and not silent & members.up  # one that is up will soon answer
+        unfound = {*before.unfound, *(unheld if is_unfound else ())} - found - lost
+        has_changed = (lost, unfound) != (set(before.lost), set(before.unfound))
+        if has_changed and config is ctx.config and before is catalogue.verdict:
+            self._scatter.broadcast(catalogue.judge(lost, unfound))
 
     async def without(self, present: PeerSet, config: Config) -> views.Lost:
         """Raises Unsure if another has changed the config meanwhile.
@@ -180,8 +187,8 @@ class LossCounter:
         for edition, peer in known.answer.editions.items():
             if edition != self._catalogue.edition and not await self._catalogue.pull(peer):
                 raise Unsure(CHANGED)
-        indexed = (key_of(label.id) for label in self._polls.missing if label.is_archived)
-        self._catalogue.add([*known.answer.fresh, *indexed])
+        self._catalogue.add(known.answer.fresh)
+        self._catalogue.add({key_of(label.id): label.score for label in self._polls.missing if label.is_archived})
         unheld, silent = await self._unheld(self._acknowledged_in(config.spans), config)
         if present & (silent | known.silent) or config is not self._ctx.config:
             raise Unsure(CHANGED)
@@ -193,7 +200,7 @@ class LossCounter:
         """Members that have not run since an upgrade from before the catalogue, if they alone held some segment."""
         placement, old = self._ctx.members.placement, set()
         with contextlib.suppress(Unsure):
-            old = {peer for peer, cells in (await self._cells_held_by(absent)).items() if not cells}
+            old = await self._without_a_catalogue(absent)
         holders = (placement.entries[at][: placement.copies] for at in config.spans.values())
         return peerset.of(peer for each in holders if old.issuperset(each) for peer in each)
 
@@ -207,12 +214,19 @@ class LossCounter:
         holders = peerset.of(peer for at in unheard for peer in placement.entries[at][: placement.copies])
         return holders if current else config.everyone
 
-    def _is_in_doubt(self, span: Span, owner: int, doubting: PeerSet) -> bool:
-        """An owner that is down, or can store nothing, cannot say that a lost entry has come back."""
-        members, has_lost_any = self._ctx.members, bool(self._catalogue.lost.within(span))
-        if not members.is_alive(owner):
-            return has_lost_any
-        return owner in doubting or (has_lost_any and owner in members.failing_disks)
+    def _first_live_holder(self, span: Span) -> int | None:
+        members = self._ctx.members
+        usual = members.usual_holders(self._ctx.config.spans[span], self._register.copies)
+        return next(filter(members.is_alive, usual), None)
+
+    def _is_in_doubt(self, span: Span, doubting: PeerSet, may_lack_holders: bool) -> bool:
+        """A holder that is down, or can store nothing, cannot say that a lost entry has come back."""
+        holder, has_lost_any = self._first_live_holder(span), bool(self._catalogue.lost.within(span))
+        if self._catalogue.unfound.within(span):
+            return True
+        if holder is None:
+            return has_lost_any or may_lack_holders
+        return holder in doubting or (has_lost_any and holder in self._ctx.members.failing_disks)
 
     def _acknowledged_in(self, spans: Iterable[Span], room: float = math.inf) -> dict[Span, list[int]]:
         """In the first segments, until their keys fill the room."""
@@ -231,15 +245,6 @@ class LossCounter:
         replies = await self._scatter.poll(query)
         keys = {key for span, keys in asked.items() if span[0] not in replies.answer.whole for key in keys}
         return keys - replies.answer.keys, replies.silent
-
-    async def _beyond_the_reach_of(self, silent: PeerSet, keys: set[int]) -> set[int]:
-        """The keys of which none of these members can have a copy. One that is up may have got any since its row."""
-        with contextlib.suppress(Unsure):
-            if not silent & self._ctx.members.up and len(held := await self._cells_held_by(silent)) == len(silent):
-                ranges = {cells for each in held.values() for cells in each}
-                cells = {(first + step) % CELLS for first, more in ranges for step in range(more + 1)}
-                return {key for key in keys if key >> CELL_BITS not in cells}
-        return set()
 
     def _keys_held(self, span: Span) -> list[int]:
         segment = self._archive.segments.get(span)
@@ -263,4 +268,4 @@ class LossCounter:
 
     def _on_ask_known(self, query: AskKnown, sender: int) -> Known:
         catalogue, me = self._catalogue, self._ctx.me
-        return Known({catalogue.edition: me}, set(catalogue.fresh), {me} if catalogue.is_current else set())
+        return Known({catalogue.edition: me}, dict(catalogue.fresh), {me} if catalogue.is_current else set())

@@ -102,7 +102,7 @@ class Writer:
         self, ctx: Context, archive: ArchiveStore, index: Index, register: Register, transfer: Transfer
     ) -> None:
         self.listeners: list[Callable[[Record], None]] = []  # told of each new entry that this peer owns
-        self.on_archived: Callable[[list[bytes], Sequence[int]], Sequence[asyncio.Future[Any]]] = lambda *_: ()
+        self.on_archived: Callable[[list[Label], Sequence[int]], Sequence[asyncio.Future[Any]]] = lambda *_: ()
         self.link = Link(ctx)
         self.kept_too_late: set[tuple[bytes, int]] = set()  # ids and checksums, refused since this peer leaves
         self._ctx = ctx
@@ -193,7 +193,7 @@ class Writer:
         self, labels: list[Label], peers: Sequence[int], retention: Retention, timeout_s: float = PROMOTE_S
     ) -> dict[bytes, list[int]]:
         """The holders that have synced each entry with it."""
-        told = self.on_archived([label.id for label in labels], peers) if retention == Retention.ARCHIVED else ()
+        told = self.on_archived(labels, peers) if retention == Retention.ARCHIVED else ()
         calls = {peer: self._ctx.rpc.call(peer, Promote(labels, retention), timeout_s / 2, tries=2) for peer in peers}
         if told:
             await asyncio.wait(told)

@@ -39,6 +39,12 @@ class Tallies:
         self._inherited = _plus(self._inherited, _minus(merged, total))
         return merged
 
+    def raise_to(self, total: Tally, inherited: Tally) -> Tally:
+        """The new total, if earlier sessions are known to have at least this."""
+        more = _minus(_most(inherited, self._inherited), self._inherited)
+        self._inherited = _plus(self._inherited, more)
+        return _plus(total, more)
+
     def credit(self, session: int, before: Tally, after: Tally) -> None:
         """The total has grown by work of an earlier session."""
         self._earlier[session] = _plus(self._earlier.get(session, NONE), _minus(after, before))

@@ -1,4 +1,7 @@
-"""P1's report of a loss: `lost_entries` is the number of acknowledged entries that no member holds."""
+"""P1's report of a loss: `lost_entries` is the number of acknowledged entries that no member holds.
+
+`unfound_entries` are those that only a member out of reach can have, so a whole ring has none.
+"""
 
 from collections.abc import Iterator, Mapping
 from math import inf
@@ -18,6 +21,7 @@ Acknowledged = Mapping[str, tuple[float, int]]  # by id: when first, and by whic
 def miscounted(facts: Facts, acknowledged: Acknowledged) -> Iterator[Breach]:
     yield from _counted_with_every_disk(facts)
     yield from _miscounted_at_the_audit(facts, acknowledged)
+    yield from _unfound_in_a_whole_ring(facts)
 
 
 def _counted_with_every_disk(facts: Facts) -> Iterator[Breach]:
@@ -26,6 +30,13 @@ def _counted_with_every_disk(facts: Facts) -> Iterator[Breach]:
     for call in facts.answered("status"):
         if call.lost_entries and call.end + facts.skew_s < first_loss:
             yield facts.breach(call.end, call.peer, f"counts {call.lost_entries} lost entries, though no disk was lost")
+
+
+def _unfound_in_a_whole_ring(facts: Facts) -> Iterator[Breach]:
+    for call in (each for each in facts.answered("status") if each.unfound_entries):
+        since = call.begin - COUNTED_S
+        if facts.is_calm(since, call.end) and facts.serving(call.peer, since, call.end):
+            yield facts.breach(call.end, call.peer, f"counts {call.unfound_entries} unfound entries, with all in reach")
 
 
 def _miscounted_at_the_audit(facts: Facts, acknowledged: Acknowledged) -> Iterator[Breach]:
