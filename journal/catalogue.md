@@ -22,7 +22,7 @@ With the keys the question is plain: which of these does nobody hold? A member a
 
 Two things came up while building it.
 
-- **A member that is down.** To wait for every member would hide all losses in a fleet where one is always down. To wait only for the usual holders raises a false alarm if a stand-in has the last copy. So each row names the parts of the ring in which its peer has entries, and only those wait.
+- **A member that is down.** To wait for every member would hide all losses in a fleet where one is always down. To wait only for the usual holders raises a false alarm if a stand-in has the last copy. So each row named the parts of the ring in which its peer had entries, and only those waited. [That has gone](#unfound-is-not-lost).
 - **A lost leader that comes back from an island** came back as a plain leader, and was dropped again once the floor passed it. A holder now pins any entry that is in the catalogue.
 
 ## What cannot be counted
@@ -32,11 +32,32 @@ More witnesses only move that line, unless an acknowledgement waits for every pe
 
 The witnesses were [random at first](bugs/recover-misses-an-entry-whose-witnesses-went-too.md). They now follow from the config, so `recover` can see that a segment has lost them all, and says so.
 
-A member that is down may have taken a copy as a stand-in since the last row of it that a survivor has. That is seconds before its end, or as long as it was cut off. If all other copies are then lost, that entry is counted although a member has it.
-Only waiting for every member would rule that out. In 463184c7 each row also named the five segments for which its peer is a likely stand-in. That ended the false count in its test, but a true loss then went uncounted while an unrelated member of twelve was down, so it was undone.
-A notice from each stand-in before its first copy was not built. It would not help one that is cut off.
-
 Two ids with the same first 8 bytes count as one. Among 800,000 entries that has a chance of 2 in 100 million.
+
+## Unfound is not lost
+
+A member that is down may have taken a copy as a stand-in since the last row of it that a survivor has. That is seconds before its end, or as long as it was cut off. If all other copies were then lost, that entry was counted although a member had it.
+
+| Option | Verdict |
+|---|---|
+| Each row also names the five segments for which its peer is a likely stand-in | Tried in 463184c7. It ended the false count in its test, but a true loss then went uncounted while an unrelated member of twelve was down |
+| A notice from each stand-in before its first copy | Not built. It would not help one that is cut off |
+| Wait for every member | Right, but by itself it hides all losses in a fleet where one is always down |
+| **Wait for every member, and report the rest under another name** | Chosen |
+
+The fault was to make one number answer two questions. What no peer in reach has is known exactly, and is `unfound_entries`. It is `lost_entries` once every member has answered. Nothing is inferred from rows any more.
+
+For the new count to mean what it says, it must include entries whose holders are only down. So a segment's first live holder compares it, not just its owner, and the token's holder asks about segments whose holders are all down. To ask about every segment whose owner is down would be simpler, but is a poll every 4 s for ever in a ring with churn.
+A smaller side counts nothing as unfound, since it would list most of the archive. An unfound entry that is still on an island is archived again, as a lost one is.
+
+**Cost.** In a ring in which some member is always down, a true loss stays unfound. So that has an alert of its own.
+
+## Scores
+
+A peer that finds a lost entry on an island archives it again. With keys alone, it could not tell the entry from [a worse evaluation of its structure](bugs/lost-entry-is-still-on-an-island.md). So the catalogue has each key's best acknowledged score, in a second array: 12.8 MB in place of 6.4 after three weeks.
+The fingerprints by which peers reconcile cover the scores, or a peer that had missed a better score would never get it. Keys that an earlier release stored have no score, and get it from their holders at the next start.
+
+A structure that is archived anew, by a submit or as a leader, ends the loss whatever its score. Otherwise submitting a noisy structure again would end the alarm only half of the time.
 
 ## Checks
 
