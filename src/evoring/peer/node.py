@@ -17,7 +17,7 @@ from evoring.peer.archive.index_heirs import IndexHeirs
 from evoring.peer.archive.leaderboard import Leaderboard
 from evoring.peer.archive.listing import Listing
 from evoring.peer.archive.lookup import Lookup
-from evoring.peer.archive.losses import Cells, LossCounter
+from evoring.peer.archive.losses import LossCounter
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.archive.poll import LeaderPoll
 from evoring.peer.archive.promotion import Promoter
@@ -126,7 +126,7 @@ class Node:
             self.transfer.uplink,
         )
         parts = self.archive, self.index, self.leader_poll, scatter
-        self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._cells_held_by)
+        self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._without_a_catalogue)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
         self.stock = Stock(ctx, scatter, self._named_bundles)
@@ -311,8 +311,8 @@ class Node:
         self.state.adopt(snapshot)
         self.evaluates_until = max(self.evaluates_until, now())
 
-    async def _cells_held_by(self, peers: PeerSet) -> dict[int, tuple[Cells, ...]]:
-        return {row.peer: row.cells_held for row in (await self.census.rows_of(peers)).rows}
+    async def _without_a_catalogue(self, peers: PeerSet) -> set[int]:
+        return {row.peer for row in (await self.census.rows_of(peers)).rows if not row.cells_held}
 
     def _on_progress_merged(self) -> None:
         self.ctx.members.failing_disks = self.progress.failing_disks() - peerset.of([self.ctx.me])

@@ -8,8 +8,8 @@ That partial order is the only one among versions. Incarnation numbers and clock
 can bring back any incarnation number and a clock can be set.
 
 Earlier sessions lie beyond a *watermark*. They may or may not be covered, so a version of one is merged when it turns
-up, but its work is not counted again. A session that starts alone from an old disk takes a low incarnation id although
-it is recent. So a session is beyond the watermark only if both its incarnation number and its time say so.
+up, and `search/sessions.py` counts its work. A session that starts alone from an old disk takes a low incarnation id
+although it is recent. So a session is beyond the watermark only if both its incarnation number and its time say so.
 """
 
 from collections.abc import Sequence
@@ -196,6 +196,7 @@ class Head(Message, frozen=True):
     borrowed: tuple[bytes, ...] = ()  # refs of the members whose bundles other peers answer for
     set_aside: tuple[tuple[int, bytes], ...] = ()  # only `SetAside` reads and writes this
     unrepeated: tuple[tuple[bytes, ...], ...] = ()  # the refs of each record that has had no repeat, and of its parents
+    sessions: bytes = b""  # a ref, once the vector has left some out; see `search/sessions.py`
 
 
 class SetAside(NamedTuple):

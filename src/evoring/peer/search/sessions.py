@@ -39,11 +39,12 @@ class Sessions:
             earlier = tuple(each for each in sessions or () if each.session != self._current)
             self._account = self._account.merge(Account(Totals(), earlier, stored.rest))
         self._record = None
-        missed = self._account.totals.evaluations - (merged.evaluations - merged.current.evaluations)
-        if missed <= 0:
+        named = {each.session for each in merged.earlier}
+        beyond = {session: made for session, made in self._evaluations().items() if session not in named}
+        if (total := self._account.rest.counts[0] + sum(beyond.values())) <= merged.watermark.evaluations:
             return merged
-        self.late |= {session: made for session, made in self._evaluations().items() if made > before.get(session, 0)}
-        return replace(merged, watermark=replace(merged.watermark, evaluations=merged.watermark.evaluations + missed))
+        self.late |= {session: made for session, made in beyond.items() if made > before.get(session, 0)}
+        return replace(merged, watermark=replace(merged.watermark, evaluations=total))
 
     def saved(self, vector: VersionVector) -> dict[bytes, Record]:
         """By its ref, unless the vector lists all the work."""

@@ -35,6 +35,7 @@ from evoring.peer.search.idset import IdSet
 from evoring.peer.search.islands import OPEN
 from evoring.peer.search.pooled import islands_for
 from evoring.peer.search.retries import Retries
+from evoring.peer.search.sessions import Sessions
 from evoring.peer.search.tallies import Tallies, Tally, tally_of
 from evoring.peer.search.unsaved import count_of, counting, made_since
 from evoring.peer.storage.leaders import Rank
@@ -77,6 +78,7 @@ class State:
         self._spooled: deque[tuple[int, Bundle]] = deque()  # of results, each with the last step that lacks it
         self._ctx = ctx
         self._tallies = Tallies()
+        self._sessions = Sessions(ctx.session)
         self._vector = VersionVector(Session(ctx.session, 0, 0, 0))
         self._began = ctx.began
         self._step = 0
@@ -235,6 +237,8 @@ class State:
         unrepeated = [(each.record, *each.parents) for each in self.outbox.unrepeated.values()]
         parents |= {record.ref: record for each in unrepeated for record in each}
         other_refs |= {ref: record for ref, record in parents.items() if ref not in members}
+        sessions = self._sessions.saved(self._vector)
+        other_refs |= sessions
         as_of = min([self._ctx.wall_clock(), *self.unsynced.values()])  # a restart says that later work is lost (P2)
         stamp = Stamp(self.vector, as_of, holders, self.losses, self.reported, self.folder)
         owed, has = self.owed(), self._ctx.bundles.has
@@ -264,6 +268,7 @@ class State:
             lacking=tuple([each for each in owed if not has(each.name)]),
             clock=self.clock(),
             borrowed=tuple([record.ref for bundle, record in bundled.items() if bundle not in owed]),
+            sessions=b"".join(sessions),
             set_aside=self.set_aside.saved(self.outbox.lost_elites()).pack(),
             unrepeated=tuple([tuple([record.ref for record in each]) for each in unrepeated]),
         )
@@ -276,7 +281,7 @@ class State:
         """Take in a version of this peer's state: the one that it resumes from, or a fork."""
         head = snapshot.manifest.head
         self.failures, self.infeasible, self.pruned = self._tallies.merge(self._tally, self._vector, head)
-        self._descend_from(head.stamp.vector)
+        self._descend_from(head, snapshot.records.get(head.sessions))
         self.imports |= {name: min(left, self.imports.get(name, left)) for name, left in head.imports.items()}
         self._next_number = max(self._next_number, head.last_job + self._job_offset)
         self.adopt(snapshot)
@@ -349,18 +354,21 @@ class State:
                 self.note_spooled(record.bundle)
         self.inherited = [child for child in self.inherited if child.id in self.children]
         self._tallies.credit(manifest.version.session, before_them, self._tally)
-        self._descend_from(counting(manifest.head, made).stamp.vector)
+        self._descend_from(counting(manifest.head, made))
         return True
 
     def record_descent(self, undone: Iterable[Session] = ()) -> None:
         """In the history, with the sessions of which this state lacks some work."""
         earlier, heard = ({each.session: each.evaluations for each in part} for part in (self._vector.earlier, undone))
         count = Count(self.evaluations, self._ctx.session, self.made)
-        self._ctx.history.add_descent(self._ctx.me, Descent(count, earlier, heard))
+        self._ctx.history.add_descent(self._ctx.me, Descent(count, self._sessions.late | earlier, heard))
 
-    def _descend_from(self, vector: VersionVector) -> None:
+    def _descend_from(self, head: Head, sessions: Record | None = None) -> None:
+        vector = head.stamp.vector
         self._began = max(self._began, vector.current.began)  # or a clock that was set back would age this session
-        self._vector = self.vector.merge(vector)
+        self._vector = self._sessions.merge(self.vector.merge(vector), head, sessions)
+        if self._vector.watermark.evaluations:
+            self.failures, self.infeasible, self.pruned = self._tallies.raise_to(self._tally, self._sessions.tally)
         before, self.evaluations = self.evaluations, self._vector.evaluations
         if self.evaluations != before:
             self.record_descent()

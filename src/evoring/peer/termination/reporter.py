@@ -22,7 +22,7 @@ from evoring.peer.search.state import State
 from evoring.peer.search.weights import Limit
 from evoring.peer.termination.finish import Termination
 from evoring.peer.termination.progress import SAMPLE_EVERY_S, ProgressTable
-from evoring.peer.termination.rows import OUTCOMES, Row
+from evoring.peer.termination.rows import HAS_A_CATALOGUE, OUTCOMES, Row
 from evoring.peer.termination.throughput import RateMeter
 from evoring.peer.termination.token import TokenRing
 from evoring.peer.termination.watchdog import Watchdog
@@ -153,7 +153,7 @@ class ProgressReporter:
             per_hour=0 if self._termination.done else self._rate.per_hour(),
             archive_percent=math.ceil(100 * pinned_bytes / self._room.submits_share_bytes),
             http=ctx.http,
-            cells_held=self._losses.cells_held(),
+            cells_held=HAS_A_CATALOGUE,
             doubts_its_segment=self._losses.doubts_own_segment(),
             state_time=int(report.state_time or 0) if report.outcome == "recovered" else 0,
             lost_evaluations=self._reporter.lost_evaluations,

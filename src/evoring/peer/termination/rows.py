@@ -4,13 +4,13 @@ import typing
 
 from evoring.model.views import InFlight, Outcome
 from evoring.model.vitals import Vitals
-from evoring.peer.archive.losses import Cells
 from evoring.peer.island_replication.manifest import Losses
 from evoring.peer.membership.totals import Totals
 from evoring.peer.rpc.calls import Message
 
 OUTCOMES: tuple[Outcome, ...] = typing.get_args(Outcome)
 LOST = OUTCOMES.index("lost")
+HAS_A_CATALOGUE = ((0, 0),)  # as `cells_held`
 
 
 class Row(Message, frozen=True, gc=False):
@@ -54,8 +54,8 @@ class Row(Message, frozen=True, gc=False):
     lacks: int = 0  # see `watchdog`
     missing_files: int = 0  # of the history
     reported: float = 0.0  # when, by the ring's clock
-    cells_held: tuple[Cells, ...] = ()  # for this and the next, see `archive.losses`
-    doubts_its_segment: bool = False
+    cells_held: tuple[tuple[int, int], ...] = ()  # empty if its release kept no catalogue. The cells are no longer used
+    doubts_its_segment: bool = False  # see `archive.losses`
     entries_at_risk: int = 0  # whose known copies are in one zone
     lineages: tuple[int, ...] = ()  # digests of those that head its islands
     limit: int = 0  # for this and the next, see `search.weights`

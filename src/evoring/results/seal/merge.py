@@ -176,7 +176,7 @@ class Merge:
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
             signs=run.problem.signs,
             steps=run.problem.step_sizes,
-            lost=sorted(self.acknowledged.union(verdict.lost) - {key_of(id) for _, id in ranks}),
+            lost=sorted(self.acknowledged.union(verdict.lost, verdict.unfound) - {key_of(id) for _, id in ranks}),
             finish=config.continuation if config.phase == Phase.FINISHED else None,
             has_read_undeclared=run.fork.has_read_undeclared
             or any(d.has_read_undeclared for d in self._disks.values()),
