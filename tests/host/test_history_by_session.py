@@ -30,7 +30,8 @@ class Process:
             me=0,
             history=log,
         )
-        self.state = State(ctx, SimpleNamespace(saved=list, lost_elites=list, cut=None, note_cut=lambda cut: None))
+        outbox = SimpleNamespace(saved=list, lost_elites=list, cut=None, note_cut=lambda cut: None, unrepeated={})
+        self.state = State(ctx, outbox)
         for version in versions:
             self.state.merge(version)
 

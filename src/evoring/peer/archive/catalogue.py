@@ -49,12 +49,15 @@ class Edition(Message, frozen=True):
     """Peers that have the same one know the same."""
 
     published: Fingerprint
-    verdict: tuple[int, Fingerprint, Fingerprint]
+    verdict: tuple[int, Fingerprint]
 
 
 class CatalogueNews(Message, frozen=True):
-    keys: Scores
+    """It is also stored, with the progress."""
+
+    keys: list[int]
     edition: Edition | None = None  # the sender's, if these keys are hereby published
+    scores: list[float] = []
 
 
 class Witness(Request[bool], frozen=True):
@@ -69,7 +72,7 @@ class Compared(Message, frozen=True):
 
 class CompareKeys(Request[Compared], frozen=True):
     spans: list[tuple[Span, Fingerprint]]
-    verdict: tuple[int, Fingerprint, Fingerprint]
+    verdict: tuple[int, Fingerprint]
     is_mutual: bool  # the receiver is to take what it lacks, too
 
 
@@ -93,8 +96,8 @@ class Catalogue:
 
     @property
     def edition(self) -> Edition:
-        verdict = self._verdict.number, self.lost.fingerprint, self.unfound.fingerprint
-        return Edition(self.published.fingerprint, verdict)
+        sought = len(self.lost), (self.lost.fingerprint[1] + self.unfound.fingerprint[1]) % KEYS
+        return Edition(self.published.fingerprint, (self._verdict.number, sought))
 
     @property
     def verdict(self) -> Verdict:
@@ -125,18 +128,20 @@ class Catalogue:
             peers, stand_ins = stand_ins[:lacking], stand_ins[lacking:]
 
     def news(self) -> CatalogueNews | None:
-        return CatalogueNews(dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS))) if self.fresh else None
+        keys = dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS))
+        return CatalogueNews(list(keys), None, list(keys.values())) if keys else None
 
     def publish(self) -> CatalogueNews:
         """For the peer that takes a census."""
         self.add(keys := dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS)))
-        return CatalogueNews(keys, self.edition)
+        return CatalogueNews(list(keys), self.edition, list(keys.values()))
 
     def hear(self, news: CatalogueNews) -> None:
+        keys = dict(_scored(news.keys, news.scores))
         if news.edition is None:
-            self._note(news.keys)
+            self._note(keys)
             return
-        self.add(news.keys)
+        self.add(keys)
         self._differences = 0 if news.edition == self.edition else self._differences + 1
         self.is_current |= not self._differences and self._ctx.members.margin >= 0
         if self._differences > DIFFERENCES_BORNE * self.is_current:
@@ -178,8 +183,8 @@ class Catalogue:
         scores = await store.read(lambda connection: meta.items(connection, SCORES, list[float])) or {}
         known: Scores = {}
         for number in sorted(int(name.removeprefix(PREFIX)) for name in parts):  # a later score of a key is higher
-            column = itertools.chain(scores.get(f"{SCORES}{number}", ()), itertools.repeat(UNKNOWN))
-            self._full_parts, self._last_part = number, list(zip(parts[f"{PREFIX}{number}"], column, strict=False))
+            self._full_parts = number
+            self._last_part = _scored(parts[f"{PREFIX}{number}"], scores.get(f"{SCORES}{number}", []))
             known.update(self._last_part)
         self.published.add(known)
         self._saved_verdict = await store.get(VERDICT_KEY, Verdict) or Verdict()
@@ -255,3 +260,8 @@ class Catalogue:
             self._full_parts += len(parts) - 1
             self._last_part, self._saved_verdict = parts[-1], verdict
         self._is_saving = False
+
+
+def _scored(keys: list[int], scores: list[float]) -> list[tuple[int, float]]:
+    """Earlier releases stored no scores."""
+    return list(zip(keys, itertools.chain(scores, itertools.repeat(UNKNOWN)), strict=False))
