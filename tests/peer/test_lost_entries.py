@@ -152,7 +152,9 @@ def test_an_entry_that_a_peer_still_serves_is_archived_again():
     assert len(holders) >= 3 and id.hex() not in lost and counts == {len(lost)}
 
 
-def test_so_is_one_that_is_no_leader():
+def test_so_is_one_that_is_no_leader(monkeypatch):
+    monkeypatch.setattr(Promoter, "run", lambda _: asyncio.sleep(0))  # or the same disks may take a leader with them
+
     async def script(stage, machines):
         await asyncio.sleep(10)
         holders = holders_of(machines, id := await an_entry(machines))
