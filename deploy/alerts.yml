@@ -142,6 +142,14 @@ groups:
         annotations:
           summary: Acknowledged entries of run {{ $labels.run }} have lost every copy; see `evoring status`.
 
+      - alert: EvoringEntriesUnfound
+        expr: min by (run) (evoring_ring_unfound_entries unless on (job, instance) evoring:outsider_or_cut_off) > 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: No peer in reach has some acknowledged entries of run {{ $labels.run }}; start or retire the peers that are down.
+
       - alert: EvoringZoneLost
         expr: max by (run) (evoring_ring_obstacles{kind=~"lost_zone|second_zone"}) > 0
         for: 10m

@@ -140,3 +140,16 @@ tests:
       - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringRingDown"})
         eval_time: 30m
         exp_samples: [{labels: '{run="dropped"}', value: 1}]
+
+  - name: entries that are out of the majority's reach raise an alert, though a peer that is cut off counts none
+    interval: 1m
+    input_series:
+      - {series: 'evoring_ring_unfound_entries{run="r",instance="member"}', values: 3x10}
+      - {series: 'evoring_ring_unfound_entries{run="r",instance="cut off"}', values: 0x10}
+      - {series: 'evoring_ring_margin{run="r",instance="cut off"}', values: -1x10}
+      - {series: 'evoring_ring_margin{run="r",instance="member"}', values: 0x10}
+      - {series: 'evoring_ring_unfound_entries{run="whole",instance="other"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (run) (ALERTS{alertstate="firing",alertname="EvoringEntriesUnfound"})
+        eval_time: 8m
+        exp_samples: [{labels: '{run="r"}', value: 1}]

@@ -274,6 +274,8 @@ def _copies(status: Status) -> str:
     )
     files = f", {status.missing_files:,} of them of the history" if status.missing_files else ""
     lost = f"every copy of {status.lost_entries:,} is lost" if status.lost_entries else ""
+    unfound = f"no copy of {status.unfound_entries:,} is in reach" if status.unfound_entries else ""
+    lost = "; ".join(filter(None, (lost, unfound)))
     rest = (
         "" if lost and not status.missing_copies else missing + files + " that live peers know of" * bool(status.absent)
     )

@@ -191,6 +191,7 @@ ObstacleKind = Literal[
     "slow_link",
     "slow_disk",
     "lost_entries",
+    "unfound_entries",
     "held_back",
     "old_counts",
     "unsaved",
@@ -308,13 +309,14 @@ class Status(View, frozen=True):
     missing_files: int = 0  # how many of the `missing_copies` are of the history
     counts_age_s: float | None = None  # how long ago the peers reported these counts; None if that is not known
     restarts: Restarts = Restarts()
-    lost_entries: int = 0  # an estimate of the acknowledged entries that have no copy on any member
+    lost_entries: int = 0  # acknowledged entries of which every member has said that it has no copy
     zones: tuple[Zone, ...] = ()  # none if no member has a label
     lost_zone: LostZone | None = None
     entries_at_risk: int = 0  # acknowledged entries whose known copies are all in one zone
     under_replicated_s: int = 0  # how long the oldest entry, result or history file that lacks copies has done so
     winner: Winner | None = None  # None whenever `best` is
     repeats: int = 0  # that a noisy run has made to find its winner. They are not among the `evaluations`
+    unfound_entries: int = 0  # acknowledged entries that no peer in reach has. A member that is down may
 
     @property
     def absent(self) -> list[int]:

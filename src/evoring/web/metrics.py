@@ -84,6 +84,7 @@ class _Families(Collector):
         missing = status.missing_copies - status.missing_files
         yield self._family("ring_missing_copies", "Archive entries that lack a confirmed copy.", missing)
         yield self._family("ring_lost_entries", "Acknowledged entries that no member has.", status.lost_entries)
+        yield self._family("ring_unfound_entries", "Entries that no peer in reach has.", status.unfound_entries)
         yield self._family("ring_entries_at_risk", "Acknowledged entries in one zone only.", status.entries_at_risk)
         oldest_s = status.under_replicated_s
         yield self._family("ring_under_replicated_seconds", "The longest that anything has lacked copies.", oldest_s)
