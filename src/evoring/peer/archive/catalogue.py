@@ -57,7 +57,7 @@ class CatalogueNews(Message, frozen=True):
 
     keys: list[int]
     edition: Edition | None = None  # the sender's, if these keys are hereby published
-    scores: list[float] = []
+    scores: tuple[float, ...] = ()
 
 
 class Witness(Request[bool], frozen=True):
@@ -129,12 +129,12 @@ class Catalogue:
 
     def news(self) -> CatalogueNews | None:
         keys = dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS))
-        return CatalogueNews(list(keys), None, list(keys.values())) if keys else None
+        return CatalogueNews(list(keys), None, tuple(keys.values())) if keys else None
 
     def publish(self) -> CatalogueNews:
         """For the peer that takes a census."""
         self.add(keys := dict(itertools.islice(self.fresh.items(), KEYS_PER_CENSUS)))
-        return CatalogueNews(list(keys), self.edition, list(keys.values()))
+        return CatalogueNews(list(keys), self.edition, tuple(keys.values()))
 
     def hear(self, news: CatalogueNews) -> None:
         keys = dict(_scored(news.keys, news.scores))
@@ -262,6 +262,6 @@ class Catalogue:
         self._is_saving = False
 
 
-def _scored(keys: list[int], scores: list[float]) -> list[tuple[int, float]]:
+def _scored(keys: list[int], scores: Iterable[float]) -> list[tuple[int, float]]:
     """Earlier releases stored no scores."""
     return list(zip(keys, itertools.chain(scores, itertools.repeat(UNKNOWN)), strict=False))
