@@ -428,3 +428,8 @@ The expected failure about a fork whose logs were all renamed, cut and resampled
 | `ring/test_dashboard.py` | Opens each link to another peer | It compared them with a key that all peers shared |
 | `ring/test_clusters.py` | Gives Prometheus what `evoring viewing-key` prints | A link's key no longer lasts |
 | `ring/test_missed_finish.py` | Reads datagrams until the knock | A challenge may come first |
+
+## A loss while a member is down
+
+`test_one_lost_entry_is_counted_though_later_ones_outnumber_it` demanded `lost_entries` of 1 while an unrelated member was down. [That cannot be known](catalogue.md#unfound-is-not-lost). It now demands 1 unfound and none lost at that moment, starts the member again, and demands the reverse 15 s later.
+`test_nothing_is_called_lost_while_the_member_with_the_last_copy_is_down` now keeps its entry off the islands, from which an unfound entry is archived again. It asserts what it did before.

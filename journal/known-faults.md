@@ -19,7 +19,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | History is lost if a zone is wiped just after zones are renamed | No bug: P9 holds once the copies have moved. In five simulated renamings that took at most a second, and `missing_files` in `status` was above 0 whenever rows were seen in one zone only |
 | Two machines that vanish at once take rows of the history | No bug: the manual promises two copies |
 | Copies are old for a while after a partition heals | No bug: P2 says so, and the link sets the time |
-| A lost entry may return as the worse of two results | Open. [A fix failed](bugs/lost-entry-is-still-on-an-island.md), as it left intact entries unsaved ([test](../tests/known_issues/test_counts_and_repair.py)). It needs scores in the catalogue |
+| A lost entry may return as the worse of two results | [Fixed](catalogue.md#scores) |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
 | 14 s of notice are too few to hand over a full history | Not reproduced. Three of six real peers with 150 to 194 MB of history left together in 7.9 s over loopback, and all 66,000 rows remained |
 | A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That is open ([test](../tests/known_issues/test_unrepeated_results.py)) |
@@ -61,7 +61,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A list lacks a leader that only unreachable peers know | Not reproduced. In three simulations, four of seven peers were wiped, and the rest were killed as soon as those had caught up. No exact rank was wrong, and none was called exact where no survivor had the index |
 | Counts are short just after the finish | Not reproduced. In four simulations, four of nine peers were killed within 0.5 s of the finish, and all others gave the exact count |
 | Some evaluations of a group that is down go uncounted | [Fixed](bugs/retiring-part-of-a-group-drops-its-counts.md) |
-| `lost_entries` counts an entry that an absent stand-in holds | Open. A wider reach was tried in `463184c7`, and hid a true loss ([test](../tests/known_issues/test_counts_and_repair.py)). A stand-in would have to report before it takes a copy |
+| `lost_entries` counts an entry that an absent stand-in holds | [Fixed](catalogue.md#unfound-is-not-lost) |
 | A file that the function had asked for is added unseen | [Fixed](bugs/file-that-was-asked-for.md), [also beyond the first 64](bugs/minimize-forgets-files-that-it-gave-up.md) |
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
@@ -81,7 +81,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |
 | A submit is acknowledged with the worse of two results | No bug: [P3 and P8 allow it](bugs/submit-during-a-restart-replaces-a-result.md) |
-| Counts lack a state that turns up after 16 restarts | [Open](bugs/very-late-state-is-not-counted.md) ([test](../tests/known_issues/test_short_counts.py)). Its results are kept |
+| Counts lack a state that turns up after 16 restarts | [Fixed](bugs/very-late-state-is-not-counted.md) |
 | Lost rows are called rotated | [Fixed](bugs/rotated-history-is-blamed-on-a-crash.md) ([test](../tests/host/test_rotation.py)) |
 | Damage to the very end of the write-ahead log goes unseen | [Fixed](bugs/damaged-end-of-the-log-goes-unseen.md), unless the power also fails within about 5 s |
 | 24 Hz passes for 25 Hz | [Fixed](bugs/predict-takes-ms-for-s.md) |

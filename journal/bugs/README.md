@@ -39,7 +39,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A damaged block in one copy of the history stayed damaged](damaged-block-is-never-mended.md)
 - [A late duplicate of a refused claim was granted](late-duplicate-of-a-refused-claim.md)
 - [A spare copy was dropped although a holder lacked it](spare-leader-dropped-unconfirmed.md)
-- [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md) (partly open)
+- [An entry was counted as lost while an island still had it](lost-entry-is-still-on-an-island.md)
 - [Machines that were added to a ring without a majority took no copies](added-machines-take-no-copies.md)
 - [An applicant gave way to a twin whose disk was full](applicant-gives-way-to-a-twin-on-a-full-disk.md)
 - [A backup that was copied over a crashed folder was damaged by that folder's log](backup-meets-a-newer-log.md)
@@ -336,7 +336,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [`lineages` left out submitted candidates](lineages-leave-out-submits.md)
 - [Marks, units and copies of other shapes were still misread in silence](logs-still-misread-in-silence.md)
 - [A newcomer made the ring forget the counts of a group that was down](newcomer-hides-a-group-that-is-down.md)
-- [A state that turns up after over 16 restarts is not counted](very-late-state-is-not-counted.md) (open)
+- [A state that turns up after over 16 restarts is not counted](very-late-state-is-not-counted.md)
 - [Retiring part of a group that was down dropped the counts of the rest](retiring-part-of-a-group-drops-its-counts.md)
 - [A leaver was credited from an old row](leaver-is-credited-from-an-old-row.md)
 - [`status` forgot a peer's losses when it left](losses-forgotten-when-a-peer-leaves.md)
