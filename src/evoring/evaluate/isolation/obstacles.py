@@ -48,18 +48,12 @@ def obstacles(run: Run) -> Iterator[str]:
     read = (*(name for name, each in run.reference.files.items() if each != OUTPUT), *run.reference.sources)
     if names := [name for name in read if not name.startswith(("/", "../", "$"))]:
         yield f"it reads {some_of(names)}, which the snapshot leaves out. List such files in `inputs`"
-    if names := sorted(_links_in(run) - run.project.links.keys()):
+    if names := sorted(snapshot.links_in(run).keys() - run.project.links.keys()):
         yield f"its snapshot was taken without the links {some_of(names)}. Fork the run"
     try:
         require_a_place(run)
     except InvalidInput as error:
         yield str(error)
-
-
-def _links_in(run: Run) -> set[str]:
-    home, files = os.path.realpath(run.problem.path_of(".")), run.project.files
-    links = (name for name in files if os.path.islink(f"{home}/{name}"))
-    return {name for name in links if os.path.realpath(f"{home}/{name}").removeprefix(f"{home}/") in files}
 
 
 def _with_full_paths(run: Run) -> Iterator[str]:

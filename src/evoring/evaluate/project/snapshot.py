@@ -67,12 +67,16 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None, old: Run | 
     return with_links(taken) if settings.isolated else taken
 
 
-def with_links(run: Run) -> Run:
-    """For a snapshot that has just been taken. It follows links, but in a copy a write must reach both names."""
+def links_in(run: Run) -> dict[str, str]:
+    """The project's symbolic links from one file or folder of the snapshot to another."""
     home, files = os.path.realpath(run.problem.path_of(".")), run.project.files
     paths = {name: os.path.realpath(path) for name in files if os.path.islink(path := f"{home}/{name}")}
-    links = {name: target for name, path in paths.items() if (target := path.removeprefix(f"{home}/")) in files}
-    if not links:
+    return {name: target for name, path in paths.items() if (target := path.removeprefix(f"{home}/")) in files}
+
+
+def with_links(run: Run) -> Run:
+    """For a snapshot that has just been taken. It follows links, but in a copy a write must reach both names."""
+    if not (links := links_in(run)):
         return run
     snapshot = replace(run.project, links=links)
     with suppress(FileExistsError):
