@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from evoring.cli.words import report
 from evoring.model.candidate import Result, structure_id
 from evoring.model.record import seal
 from evoring.peer.archive.keyset import ScoredKeys, key_of
@@ -19,6 +20,7 @@ from tests.peer.fixtures.census import ask
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.lost_entries import PEERS, an_entry, holders_of, ring, said, wipe
 from tests.peer.fixtures.submits import Inheriting, poor, submit_all
+from tests.peer.fixtures.true_status import as_known
 from tests.peer.watched import events, evolving
 
 
@@ -74,7 +76,7 @@ def test_one_lost_entry_is_counted_though_later_ones_outnumber_it(monkeypatch, o
         await submit_all([machines[owner]], poor(120)[61:])
         await asyncio.sleep(20)
         if one_is_down:
-            assert await said(stage, machines) == {0}
+            assert (await said(stage, machines), await said(stage, machines, "unfound_entries")) == ({0}, {1})
             down.launch([each.address for each in machines], "own")
             await asyncio.sleep(15)
         assert await said(stage, machines, "unfound_entries") == {0}
@@ -206,6 +208,27 @@ def test_a_worse_result_on_an_island_does_not_pass_for_a_lost_entry(monkeypatch)
         return node.losses.still_in([seal(id, b"1", (), Result(-1e9))])
 
     assert not (taken := follow(ring(size=1), script, Inheriting())[1]), taken
+
+
+def test_entries_whose_holders_are_all_down_are_unfound_until_one_is_back(monkeypatch):
+    keep_it_off_the_islands(monkeypatch)
+    monkeypatch.setattr(Promoter, "run", lambda _: asyncio.sleep(0))
+
+    async def script(stage, machines):
+        await asyncio.sleep(10)
+        holders = holders_of(machines, await an_entry(machines))
+        for peer in holders:
+            machines[peer].take_down("kill")
+        await asyncio.sleep(15)
+        assert (await said(stage, machines), await said(stage, machines, "unfound_entries")) == ({0}, {1})
+        status = await ask(stage, machines[min(evolving(machines))], as_known)
+        assert [each.peers for each in status.obstacles if each.kind == "unfound_entries"] == [sorted(holders)]
+        assert "no copy of 1 is in reach" in report(status, [], "")
+        machines[holders[0]].launch([each.address for each in machines], "own")
+        await asyncio.sleep(15)
+        return await said(stage, machines), await said(stage, machines, "unfound_entries")
+
+    assert follow(ring(size=1), script, Inheriting())[1] == ({0}, {0})
 
 
 def test_a_key_that_was_stored_without_a_score_gets_its_holders_score_at_every_peer():

@@ -118,6 +118,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
         lost_entries=len(node.catalogue.lost),
+        unfound_entries=len(node.catalogue.unfound),
         zones=zone_status.zones(ctx),
         lost_zone=zone_status.lost_zone(ctx),
         restarts=views.Restarts(
@@ -321,6 +322,10 @@ def _lost_entries(node: Node) -> Iterator[views.Obstacle]:
         message = f"No member has a copy of {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
         remedy = "Start a peer on any folder that held them. If all are gone, submit them again, or restore a backup."
         yield views.Obstacle("lost_entries", message, [], remedy)
+    if unfound := len(node.catalogue.unfound):
+        message = f"No peer in reach has {unfound:,} acknowledged {'entry' if unfound == 1 else 'entries'}."
+        remedy = "Start the peers that are down, which may have copies. Retire those that are gone for good."
+        yield views.Obstacle("unfound_entries", message, list(node.ctx.config.everyone - node.ctx.members.up), remedy)
 
 
 def _what_is_out_of_date(node: Node) -> Iterator[views.Obstacle]:
