@@ -263,5 +263,5 @@ class Catalogue:
 
 
 def _scored(keys: list[int], scores: Iterable[float]) -> list[tuple[int, float]]:
-    """Earlier releases stored no scores."""
+    """A stored key may have no score. Its holders then publish one."""
     return list(zip(keys, itertools.chain(scores, itertools.repeat(UNKNOWN)), strict=False))
