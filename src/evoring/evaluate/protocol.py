@@ -50,7 +50,9 @@ CUT = 1  # set by the peer: an order of which the worker may begin no further jo
 HANDING_OVER = 2  # set by the worker: the job whose outcome is on its way to the spool, and then to the peer
 ROWS_WRITTEN, ROWS_READ = 3, 4  # see `rows`
 ROWS_OF_ORDERS = 5  # set by the worker: ROWS_WRITTEN as it was when its last order ended
-NO_PROGRESS = struct.pack("6q", 0, 0, NO_JOB, 0, 0, 0)
+MADE = 6  # set by the worker from the function's return until the hand-over: when that was, and then the score
+MADE_FIELDS = struct.Struct("dd")  # the time is by the monotonic clock, and 0 while there is no such result
+NO_PROGRESS = struct.pack("8q", 0, 0, NO_JOB, 0, 0, 0, 0, 0)
 
 # The board, which all workers see. A priority's word changes when tickets are written to its pipe.
 URGENT, BREEDS, EVALUATIONS = range(3)

@@ -135,6 +135,8 @@ class Lifetime:
                 merge_rungs=lambda lines: asyncio.to_thread(rungs.merge, self._setup.trials / rungs.FOLDER, lines),
                 http=served_at,
                 in_flight=pool.in_flight,
+                best_withheld=pool.best_withheld,
+                evaluators_clock=time.time,
                 takes_turns=lambda: self._in_use.takes_turns,
                 unnamed_seat=unnamed if unnamed != seat else "",
                 has_read_undeclared=partial(beside.has_read_undeclared, self._run, folder.path),

@@ -38,6 +38,7 @@ class Context:
         self.in_flight, self.takes_turns = ports.in_flight, ports.takes_turns
         self.on_evolving, self.verify, self.flagged = ports.on_evolving, ports.verify, ports.flagged
         self.wall_clock: Callable[[], float] = ports.wall_clock
+        self.evaluators_clock, self.best_withheld = ports.evaluators_clock or ports.wall_clock, ports.best_withheld
         self.session = ports.rng.getrandbits(48)  # names this node for good; its incarnation number may be renumbered
         self.began = int(ports.wall_clock())
         self.tasks = asyncio.TaskGroup()

@@ -6,6 +6,7 @@ only tells people when something happened, and sets the tick. `monotonic` drives
 
 import asyncio
 import enum
+import math
 import sqlite3
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -322,6 +323,9 @@ class Ports:
     monotonic: Callable[[], float] = lambda: asyncio.get_running_loop().time()  # a real loop's lags by up to a turn
     http: str = ""  # where it serves clients: HOST:PORT, or :PORT on the host of its own address
     in_flight: Callable[[], list[InFlight]] = list  # the evaluations that have come further than ever before
+    # The best score that an evaluator has had for over so many seconds, and that `Evaluator.outputs` has not given.
+    best_withheld: Callable[[float], float] = lambda for_s: -math.inf
+    evaluators_clock: Callable[[], float] | None = None  # of the times in their results, if not `wall_clock`
     takes_turns: Callable[[], bool] = bool  # whether its machine runs one evaluation at a time
     # Returns True once this machine's varying scores are known not to have shifted under its results so far.
     verify: Callable[[], Awaitable[bool]] | None = None

@@ -64,6 +64,11 @@ class Channel:
         self.is_fork = True
         self.words = memoryview(bytearray(protocol.SHARED_BYTES)).cast("q")
 
+    def note_made(self, when: float, score: float) -> None:
+        """The peer then knows of the result, however long this process takes to hand it over (P8)."""
+        if not self.is_fork:
+            protocol.MADE_FIELDS.pack_into(self.progress, 8 * protocol.MADE, when, score)
+
     def has_request(self) -> bool:
         return self.words[FRAMES_SENT] > self._frames_read
 

@@ -56,7 +56,7 @@ class WorkerPool:
     ) -> None:
         """Takes over workers whose `wait_until_loaded` has returned."""
         self.slots = len(loaded)
-        self.timeout_s = loaded[0].settings.timeout_s
+        self.timeout_s, self._sign = loaded[0].settings.timeout_s, loaded[0].settings.sign
         self._has_evaluated = False
         self._loop = asyncio.get_running_loop()
         self._spool = Spool(spool_folder)
@@ -151,6 +151,19 @@ class WorkerPool:
     def in_flight(self) -> list[InFlight]:
         """The furthest first."""
         return sorted(filter(None, map(Slot.in_flight, self._slots)), key=lambda each: -each.step)
+
+    def best_withheld(self, for_s: float) -> float:
+        """Of the results that are older than that, and that `outputs` has not given.
+
+        A worker withdraws its note of a result only after the hand-over, so the notes are read first.
+        """
+        since, sign = time.monotonic() - for_s, self._sign
+        scores = [slot.withheld(since) for slot in self._slots]
+        self._collect_all(ROWS_WRITTEN)
+        ended = time.time() - for_s
+        for each in (each for each in self._outputs if isinstance(each, Evaluated)):
+            scores += (each.fitness[at] * sign for at in each.kept if each.began[at] + each.seconds[at] < ended)
+        return max(scores)
 
     def reload(self, changes: Mapping[str, str]) -> None:
         """Has the problem loaded anew, with these changes to the environment. Running evaluations end first."""

@@ -162,6 +162,11 @@ class Slot:
             return InFlight(job.ids[0].hex(), trial.step, trial.value if math.isfinite(trial.value) else None, job.peer)
         return None
 
+    def withheld(self, since: float) -> float:
+        """The score of a result that the worker has had since then, by the monotonic clock."""
+        made, score = protocol.MADE_FIELDS.unpack_from(self._process.progress, 8 * protocol.MADE)
+        return score if 0 < made < since and self._replacing is None else -math.inf
+
     def collect_if_any(self, word: int) -> None:
         """The rows up to that word of the worker's progress, or everything if it has sent frames."""
         if self._replacing is None:

@@ -46,6 +46,9 @@ from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 T = TypeVar("T")
 
 RETRIES = 4  # of an evaluation that raises while its inputs keep changing
+TIDYING_S = (
+    0.05  # after the function has returned. Beyond that, the result has waited and the evaluation has not lasted
+)
 
 
 class Worker:
@@ -271,7 +274,7 @@ class Worker:
             outcome = self._evaluate(job, id, structure, parents, bar, may_prune)
             lineage, began = parents[0].lineage if parents else id.hex(), time.time() - outcome.seconds
             self._hand_over(outcome, floor, Subject(structure, tuple([each.id for each in parents]), lineage, began))
-            seconds = outcome.seconds
+            self._channel.progress[protocol.MADE], seconds = 0, outcome.seconds
             self._is_spent |= self._leak_watch.leaks(seconds)
         return seconds
 
@@ -280,6 +283,7 @@ class Worker:
     ) -> protocol.Scored | protocol.Raised:
         trials, tries = self._trials, 0
         while True:
+            self._channel.progress[protocol.MADE] = 0
             self._begin_evaluation(id)
             began, tries = time.monotonic(), tries + 1
             self._channel.words[RUNNING_JOB] = job
@@ -291,7 +295,9 @@ class Worker:
             try:
                 began_at = self._inputs.begin(tries > 1)
                 result = problem.score(self._problem, id, structure, parents, self._settings)
-                if result.fitness * self._sign >= bar or result.traits:
+                returned = time.monotonic()
+                if (score := result.fitness * self._sign) >= bar or result.traits:
+                    self._channel.note_made(returned, score)
                     record = self._sealed(id, structure, parents, result, began_at)
                 if verdict := self._end_call(has_failed=False):
                     weights.job.drop_draft()
@@ -319,7 +325,7 @@ class Worker:
                 if not is_outcome or inputs == self._passed_inputs or self._stands(raised, inputs) or tries > RETRIES:
                     return raised
                 continue
-            seconds, is_loser = time.monotonic() - began, record is None
+            seconds, is_loser = min(time.monotonic(), returned + TIDYING_S) - began, record is None
             scored = protocol.Scored(
                 job,
                 record,

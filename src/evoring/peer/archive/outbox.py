@@ -34,6 +34,7 @@ from evoring.peer.waiting import AutoResetEvent, now
 
 OVERDUE_S = 1.5
 OUTDONE_BY = 2  # leaderboards. A floor that keeps up is higher than that
+_LAST_ID = b"\xff" * 16
 
 
 class Unrepeated(NamedTuple):
@@ -228,8 +229,8 @@ class Outbox:
     def waited_s(self, id: bytes) -> float:
         return now() - self._posted_at.get(id, now())
 
-    def expect(self, record: Record) -> None:
-        self.expected[record.id] = self.rank(record), self.expected.get(record.id, (None, now()))[1]
+    def expect(self, record: Record, waited_s: float) -> None:
+        self.expected[record.id] = self.rank(record), self.expected.get(record.id, (None, now() - waited_s))[1]
 
     def doubted(self) -> list[Record]:
         """The records that wait for a repeat, and are leaders if they pass."""
@@ -237,7 +238,9 @@ class Outbox:
 
     def _to_come(self) -> list[tuple[Rank, float]]:
         withheld = ((self.rank(each.record), each.due) for each in self.unrepeated.values() if not each.is_listed)
-        return [*self.expected.values(), *withheld]
+        score = self._ctx.best_withheld(OVERDUE_S)
+        with_an_evaluator = [((score, _LAST_ID), -math.inf)] * (score > self.floor_score)
+        return [*self.expected.values(), *withheld, *with_an_evaluator]
 
     def post_again(self, leader: Record) -> None:
         """For one whose weights nobody holds."""

@@ -86,10 +86,8 @@ class Outcomes:
             outbox.expected.pop(id, None)
 
     def _waited_s(self, output: Evaluated, offset: int) -> float:
-        """Since it was made. On a full core an evaluator may wait long for its turn to hand a result over (P8)."""
-        if not self._ctx.health.is_crowded:
-            return 0.0
-        return max(0.0, self._ctx.wall_clock() - output.began[offset] - output.seconds[offset] - HAND_OVER_S)
+        """Since it was made. An evaluator may take long to hand a result over, as on a full core (P8)."""
+        return max(0.0, self._ctx.evaluators_clock() - output.began[offset] - output.seconds[offset] - HAND_OVER_S)
 
     def _take_in(self, outputs: list[Evaluated]) -> None:
         if not outputs:

@@ -23,6 +23,7 @@ from evoring.peer.replication.deadlines import DiskHangs
 from evoring.peer.replication.priority import Priority
 from evoring.peer.replication.stock import likely_sources
 from evoring.peer.search.pace import AHEAD_JOBS
+from evoring.peer.search.passing_on import HAND_OVER_S
 from evoring.peer.search.state import State
 from evoring.peer.waiting import now
 
@@ -127,10 +128,12 @@ class Weights:
             await asyncio.sleep(self._ctx.tick_in(LOOK_EVERY_S))
 
     async def _pass_on(self, output: Output, before: asyncio.Task[None] | None) -> None:
-        record = output.record if isinstance(output, Evaluated) and output.kept else None
+        record, made = None, 0.0
+        if isinstance(output, Evaluated) and output.kept:
+            record, made = output.record, output.began[0] + output.seconds[0] + HAND_OVER_S
         with self._bundles.holding([bundle := record.bundle if record else None]):
             if record and bundle:
-                self._state.outbox.expect(record)
+                self._state.outbox.expect(record, max(0.0, self._ctx.evaluators_clock() - made))
                 self._syncing[output.job] = now() + SYNC_S + bundle.size / SLOWEST_BYTES_PER_S
                 self._state.unsynced[output.job] = self._ctx.wall_clock()
                 if not await self._sync(bundle, is_awaited=output.job in self._state.submitted):

@@ -105,7 +105,9 @@ class Process:
         ports = Ports(
             check.network, self._disk, evaluator, rng, place.wall_clock, self._log, seat, lambda: self.medium.mark
         )
-        ports = dataclasses.replace(ports, zone=place.zone, bundles=bundles)
+        ports = dataclasses.replace(
+            ports, zone=place.zone, bundles=bundles, evaluators_clock=lambda: self.loop.clock.now
+        )
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
             source = OldFolders(stage.old, stage.run, place.id)
             ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
