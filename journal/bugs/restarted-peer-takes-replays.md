@@ -22,3 +22,12 @@
 **Tests.** `tests/host/test_replays.py`.
 
 **Cost.** One round trip and four datagrams, once for each pair of processes. Each envelope takes a reading of the clock to seal, and a look-up to open.
+
+The delay of a first message between two new networks in one process, on loopback, in 100 tries each on a busy machine:
+
+| Challenges and responses lost | Median | 90th percentile | Worst |
+|---|---|---|---|
+| None | 0.3 ms | under 1 ms | 1 ms |
+| 10% | 21 ms | 59 ms | 0.36 s |
+| 30% | 66 ms | 0.37 s | 2.3 s |
+| 50% | 0.16 s | 3.3 s | Given up, like any lost datagram |
