@@ -21,7 +21,7 @@ def loss(x):
 def test_the_call_names_the_file(evaluations):
     subprocess.run("echo 100 > data; touch -d yesterday data", shell=True, check=True)
     with pytest.raises(evoring.EvoringError, match="data changed during the search"):
-        evoring.minimize(loss, evoring.Float(0, 1), evaluations=evaluations, workers=1, noisy=True)
+        evoring.minimize(loss, evoring.Float(0, 1), evaluations=evaluations, workers=1, noisy=True, inputs=[])
 
 
 def test_a_file_that_the_function_reads_and_deletes_is_no_change():

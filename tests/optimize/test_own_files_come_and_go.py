@@ -23,7 +23,7 @@ def search(read, **options):
         time.sleep(0.01)  # a tick of the clock of files
         return value + x + random.random() / 100
 
-    options |= {"evaluations": EVALUATIONS, "workers": 1, "noisy": True, "dir": "search"}
+    options = {"inputs": [], **options, "evaluations": EVALUATIONS, "workers": 1, "noisy": True, "dir": "search"}
     return evoring.minimize(loss, evoring.Float(0, 1), **options)
 
 
