@@ -28,7 +28,10 @@ async def find(ring: Ring, slot: int, score: float) -> None:
         return any(each.name == name for each in ring.peers.current[slot].evaluations)
 
     ring.require("progress", f"slot {slot} breeds {name} within 30 s", await ring.eventually(30, is_bred))
-    ring.require("progress", f"slot {slot} evaluates {name} within 30 s", await ring.eventually(30, is_found))
+    within_s = 30 + 2 * ring.record.setup.cost_s  # another record's repeat may go first
+    ring.require(
+        "progress", f"slot {slot} evaluates {name} within {within_s} s", await ring.eventually(within_s, is_found)
+    )
     await sleep(SAVED_S)
 
 

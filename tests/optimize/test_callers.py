@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -41,7 +42,7 @@ def test_what_a_fork_cannot_run_goes_to_new_processes_with_no_failure(name, trou
     ("name", "reason"),
     [
         ("script's connection", "cannot be sent"),
-        ("caught error", "but always 1e+09"),
+        ("caught error", "but 1e+09 in a fork"),
         ("thread pool and patched library", "In a new process it gives"),
     ],
 )
@@ -62,6 +63,27 @@ def test_a_function_s_own_fault_is_a_failure_though_the_caller_has_threads(fault
     finally:
         beside.cancel()
     assert search.best.fitness == 0 and search.failures and "fork" not in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("penalty", ["number", "number and x", "infeasible", "noisy"])
+def test_a_penalty_that_only_forks_give_in_a_part_of_the_space_is_refused(penalty):
+    def loss(x):
+        noise = random.gauss(0, 0.01) * (penalty == "noisy")
+        try:
+            return noise + (x * x if x > 1 else pool.submit(pow, x, 2).result(timeout=0.2 if task.inherited else None))
+        except TimeoutError:
+            if penalty == "infeasible":
+                raise evoring.Infeasible from None
+            return 1e9 + x * 1e6 * (penalty == "number and x")
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        for _ in range(2):  # nor does the same call return those scores
+            with pytest.raises(evoring.EvoringError, match="in a fork, which lacks this program's other threads"):
+                options = {"evaluations": 20, "workers": 2, "dir": "a", "version": "1", "noisy": penalty == "noisy"}
+                evoring.minimize(loss, Float(0, 3), points=[0.5, 2.0], **options)
+    with pytest.raises(evoring.EvoringError, match="in a fork"):
+        evoring.load("a")
 
 
 def test_scores_that_only_forks_gave_are_not_returned_once_new_processes_have_begun_anew():

@@ -18,13 +18,12 @@ import evoring
 from evoring import Choice, Float, Int
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_search
-from evoring.optimize.resuming.sameness import SAMPLES
 from tests.ring.harness import until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 SPACE = {"x": Float(-10, 10), "n": Int(0, 50)}
 LOGGING = """
-import evoring, functools, time
+import evoring, functools, os, time
 
 @functools.cache
 def pause(depth):
@@ -33,7 +32,7 @@ def pause(depth):
 def make(target):
     def loss(p):
         time.sleep(pause(1))
-        with open("calls", "a") as calls:
+        with open(os.devnull if "EVORING_CHECK" in os.environ else "calls", "a") as calls:
             print((p["x"] - target) ** 2, file=calls)
         return (p["x"] - target) ** 2
     return loss
@@ -201,12 +200,12 @@ def test_a_script_without_a_main_guard_stops_cleanly_and_goes_on_to_a_larger_bud
     assert ("stopped and saved" in output) == (how == signal.SIGINT)
     so_far = evoring.load("run")
     assert 0 <= len(calls()) - so_far.evaluations <= 2  # one may have been under way in each worker
-    assert so_far.best.fitness <= min(calls()[:-2])
+    assert min(each.fitness for each in (so_far.best, *so_far.unchecked)) <= min(calls()[:-2])
 
     with script(LOGGING + "go(450)") as process:
         assert process.wait() == 0, process.stdout.read()
     search = evoring.load("run")
-    assert 450 <= search.evaluations <= len(calls()) - SAMPLES <= 455
+    assert 450 <= search.evaluations <= len(calls()) <= 455
     assert search.best.fitness == min(calls())
 
 

@@ -159,13 +159,16 @@ def test_a_kill_of_every_process_leaves_the_record_of_the_data(caller):
     assert sameness.compare(folder, request).changed == [f"the file {Path('price').absolute()}"]
 
 
-def test_load_has_a_wild_record_whose_check_was_interrupted(caller):
+@pytest.mark.parametrize("end", [signal.SIGINT, signal.SIGKILL])
+def test_load_keeps_a_record_whose_repeat_was_interrupted_apart_from_the_best(caller, end):
     Path("leap").mkdir()
     wait_for(Path("held").exists)
-    caller.send_signal(signal.SIGINT)
+    caller.send_signal(end)
     caller.wait(60)
-    with pytest.warns(UserWarning, match="was being evaluated again"):
-        assert evoring.load("search").best.fitness == 0
+    wait_for(lambda: not RingFolder(Path("search")).any_running())
+    with pytest.warns(UserWarning, match="a score of 0.0 was being evaluated again"):
+        result = evoring.load("search")
+    assert result.unchecked[0].fitness == 0 and min(each.fitness for each in (result.best, *result.top)) >= 1
 
 
 def test_a_refusal_counts_though_the_search_finishes_before_the_peer_exits():

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from evoring.peer.archive.outbox import Outbox
 from evoring.peer.rpc.health import Health
+from evoring.peer.search import records
 from evoring.peer.search.outcomes import Outcomes
 from tests.peer.fixtures.waiting import run
 from tests.peer.watched import calm, watch
@@ -57,6 +58,7 @@ def test_a_result_that_was_handed_over_late_is_overdue_by_its_true_age(monkeypat
     lag_always(monkeypatch, 0.03)
     monkeypatch.setattr(Outcomes, "on_results", hand_over_late)
     monkeypatch.setattr(Outbox, "post", note_post)
+    monkeypatch.setattr(records, "EVALUATIONS", 0)  # a record has longer
     watch(calm(3, duration_s=10, settle_s=5), must_pass=False)
     assert overdue and all(overdue)
 

@@ -21,6 +21,7 @@ def test_a_reservation_is_released_once_and_only_by_its_own_evaluation(reserved,
     node.register.puts_imports_off = False
     node.replicator.until = AsyncMock()
     node.breeder.submit = AsyncMock(side_effect=[Failed(0, WITHDRAWN, "", 0.0), record])
+    node.records.verdict = AsyncMock(side_effect=lambda record: record)
     assert asyncio.run(intake.Intake(node).evaluate(record.id, b"1", reserved=reserved)) is record
     assert node.state.reserved == left
 

@@ -19,7 +19,6 @@ from evoring.model.halving import field_for
 from evoring.model.search import Run, configured
 from evoring.results import gathered
 from evoring.results.backup.folder import Backup, warn_of_a_later_one
-from evoring.results.backup.mark import is_backup
 from evoring.results.collect import (
     Collected,
     from_ring,
@@ -31,7 +30,7 @@ from evoring.results.collect import (
 )
 from evoring.results.ending import may_run_without
 from evoring.results.export import destination, weights_needed, write_export
-from evoring.results.held import with_doubted_records, with_held_records
+from evoring.results.held import with_doubted_records
 from evoring.results.reevaluate import reevaluate
 from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
@@ -117,9 +116,7 @@ def collect(
 ) -> Collected:
     with stopped_source(run := target.load_run(run_file), target, data, partial) as source:
         if source:
-            disks = [each for each in source.folders if not is_backup(each)]
-            collected = with_held_records(from_seal(run, source, with_weights), run, disks)
-            collected = collected if disks else with_doubted_records(collected, run, source)
+            collected = with_doubted_records(from_seal(run, source, with_weights), source)
             collected = with_winner_of_seal(collected, run, source)
             refuse_if_unread(source, partial)
             return collected

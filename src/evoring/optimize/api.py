@@ -200,7 +200,6 @@ def _optimize(
 
     assert running.opened
     result = result_in(running.opened.dir, encoding)
-    running.check_flat(result.top)
     running.check_moved(result.best, result.dir)
     if reason := almost_all_failed(result.evaluations, result.failures):
         raise EvoringError(

@@ -31,7 +31,7 @@ from evoring.optimize.spaces.encoding import Encoding, space_of
 from evoring.results import gathered
 from evoring.results.collect import Collected, from_seal, with_winner_of_seal
 from evoring.results.elites import doubts_about, elites_of
-from evoring.results.held import with_held_records
+from evoring.results.held import doubted_in
 from evoring.results.history import COLUMNS, trait_cells
 from evoring.results.violations import nothing_feasible
 from evoring.system.bundles.unread import loaded, without_bundle
@@ -60,6 +60,7 @@ class SearchResult:
     front: list[Candidate] = field(default_factory=list, repr=False)  # by the first objective, without weights
     niches: dict[tuple[int, ...], Candidate] = field(default_factory=dict, repr=False)  # likewise without weights
     objectives: tuple[str, ...] = field(default=(), repr=False)  # their names
+    unchecked: list[Candidate] = field(default_factory=list, repr=False)  # better, but their repeat was interrupted
     standard_error: float | None = 0.0  # of the best's fitness; None if that is one draw of a noisy function
     _winner: Candidate | None = field(default=None, repr=False, compare=False)  # the ring's, which `top` may lack
 
@@ -222,23 +223,31 @@ def result_in(dir: str | os.PathLike[str], encoding: Encoding | None) -> SearchR
     structures |= {each.id: each.structure for each in raw.reevaluated}
     leaders, front = list(map(typed, raw.reevaluated)), list(map(typed, raw.front))
     niches = {cell: typed(each) for cell, each in raw.niches.items()}
-    lists = top, leaders, structures, encoding, front, niches, raw.objectives
+    unchecked = [typed(without_bundle(each)) for each in raw.unchecked]
+    lists = top, leaders, structures, encoding, front, niches, raw.objectives, unchecked
     return SearchResult(best, raw.evaluations, raw.failures, raw.dir, *lists, error, next(iter(beyond), None))
 
 
 def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
     """The result as the ring stores it.
 
-    With `whole`, it includes the records that the ring has yet to confirm or had no room for.
+    With `whole`, it includes the results that the ring had no room for. Without, `top` has the `unchecked` if there are
+    no others.
     """
     run, dir = folder.load_run(), folder.path
     if folder.any_running():
         raise Conflict(f"the search in {dir} is running; `evoring top --dir {dir}` asks its peers")
-    disks = folder.all_data()
     with gathered.source_of(run, folder) as source:
         collected = with_winner_of_seal(from_seal(run, source, top=1), run, source)
+        unchecked = doubted_in(source)
     run = configured(run, collected.settings)
-    ranked, notes, *_ = with_held_records(completed(collected, run, folder), run, disks) if whole else collected
+    ranked, notes, *_ = completed(collected, run, folder) if whole else collected
+    if unchecked and whole:
+        waited = f"a score of {unchecked[0].fitness!r} was being evaluated again when the search stopped"
+        if not ranked:
+            raise NotFound(f"in {dir}, {waited}, and none has been confirmed. Resume it, or use `evoring export`")
+        notes = [*notes, f"{waited}. It is in `unchecked` until the search is resumed"]
+    ranked = ranked or unchecked
     warns = whole or not folder.contacts().peers
     for note in notes if warns else ():
         warnings.warn(note, stacklevel=2)
@@ -252,7 +261,7 @@ def stored(folder: RingFolder, whole: bool = False) -> SearchResult:
     cells = _elites(run, folder, "niches", warns) if run.problem.niches else []
     niches = {each.niche: each for each in sorted(cells, key=lambda each: each.niche)}
     error = None if run.problem.noisy else 0.0
-    lists = top, reevaluated, dict[str, Structure](), None, front, niches, names
+    lists = top, reevaluated, dict[str, Structure](), None, front, niches, names, unchecked
     return SearchResult(top[0], evaluations, failures, dir, *lists, error, collected.winner)
 
 

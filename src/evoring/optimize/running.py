@@ -6,16 +6,17 @@ import select
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from evoring.evaluate.protocol import CHECKING
 from evoring.evaluate.workers.surroundings import Surroundings
 from evoring.model import errors
-from evoring.model.candidate import Candidate, fitness_of
+from evoring.model.candidate import Candidate, Structure, fitness_of
 from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private
 from evoring.optimize.progress import ProgressBar
@@ -38,12 +39,11 @@ class Running:
         self.opened: Opened | None = None
         self._task, self._request, self._bar = task, request, bar
         self._doubts = Doubts(task.scratch)
-        self._is_whole, self._has_moved = True, False
+        self._has_moved = False
         self._plain: float | None = None  # what a plain call gave for the structure in doubt
 
     def run(self) -> None:
         with forking.server(self._task, self._request.search.problem.threads) as server:
-            self._is_whole = server.is_whole
             if not server.is_whole:
                 self._doubts.open()
             for name in server.detached:
@@ -56,14 +56,14 @@ class Running:
             while True:
                 try:
                     self._launch(self._request, server.environment, server.lifeline, watch)
-                    return
+                    return None if server.is_whole else self._compare(server)
                 except Doubt as raised:
                     doubt = raised
                 self._doubts.settle(doubt.kind)
                 if doubt.kind == "fails" and self._try(doubt, server.environment, server.lifeline).fitnesses:
                     continue
                 if self._run_shipped(doubt):
-                    return
+                    return None
 
     def check_moved(self, best: Candidate, dir: Path) -> None:
         """New processes lack what this program has set in libraries, which may matter for only some structures."""
@@ -80,16 +80,21 @@ class Running:
             write_private(dir / DOUBT, found.encode(), overwrite=True)
             raise InvalidInput(f"{found}. Make the settings of libraries inside the function, or raise `tolerance`")
 
-    def check_flat(self, top: Sequence[Candidate]) -> None:
-        """A function that catches its errors and returns a penalty hides them from `doubts`, but then is constant."""
-        if self._is_whole or len(top) < 2 or top[0].fitness != top[-1].fitness:
-            return
-        plain = self._plain_call(top[0].structure)
-        if plain is not None and not math.isclose(
-            plain, top[0].fitness, rel_tol=self._request.search.problem.tolerance
-        ):
-            found = f"the function gives {plain:.6g} here, but always {top[0].fitness:.6g} {_IN_A_FORK}"
-            raise InvalidInput(f"{found}. If it catches an error, let it raise that")
+    def _compare(self, server: forking.CallersServer) -> None:
+        with forking.NO_FORK:
+            from evoring.launch.folder import RingFolder
+            from evoring.optimize.shipping.comparing import compare
+
+        def here(structure: Structure) -> float | None:
+            """With a worker's threads, since their number changes the rounding."""
+            with forking.limited_threads(self._request.search.problem.threads):
+                return self._plain_call(Encoding(self._task.space).value(structure))
+
+        def in_a_fork(structure: Structure) -> list[float]:
+            return self._try(Doubt("fails", structure), server.environment, server.lifeline).fitnesses
+
+        assert self.opened
+        compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
 
     def _raise_doubt(self) -> None:
         """An exception is safe to try here at once. A crash or a deadlock is not."""
@@ -136,6 +141,7 @@ class Running:
 
         surroundings = Surroundings()
         try:
+            os.environ[CHECKING] = "1"
             fitness = fitness_of(result_of(self._task.function(value)))
         except Exception:
             return None

@@ -10,10 +10,8 @@ from evoring.model.candidate import Candidate
 from evoring.model.elites import Order, order_of
 from evoring.model.errors import Unsure
 from evoring.model.record import Record
-from evoring.model.search import Run
 from evoring.peer.storage import archive
 from evoring.results.collect import Collected, saved_records
-from evoring.results.seal.folders import Folders
 from evoring.results.seal.seal import Sealed
 from evoring.results.seal.spools import held_records, trusted_outcomes
 from evoring.system.bundles.unread import candidate_in, copies_of
@@ -27,14 +25,7 @@ def doubted_in(source: Sealed) -> list[Candidate]:
     return sorted(held, key=lambda each: -each.fitness * seal.sign)
 
 
-def with_held_records(collected: Collected, run: Run, folders: Sequence[Path]) -> Collected:
-    if not folders:
-        return collected
-    with Folders(run, folders) as source:
-        return with_doubted_records(collected, run, source)
-
-
-def with_doubted_records(collected: Collected, run: Run, source: Sealed) -> Collected:
+def with_doubted_records(collected: Collected, source: Sealed) -> Collected:
     """No rank is exact until they are confirmed."""
     listed = {each.id for each in collected.candidates}
     if not (held := [each for each in doubted_in(source) if each.id not in listed]):

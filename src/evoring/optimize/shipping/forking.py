@@ -14,7 +14,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -139,6 +139,17 @@ def _part_from_caller(given: Task, files: OpenFiles, own: list[int]) -> None:
         open(number, "w", buffering=1, errors="backslashreplace", closefd=False)  # noqa: SIM115
         for number in (1, 2)
     )
+
+
+@contextmanager
+def limited_threads(threads: int) -> Iterator[None]:
+    """In the caller."""
+    with ExitStack() as undo:
+        if torch := sys.modules.get("torch"):
+            undo.callback(torch.set_num_threads, torch.get_num_threads())
+            torch.set_num_threads(threads)
+        undo.enter_context(ThreadpoolController().limit(limits=threads))
+        yield
 
 
 def _limit_threads(libraries: ThreadpoolController, threads: int) -> None:
