@@ -67,4 +67,6 @@ In 198 random scenarios of up to 14 peers, we compared each verdict with what th
 
 On 10 real peers, four were killed just after a submit and started on empty folders. Of 177 acknowledged entries, 13 could not be read. The six others all said 13 within 12 s of that start, and 0 for the first 9 s. That is one run.
 
-With 800,000 keys, a start spends 0.9 s of CPU on sorting them, and a census that adds 4,096 takes 11 ms.
+With 800,000 keys and no scores, a start spent 0.9 s of CPU on sorting them, and a census that added 4,096 took 11 ms. With scores, on busy cores, a start takes 1.5 to 1.8 s where keys alone take 1.0 to 1.4, and that census about 40 ms.
+
+`tests/ring/test_unfound_entries.py` takes real peers from unfound to lost.

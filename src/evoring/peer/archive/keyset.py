@@ -50,7 +50,8 @@ class ScoredKeys(KeySet):
 
     def covers(self, key: int, score: float) -> bool:
         """Whether it has the key, with at least this score."""
-        return key in self and self.score_of(key) >= score
+        at = bisect.bisect_left(self._keys, key)
+        return at < len(self._keys) and self._keys[at] == key and _floats(self._scores[at : at + 1])[0] >= score
 
     def score_of(self, key: int) -> float:
         at = bisect.bisect_left(self._keys, key)
@@ -79,7 +80,7 @@ class ScoredKeys(KeySet):
             bits += self._scores[done:at]
             keys.append(key)
             bits.append(score)
-            done = at + (key in self)
+            done = at + (at < len(self._keys) and self._keys[at] == key)
             total += score + (key if done == at else -self._scores[at])
         self._keys, self._scores = keys + self._keys[done:], bits + self._scores[done:]
         self.fingerprint = len(self._keys), total % KEYS
