@@ -13,8 +13,8 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Lists of leaders fill a slow link | [Fixed](bugs/small-leaders-fill-the-uplink.md) in simulation |
 | New results have no copy during a large drain | [Fixed](bugs/drain-leaves-copies-behind.md) |
 | A program's log keeps only its last lines | [Fixed](bugs/tidying-loses-the-lines-of-logs.md) |
-| A file that a program rewrites costs checkpoints | Fixed for a shell's redirection. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
-| So does a file that is added beside undeclared data | Open ([test](../tests/known_issues/test_undeclared_data.py)) |
+| A file that a program rewrites costs checkpoints | [Fixed](bugs/unread-files-cost-checkpoints.md), unless something reads it first |
+| So does a file that is added beside undeclared data | [Fixed](bugs/unread-files-cost-checkpoints.md) |
 | A restart says `resumed` without work that no disk took | No fix possible: that work leaves no trace |
 | History is lost if a zone is wiped just after zones are renamed | No bug: P9 holds once the copies have moved. In five simulated renamings that took at most a second, and `missing_files` in `status` was above 0 whenever rows were seen in one zone only |
 | Two machines that vanish at once take rows of the history | No bug: the manual promises two copies |
@@ -22,7 +22,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A lost entry may return as the worse of two results | [Fixed](catalogue.md#scores) |
 | Forks ruin a stream that native code holds open | [Fixed](bugs/minimize-ruins-a-native-stream.md) |
 | 14 s of notice are too few to hand over a full history | Not reproduced. Three of six real peers with 150 to 194 MB of history left together in 7.9 s over loopback, and all 66,000 rows remained |
-| A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md), unless it also waits for a repeat. That is open ([test](../tests/known_issues/test_unrepeated_results.py)) |
+| A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md) |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
 | Leavers leave fewer copies if a member that stays is down or full | [Open](bugs/leaver-gives-up-early-on-an-absent-heir.md), unless it is back in time ([test](../tests/known_issues/test_absent_heirs.py)) |
@@ -134,7 +134,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| An added file makes a noisy run refuse a sound machine | Open: reproduced if the user reads that file meanwhile ([test](../tests/known_issues/test_undeclared_data.py)) |
+| An added file makes a noisy run refuse a sound machine | [Fixed](bugs/unread-files-cost-checkpoints.md), unless the user reads such a file and the problem has native code or programs |
 | Most of 97 real peers missed 15 s of notice | [Fixed](bugs/leavers-wait-for-third-copies.md) in a simulation of 24 peers, and not run again on real ones |
 | A peer overruns a grace of 6 s | [Fixed](bugs/failed-leaver-overruns-its-grace.md). On a starved core, a peer still overruns one of 10 s ([test](../tests/known_issues/test_notice_on_starved_cores.py)) |
 | Peers on slow disks miss their notice | [Fixed](bugs/needless-syncs-of-a-leave-and-a-finish.md) |

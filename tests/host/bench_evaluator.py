@@ -67,9 +67,12 @@ async def one_round(pool, members, together, orders, numbers):
     for _ in range(orders // at_once):
         parents = [tuple(random.sample(members, 2)) for _ in range(together * at_once * 10 // 7)]
         pool.submit([Breed(first := next(numbers), first, parents)])
-        (bred,) = await pool.outputs()
-        assert isinstance(bred, Bred)
-        columns = bred.ids, bred.structures, parents, [0.75] * len(parents)
+        columns = [], [], parents, [0.75] * len(parents)
+        while len(columns[0]) < len(parents):  # a busy machine cuts the order
+            for bred in await pool.outputs():
+                assert isinstance(bred, Bred)
+                columns[0].extend(bred.ids)
+                columns[1].extend(bred.structures)
         starts = range(0, left := together * at_once, together)
         pool.submit([Evaluate(next(numbers), *(each[at : at + together] for each in columns)) for at in starts])
         while left:

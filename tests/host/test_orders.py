@@ -229,6 +229,7 @@ async def test_a_worker_whose_own_write_to_the_spool_hangs_is_replaced(tmp_path)
         assert await outcomes(pool, 3) == {0: 0, 1: 1, 2: 2}
 
 
+@pytest.mark.deadline
 @on_uvloop
 async def test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight(tmp_path):
     rng, kills, log = random.Random(2), 0, tmp_path / "log"

@@ -37,3 +37,7 @@ def test_a_result_outlives_the_kill_only_if_its_data_was_right(tmp_path, new_rin
 
 def test_a_score_that_a_shared_file_has_spoilt_does_not_outlive_a_kill(tmp_path, new_ring, held):
     assert not any(errors_after_a_kill(tmp_path, new_ring, held, 1))
+
+
+def test_it_outlives_a_kill_although_it_was_the_first_to_read_a_file(tmp_path, new_ring, held):
+    assert errors_after_a_kill(tmp_path, new_ring, held, 0) == [0]

@@ -223,6 +223,7 @@ class Doubted(Message, frozen=True):
     outcome: "Scored | Raised"
     inputs: tuple[bytes, ...]
     shared: tuple[str, ...] = ()  # see `scratch`
+    parents: tuple[Record, ...] = ()  # only in a spool, if it has shared a file: the next process repeats it
 
 
 class Hashed(Message, frozen=True):

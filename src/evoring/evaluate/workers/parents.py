@@ -55,15 +55,24 @@ class ParentCache:
         self._segments = segments
         self._cache: OrderedDict[bytes, Parent] = OrderedDict()
         self._room_bytes = CACHE_BYTES
+        self._last = b"", 0, 0
 
     def get(self, names: bytes, start: int, stop: int) -> list[Parent]:
         """Those whose names lie between two offsets."""
-        cache, found = self._cache, []
+        cache, found, self._last = self._cache, [], (names, start, stop)
         while start < stop:
             key = names[start : start + _CONTENT_BYTES]
             found.append(cache.get(key) or self._add(key, *_NAME.unpack_from(names, start)))
             start += NAME_BYTES
         return found
+
+    def last_records(self) -> tuple[Record, ...]:
+        """Those of the last `get`, whose job must still lack an outcome."""
+        names, start, stop = self._last
+        return tuple(
+            Record(id, fitness, checksum, bytes(self._segments[segment][begin:end]), digest)
+            for id, digest, checksum, fitness, segment, begin, end in _NAME.iter_unpack(names[start:stop])
+        )
 
     def _add(self, key: bytes, id: bytes, digest: bytes, checksum: int, fitness: float, *block: int) -> Parent:
         segment, begin, end = block

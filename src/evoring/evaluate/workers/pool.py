@@ -13,7 +13,7 @@ from evoring.evaluate.checks import records
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.drafts import Drafts
 from evoring.evaluate.checks.repeats import Repeats
-from evoring.evaluate.protocol import LEADER_S, ROWS_OF_ORDERS, ROWS_WRITTEN
+from evoring.evaluate.protocol import LEADER_S, ROWS_OF_ORDERS, ROWS_WRITTEN, Doubted, Scored
 from evoring.evaluate.workers.child import WorkerProcess
 from evoring.evaluate.workers.common import Common
 from evoring.evaluate.workers.culprits import Culprits
@@ -60,6 +60,7 @@ class WorkerPool:
         self._has_evaluated = False
         self._loop = asyncio.get_running_loop()
         self._spool = Spool(spool_folder)
+        self._clashed: dict[int, bool] = {}  # by the job of a result in the last process's spool
         self._evaluation_s = 0.0
         self._outputs: list[Output] = []
         self._has_outputs = asyncio.Event()
@@ -221,10 +222,22 @@ class WorkerPool:
             entries = await asyncio.to_thread(self._spool.salvage)
         except OSError as error:
             raise DiskError(str(error)) from None
-        for each in self._spool.doubted:
-            if self._check and await self._check.trusts_spooled(each.inputs):
-                entries.append(each)
+        for result, doubts in self._spool.doubted:
+            if self._check and await self._check.trusts_spooled(result.inputs):
+                entries += [] if await self._has_clashed(self._check, result, doubts) else [result]
         return list(map(spooled, entries))
+
+    async def _has_clashed(self, check: Check, result: Scored, doubts: Doubted) -> bool:
+        """The last process had no time to ask that of a result which shared a file."""
+        if not (doubts.shared and result.record):
+            return False
+        if result.job not in self._clashed:  # a second miss would refuse the machine
+            await check.has_passed.wait()
+            sample = result.record, *doubts.parents
+            self._clashed[result.job] = await check.has_clashed(
+                self.first_worker, sample, doubts.shared, result.seconds
+            )
+        return self._clashed[result.job]
 
     def close(self) -> None:
         for timer in filter(None, (self._timer, self._soon, self._pass)):

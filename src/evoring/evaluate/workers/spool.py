@@ -166,7 +166,7 @@ class Spool:
         self._earlier = {path: int(match[1]) for path, match in named if match}
         self._process = max(self._earlier.values(), default=0) + 1
         self._workers = 0
-        self.doubted: list[Scored] = []  # the results whose inputs the previous process was still checking
+        self.doubted: list[tuple[Scored, Doubted]] = []  # results whose inputs the previous process was still checking
         self._marks = list(MARKS.glob(_mark_of(self._folder / "*").name))
 
     def new_stem(self) -> Path:
@@ -189,8 +189,12 @@ class Spool:
         entries.sort(key=lambda entry: entry[0])
         ordered = [each for _, _, each in entries if not isinstance(each, Doubted)]
         ended, last = {each.job for each in ordered}, {stem: each for _, stem, each in entries}
-        doubted = {each.outcome.job: each.outcome for each in last.values() if isinstance(each, Doubted)}
-        self.doubted = [each for job, each in doubted.items() if isinstance(each, Scored) and job not in ended]
+        doubted = {each.outcome.job: each for each in last.values() if isinstance(each, Doubted)}
+        self.doubted = [
+            (each.outcome, each)
+            for job, each in doubted.items()
+            if isinstance(each.outcome, Scored) and job not in ended
+        ]
         # A failure may be taken back after another worker has given the same job a score.
         scored = {each.job for each in ordered if isinstance(each, Scored)}
         return [

@@ -380,8 +380,9 @@ class Worker:
         doubted = protocol.Doubted(result, result.inputs, shared)
         if result.inputs == self._passed_inputs:  # a later entry for the same job replaces this one
             self._spool.append(protocol.encode(result))
-        elif not shared:
-            self._spool.append(protocol.encode(doubted))
+        else:
+            parents = self._taker.parents.last_records() if shared else ()
+            self._spool.append(protocol.encode(msgspec.structs.replace(doubted, parents=parents)))
         self._channel.tell(doubted)
         if record := self._answer_until(protocol.Resume).record:
             self._passed_inputs = result.inputs

@@ -30,7 +30,7 @@ def _entries(folder: Path, standing: Standing) -> list[Scored | Raised]:
     try:
         if (passes := recall_or_raise(folder, Passes)).standing == standing:
             entries = (spool := Spool(folder / SPOOL)).salvage()
-            doubted = spool.doubted if standing == Standing.IN_DOUBT else []
+            doubted = [each for each, doubts in spool.doubted if standing == Standing.IN_DOUBT and not doubts.shared]
             return [*entries, *(each for each in doubted if set(each.inputs) <= set(passes.fingerprints))]
     except (FileNotFoundError, NotADirectoryError, Stalled):  # a resume leaves such a spool out too
         pass
