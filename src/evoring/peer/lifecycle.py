@@ -79,6 +79,8 @@ class Lifecycle:
             ctx.spawn(work)
         ctx.spawn(node.census.run())
         ctx.spawn(node.recent.run())
+        if ctx.run.problem.noisy:
+            ctx.spawn(node.contests.run())
         await node.claims.run()
 
     async def leave(self, ends: float) -> None:

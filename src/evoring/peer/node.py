@@ -78,6 +78,8 @@ from evoring.peer.termination.sums import Flag
 from evoring.peer.termination.token import TokenRing
 from evoring.peer.termination.watchdog import Watchdog
 from evoring.peer.waiting import AutoResetEvent, now
+from evoring.peer.winner.hub import Contests
+from evoring.peer.winner.repeats import Repeats
 
 
 class Node:
@@ -129,6 +131,7 @@ class Node:
         self.losses = LossCounter(ctx, self.register, *parts, self.catalogue, self._without_a_catalogue)
         self._wire_the_changes(seeds, ports)
         self._wire_the_reports()
+        self._wire_the_contests(ports.evaluator)
         self.stock = Stock(ctx, scatter, self._named_bundles)
         self.inventories = Inventories(ctx, self.register, self.state, self.replicator, lambda: self.catalogue)
 
@@ -293,6 +296,14 @@ class Node:
             self.history,
             self.losses,
         )
+
+    def _wire_the_contests(self, evaluator: Evaluator) -> None:
+        def progress() -> tuple[int, float]:
+            return self.progress_reporter.evaluations, self.progress.elapsed_s
+
+        repeats = Repeats(self.ctx, self.register, self.lookup, evaluator)
+        parts = self.index, self.leader_poll, self.lookup, self.writer, repeats
+        self.contests = Contests(self.ctx, self.register, *parts, progress)
 
     def _named_bundles(self) -> list[Bundle | None]:
         best, committed = self.lookup.best_record, self.replicator.committed

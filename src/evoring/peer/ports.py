@@ -122,6 +122,7 @@ class Evaluator(Protocol):
 
     slots: int  # how many jobs run at once
     timeout_s: float  # for one job; a new value also holds for those that have begun
+    rescores: bool  # whether the problem has `rescore`
     has_passed: asyncio.Event  # its check. Until then the peer must not ask for an id
 
     @property
@@ -145,6 +146,12 @@ class Evaluator(Protocol):
 
     def withdraw(self, jobs: Collection[int] | None = None) -> None:
         """Drop these jobs, or all that are not urgent, unless they have begun. Each gives `Failed` with WITHDRAWN."""
+
+    async def draw(self, samples: Sequence[tuple[Record, ...]]) -> dict[bytes, list[float | None]]:
+        """Evaluates results afresh, each with the parents that follow it. Gives their fitness by id; None: it failed.
+
+        They count as no evaluations. There are fewer if this machine cannot evaluate, or its check doubts them.
+        """
 
     async def works(self) -> bool:
         """Whether a structure that has been evaluated before still can be. This counts as no evaluation."""

@@ -225,6 +225,15 @@ class Evaluation(Item, frozen=True):
         return self.traits.violation if self.traits else 0.0
 
 
+class Repeated(Item, frozen=True):
+    """A simulated machine has evaluated a leader again, for the winner of a noisy run."""
+
+    begin: float
+    end: float
+    id: str
+    fitness: tuple[float | None, ...]
+
+
 class Unspooled(Item, frozen=True):
     """A real worker ended after its function had logged this evaluation, and before it had written to its spool."""
 
@@ -252,6 +261,13 @@ class Elite(msgspec.Struct, array_like=True, frozen=True, gc=False):
     traits: Traits
     archived: bool
     proof: str  # the id that its structure hashes to, if that was shown
+
+
+class ShownWinner(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    id: str
+    mean: float
+    standard_error: float | None
+    repeats: int
 
 
 class Call(Item, frozen=True):
@@ -282,6 +298,7 @@ class Call(Item, frozen=True):
     complete: bool = False
     lost_entries: int = 0  # status
     unfound_entries: int = 0
+    winner: ShownWinner | None = None  # status
 
     @property
     def ids(self) -> list[int]:
@@ -379,7 +396,7 @@ class BareLoop(Item, frozen=True):
 
 AnyItem = (
     Setup | Mark | Launch | Exit | Notice | Fault | Lifted | NotApplied | Event
-    | Child | Evaluation | Unspooled
+    | Child | Evaluation | Repeated | Unspooled
     | Inherited | Call | Listing | Holdings | Unmatched | GivenUp | Outdone | Copies | Usage | WrongMachine
     | BareLoop | ClockOffset
 )  # fmt: skip
@@ -426,6 +443,8 @@ def _essentials(answer: object) -> dict[str, Any]:
             found.update(epoch=answer.epoch, down=tuple(answer.down), evaluations=answer.evaluations)
             found["settings"] = answer.settings | dotted(msgspec.to_builtins(answer.stop))
             found.update(lost_entries=answer.lost_entries, unfound_entries=answer.unfound_entries)
+            if it := answer.winner:
+                found["winner"] = ShownWinner(it.id, it.mean, it.standard_error, it.repeats)
             found["obstacles"] = tuple(each.kind for each in answer.obstacles)
         case views.Recovery():
             found["down"] = tuple(answer.given_up)

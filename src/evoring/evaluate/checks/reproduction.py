@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Container, Coroutine
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
@@ -23,6 +23,8 @@ FIRST_PAUSE_S, PAUSE_GROWTH = 0.005, 1.3  # 20 tries take 4 s, so a machine that
 LARGEST_SCALE = 1.0  # a typical fitness may be a penalty, or a million times a good one
 
 Works = Callable[["Subject", Sample], Awaitable[bool]]
+
+T = TypeVar("T")
 
 
 class Repeat(msgspec.Struct, frozen=True):
@@ -46,7 +48,7 @@ class Subject(Protocol):
     def renew(self) -> None:
         """A new process answers the next request."""
 
-    def spawn(self, check: Coroutine[Any, Any, object]) -> object: ...
+    def spawn(self, check: Coroutine[Any, Any, T]) -> asyncio.Task[T]: ...
 
 
 async def other_traits(

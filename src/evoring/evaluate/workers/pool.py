@@ -7,11 +7,13 @@ caches cold. So it looks for outputs only every `batch_s`, unless a worker rings
 import asyncio
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 from evoring.evaluate.checks import records
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.drafts import Drafts
+from evoring.evaluate.checks.draws import Draws
 from evoring.evaluate.checks.repeats import Repeats
 from evoring.evaluate.protocol import LEADER_S, ROWS_OF_ORDERS, ROWS_WRITTEN, Doubted, Scored
 from evoring.evaluate.workers.child import WorkerProcess
@@ -93,6 +95,8 @@ class WorkerPool:
         )
         self._slots = [Slot(process, common) for process in loaded]
         self.first_worker = self._slots[0].requests
+        self.rescores = loaded[0].loaded.rescores
+        self.draw = Draws(check, [(slot.requests, partial(getattr, slot, "is_ready")) for slot in self._slots]).make
         self.has_passed = check.has_passed if check else asyncio.Event()
         self._check = check
         if check:

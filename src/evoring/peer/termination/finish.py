@@ -6,7 +6,7 @@ In a fork, the ring must also owe no old folder, unless an operator has stopped 
 
 Only a change of the rules that it had missed wakes it again. Migrants never do, so acknowledgements do the job
 of Safra's message counts. When every peer is done or retired, the token's holder proposes a config in which the run is
-finished, if nobody has results left. So a join and the finish cannot both win.
+finished, if nobody has results left and a noisy run has its winner. So a join and the finish cannot both win.
 """
 
 import asyncio
@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from evoring.model.errors import Unsure
 from evoring.model.search import StopRules
+from evoring.model.winner import reaches
 from evoring.peer.consensus.reconfigure import Reconfigurer
 from evoring.peer.consensus.register import Committed, Register
 from evoring.peer.consensus.run_state import NO_ORDER, RunState
@@ -34,6 +35,7 @@ from evoring.peer.termination.progress import ProgressTable
 from evoring.peer.termination.shares import Shares
 from evoring.peer.termination.sums import Flag
 from evoring.peer.waiting import AutoResetEvent, now, within
+from evoring.peer.winner.contest import Contest
 
 LOOK_EVERY_S = 1.0
 FLUSH_S = 2.0
@@ -267,8 +269,7 @@ class Termination:
             self._all_stuck_since = min(self._all_stuck_since, now())
 
     def _ring_wide_reason(self, rules: StopRules) -> str | None:
-        best = self._register.run_state.best
-        if rules.target_fitness is not None and best and best.score >= rules.target_fitness * self._ctx.sign:
+        if rules.target_fitness is not None and self._has_reached(rules.target_fitness):
             return f"the target fitness of {rules.target_fitness:g} was reached"
         made = max(self._progress.others_evaluations + self._state.counted, self._shares.spent)
         if rules.evaluations and made >= rules.evaluations:
@@ -277,9 +278,19 @@ class Termination:
             return f"the run has lasted its {rules.duration_s:,g} s"
         return None
 
+    def _has_reached(self, target: float) -> bool:
+        """A noisy run goes by its winner, unless its leaders cannot be repeated."""
+        run_state, sign = self._register.run_state, self._ctx.sign
+        contest = run_state.contest or Contest()
+        if self._ctx.run.problem.noisy and not contest.inherits:
+            return contest.winner is not None and reaches(contest.winner, target, sign)
+        return run_state.best_rank[0] >= target * sign
+
     def _finishing(self, committed: Committed) -> Config:
         config = committed.config
         is_over = config.phase == Phase.RUNNING and not committed.run_state.awaited(config) and not committed.votes.busy
+        if self._ctx.run.problem.noisy and (committed.run_state.contest or Contest()).closed < config.continuation:
+            return config
         if not (is_over and config.is_larger_side(committed.votes.voters(caught_up=False))):
             return config
         return replace(config, phase=Phase.FINISHED, finished_after_s=self._progress.elapsed_s)

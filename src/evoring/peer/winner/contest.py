@@ -10,6 +10,7 @@ measured anew, since its old mean has then played a part.
 
 import math
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -22,6 +23,12 @@ MEASURING_SHARE, LEAST_MEASURING = 0.3, 32
 NO_END = -1
 
 Scores = Sequence[float | None]  # None stands for a repeat that failed
+
+
+class Plan(NamedTuple):
+    size: int  # in repeats
+    most_rounds: int
+    per_peer: int  # the fewest repeats for which a further peer is asked, in a round
 
 
 class Arm(Message, frozen=True):
@@ -56,6 +63,7 @@ class Contest(Message, frozen=True):
     arms: tuple[Arm, ...] = ()  # that are left; none between two contests
     rounds: tuple[int, ...] = ()  # the repeats of each that is to come. The last measures
     takeovers: int = 0  # by another hub
+    per_peer: int = 1
 
     @property
     def order(self) -> tuple[int, int, int]:
@@ -65,15 +73,16 @@ class Contest(Message, frozen=True):
     def is_measuring(self) -> bool:
         return len(self.rounds) == 1
 
-    def begun(self, leaders: Sequence[bytes], size: int, most_rounds: int, sign: float) -> "Contest":
-        """A contest of so many repeats among these leaders, which are given best first."""
-        choosing, last = size - measuring(size), self.winner
+    def begun(self, leaders: Sequence[bytes], plan: Plan, sign: float) -> "Contest":
+        """A contest among these leaders, which are given best first."""
+        choosing, last = plan.size - measuring(plan.size), self.winner
         arms = [Arm(last.id, last.mean * sign, last.repeats, last.failures)] if last else []
         arms += [Arm(id) for id in leaders[:MOST_ARMS] if not (last and id == last.id)]
         arms = arms[: min(MOST_ARMS, halving.field_for(choosing))]
-        count = min(math.ceil(math.log2(len(arms))), most_rounds - 1)
+        count = min(math.ceil(math.log2(len(arms))), plan.most_rounds - 1)
         rounds = [choosing // count for _ in range(count)]
-        return replace(self, arms=tuple(arms), rounds=(*rounds, size - sum(rounds)), takeovers=0)
+        rounds.append(plan.size - sum(rounds))
+        return replace(self, arms=tuple(arms), rounds=tuple(rounds), takeovers=0, per_peer=plan.per_peer)
 
     def wanted(self) -> dict[bytes, int]:
         """The repeats of this round, by id."""

@@ -31,6 +31,7 @@ from evoring.proving.check.rules import check_rules
 from evoring.proving.check.storage import check_storage
 from evoring.proving.check.token import check_token
 from evoring.proving.check.verdict import Breach, Report, Verdict, verdict
+from evoring.proving.check.winner import check_winner
 from evoring.proving.check.zones import check_zones
 from evoring.proving.history import History, NotApplied
 
@@ -47,6 +48,7 @@ _CHECKS = (
     check_leaders,
     check_zones,
     check_elites,
+    check_winner,
     check_members,
     check_departures,
     check_rules,

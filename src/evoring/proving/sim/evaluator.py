@@ -15,6 +15,7 @@ import msgspec
 from evoring.evaluate import problem as user_code
 from evoring.evaluate.checks import records
 from evoring.evaluate.checks.check import Check
+from evoring.evaluate.checks.draws import Draws
 from evoring.evaluate.checks.reproduction import Repeat, Works
 from evoring.evaluate.checks.samples import Sample
 from evoring.evaluate.protocol import (
@@ -47,7 +48,7 @@ from evoring.peer.orders import (
 )
 from evoring.peer.ports import Repeating, batch_s
 from evoring.peer.waiting import resolve
-from evoring.proving.history import Child, Evaluation, Item
+from evoring.proving.history import Child, Evaluation, Item, Repeated
 from evoring.proving.sim.disk import Medium
 from evoring.proving.sim.loop import Loop
 from evoring.results.reference import STRUCTURES
@@ -188,6 +189,7 @@ class Evaluator:
     """The Evaluator port of one process. As in the real pool, its workers share one queue and each has a spool."""
 
     timeout_s = math.inf  # a simulated evaluation always ends
+    rescores = False
     files: WorkersFiles | None = None  # where results have bundles
 
     def __init__(
@@ -218,6 +220,7 @@ class Evaluator:
         self._workers = [_Worker(self) for _ in range(slots)]
         if self.check:
             self.check.shifts.workers, self.check.shifts.slots = lambda: self._workers, slots
+        self._draws = Draws(self.check, [(each, each.is_ready) for each in self._workers])
         self._unseen: dict[_Worker | None, list[Output]] = {}
         self._outputs: list[Output] = []
         self._has_outputs = asyncio.Event()
@@ -266,6 +269,12 @@ class Evaluator:
             queue.clear()
             queue.extend(kept)
         self.emit([Failed(job, WITHDRAWN, "", 0.0) for order in dropped for job in order.jobs], at_once=True)
+
+    async def draw(self, samples: Sequence[Sample]) -> dict[bytes, list[float | None]]:
+        began, drawn = self.loop.clock.now, await self._draws.make(samples)
+        for id, fitness in drawn.items():
+            self.log.record(Repeated(began, self.loop.clock.now, id.hex(), tuple(fitness)))
+        return drawn
 
     async def works(self, with_new: bool = False) -> bool:
         if self.check is None or with_new:
@@ -387,6 +396,9 @@ class _Worker:
         self._repeats.append((sample, scale, answer))
         self.wake()
         return await answer
+
+    def is_ready(self) -> bool:
+        return not self._is_held
 
     def spawn(self, check: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         self._checks[task := self._loop.create_task(check)] = None

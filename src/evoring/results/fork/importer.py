@@ -155,6 +155,7 @@ class _Importer:
             if not names_what_it_imports(self._intake.run.format_at_init):
                 part.require_the_kind_in(self._intake.imports)
             self._intake.note(part.facts())
+            self._intake.restore_the_winner(part.seal)
             yield part
         finally:
             self._source.call(held.close)

@@ -30,6 +30,7 @@ from evoring.peer.rpc.calls import Request, transfer_timeout_s
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import LOWEST, Coverage, Label, Lack, Rank
 from evoring.peer.waiting import until
+from evoring.peer.winner.contest import Contest
 from evoring.results.seal.seal import Seal
 
 LOOK_S = 0.1
@@ -130,6 +131,13 @@ class Intake:
 
     def note(self, imports: Imports) -> None:
         self._node.register.merge(RunState(imports=imports))
+
+    def restore_the_winner(self, seal: Seal) -> None:
+        """Any contest of this ring replaces it."""
+        if self.run.fork.restores and seal.winner:
+            made = seal.progress.totals.evaluations
+            contest = Contest(nonce=made + seal.repeats, winner=seal.winner, repeats=seal.repeats, evaluations=made)
+            self._node.register.merge(RunState(contest=contest))
 
     async def until_it_opens_or_ends(self) -> None:
         was_open = self.is_open

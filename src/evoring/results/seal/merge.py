@@ -27,6 +27,7 @@ from evoring.peer.membership.config import KEYS, Config, Phase, Version
 from evoring.peer.orders import Spooled
 from evoring.peer.storage.archive import Retention
 from evoring.peer.storage.leaders import Coverage
+from evoring.peer.winner.contest import Contest, later
 from evoring.results.seal.seal import Board, Islands, Listed, Seal, elites_among
 
 
@@ -41,6 +42,7 @@ class Merge:
         self._configs: dict[Version, Config] = {}
         self._agreed: dict[Version | None, RunState] = {}  # the floor and the retired members, under each config
         self._coverage, self._imports = Coverage(), Imports()
+        self._contest = Contest()
         self._leaders: set[Label] = set()
         self._spooled: set[bytes] = set()  # refs
         self._losers: list[Rank] = []  # spooled without their weights
@@ -65,6 +67,7 @@ class Merge:
         agreed = RunState(floor=run_state.floor, retired=peerset.pack(run_state.given_up))
         self._agreed[version] = agreed.merge(self._agreed.get(version, agreed))
         self._imports = self._imports.merge(run_state.imports)
+        self._contest = later(run_state.contest, self._contest) or self._contest
         self._coverage = self._coverage.merge(disk.index[0])
         self._leaders.update(Label(*each[:2], 0, *each[3:]) for each in disk.index[1])
         self._leaders.update([Label(*run_state.best_rank, 0, Retention.LEADER)] if run_state.best else [])
@@ -174,6 +177,8 @@ class Merge:
             self._imports.is_open(run.fork),
             len(config.origins),
             may_lack_leaders or (missing > 0 and self._emptied(members, unread) + missing >= run.archive.copies),
+            winner=self._contest.winner,
+            repeats=self._contest.repeats,
             signs=run.problem.signs,
             steps=run.problem.step_sizes,
             lost=sorted(self.acknowledged.union(verdict.lost, verdict.unfound) - {key_of(id) for _, id in ranks}),

@@ -1,0 +1,64 @@
+"""The repeats from which a noisy run's winner comes (`peer/winner`). Real and simulated pools both use this.
+
+A worker makes one between two jobs, as it does a check. So it is never pruned, resumes no checkpoint of the search, and
+is in no spool and no count. It stands only if the check vouches for what it has read, and if a test that follows it
+finds that the machine's scores have not shifted.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from operator import length_hint
+
+from evoring.evaluate.checks.check import Check
+from evoring.evaluate.checks.drafts import LACKS_WEIGHTS
+from evoring.evaluate.checks.reproduction import Subject
+from evoring.evaluate.checks.samples import Sample
+from evoring.evaluate.problem import ANY_SCORE
+from evoring.evaluate.watch.fingerprints import Fingerprints
+from evoring.peer.orders import WITHDRAWN, Failed
+
+LOOK_S, LOOKS = 0.02, 500  # for a worker that is being replaced
+
+
+class Draws:
+    def __init__(self, check: Check | None, workers: Sequence[tuple[Subject, Callable[[], bool]]]) -> None:
+        """Each worker comes with whether it is ready."""
+        self._check, self._workers = check, workers
+        self._vouched: Fingerprints | None = None  # the latest inputs
+
+    async def make(self, samples: Sequence[Sample]) -> dict[bytes, list[float | None]]:
+        """As `Evaluator.draw`."""
+        drawn: dict[bytes, list[float | None]] = {}
+        turns = iter(samples)
+
+        async def work(worker: Subject, is_ready: Callable[[], bool]) -> None:
+            while await _comes_true(is_ready, lambda: not length_hint(turns)) and (sample := next(turns, None)):
+                await asyncio.wait([task := worker.spawn(self._one(worker, sample))])
+                if not (found := [None] if task.cancelled() else task.result()):  # cancelled: the worker has died
+                    break
+                drawn.setdefault(sample[0].id, []).extend(found)
+
+        await asyncio.gather(*(work(*each) for each in self._workers))
+        if self._check and drawn:
+            await self._check.shifts.verify(again=True)
+        return drawn
+
+    async def _one(self, worker: Subject, sample: Sample) -> list[float | None]:
+        """Empty if the machine is at fault."""
+        if check := self._check:
+            check.overruns = 0  # or a leader that hangs now and then would double the timeout each time
+        if isinstance(found := await worker.repeat(sample, ANY_SCORE), Failed):
+            return [None] if found.began and found.error not in (WITHDRAWN, LACKS_WEIGHTS) else []
+        if check and not (found.inputs == self._vouched and check.trusts(found.inputs)):
+            if not await check.vouches_for(worker, found.inputs):
+                return []
+            self._vouched = found.inputs
+        return [None if found.record.violation else found.record.fitness]
+
+
+async def _comes_true(condition: Callable[[], bool], is_needless: Callable[[], bool]) -> bool:
+    for _ in range(LOOKS):
+        if condition() or is_needless():
+            break
+        await asyncio.sleep(LOOK_S)
+    return condition()

@@ -1,0 +1,186 @@
+"""Takes the contests of a noisy run through their rounds. One peer does so, a hub, which has no authority.
+
+If it fails, the next goes on from the round that the register has. Only the larger side of a partition holds contests.
+
+The last begins once every peer is done, and the run finishes only after it. So each of its steps is bounded, and so is
+the number of hubs that may try. A contest that is given up leaves the winner of the one before.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import replace
+
+from evoring.model.errors import NotFound, Unsure
+from evoring.peer.archive.index import Index
+from evoring.peer.archive.lookup import Lookup
+from evoring.peer.archive.poll import LeaderPoll
+from evoring.peer.archive.writes import Writer
+from evoring.peer.consensus.register import Register
+from evoring.peer.consensus.run_state import RunState
+from evoring.peer.context import Context
+from evoring.peer.rpc.hubs import Hub, usual_hub
+from evoring.peer.storage.archive import Retention
+from evoring.peer.waiting import AutoResetEvent, now
+from evoring.peer.winner import budget
+from evoring.peer.winner.contest import MOST_ARMS, NO_END, Contest, Plan
+from evoring.peer.winner.repeats import TRIES, Repeats
+
+LOOK_EVERY_S = 1.0
+MOST_TAKEOVERS = 8
+STOPPED_S = 12.0  # after which the last contest is given up, if an operator has asked for the stop
+
+
+class Contests:
+    def __init__(
+        self,
+        ctx: Context,
+        register: Register,
+        index: Index,
+        polls: LeaderPoll,
+        lookup: Lookup,
+        writer: Writer,
+        repeats: Repeats,
+        progress: Callable[[], tuple[int, float]],
+    ) -> None:
+        """`progress()` is the ring's evaluations and its running time."""
+        self._ctx = ctx
+        self._register = register
+        self._index = index
+        self._polls = polls
+        self._lookup = lookup
+        self._writer = writer
+        self._repeats = repeats
+        self._progress = progress
+        self._ending_since = math.inf
+        self._wake = AutoResetEvent()
+
+    @property
+    def _contest(self) -> Contest:
+        return self._register.run_state.contest or Contest()
+
+    @property
+    def _ending(self) -> int:
+        """The continuation of the run that is at its end, if any."""
+        return NO_END if self._register.awaited else self._ctx.config.continuation
+
+    @property
+    def _is_overdue(self) -> bool:
+        return self._register.run_state.stop_asked and now() > self._ending_since + STOPPED_S
+
+    @property
+    def _is_the_hub(self) -> bool:
+        ctx, register = self._ctx, self._register
+        is_able = register.caught_up and ctx.members.margin >= 0
+        is_importing = register.owes_imports and self._ending == NO_END
+        return is_able and not (register.finished or is_importing) and usual_hub(ctx, Hub.TOP) == ctx.me
+
+    async def run(self) -> None:
+        self._register.listeners.append(self._note_the_ending)
+        self._note_the_ending()
+        while True:
+            step = self._next_step(self._contest) if self._is_the_hub else None
+            if step and (following := await self._unless_overtaken(step)):
+                await self._write(following)
+            else:
+                await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
+
+    async def _write(self, contest: Contest) -> None:
+        """A hub that is cut off gets only one step ahead of the majority, which the next hub's first write outdoes."""
+        session = self._ctx.session
+        step = contest.step + (1 if contest.nonce == session else 2)
+        self._register.merge(RunState(contest=replace(contest, step=step, nonce=session)))
+        while not await self._register.read_with_writeback():
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    def _note_the_ending(self) -> None:
+        if self._register.awaited:
+            self._ending_since = math.inf
+        elif self._ending_since == math.inf:
+            self._ending_since = now()
+            self._wake.set()
+
+    async def _unless_overtaken(self, step: Coroutine[Any, Any, Contest]) -> Contest | None:
+        def standing() -> object:
+            return self._contest, self._ending, self._is_overdue, self._register.finished
+
+        before, task = standing(), self._ctx.spawn(step)
+        while not task.done() and standing() == before:
+            await asyncio.wait([task], timeout=LOOK_EVERY_S)
+        task.cancel()
+        return task.result() if standing() == before else None
+
+    def _next_step(self, contest: Contest) -> Coroutine[Any, Any, Contest] | None:
+        if (ending := self._ending) != NO_END:
+            if contest.closed >= ending:
+                return None
+            if contest.closes != ending or self._is_overdue:
+                return self._begin_the_last(replace(contest, closes=ending))
+        if contest.arms:
+            return self._play(contest) if contest.nonce == self._ctx.session else self._take_over(contest)
+        target, best = self._ctx.run.stop.target_fitness, self._register.run_state.best_rank[0]
+        may_have_it = target is not None and best >= target * self._ctx.sign
+        plan = budget.during_the_run(contest, self._progress()[0], may_have_it)
+        if plan and self._index.ranking and not self._register.run_state.stop_reason:
+            return self._begin(replace(contest, closes=NO_END), plan)
+        return None
+
+    def _pace(self) -> budget.Pace:
+        (evaluations, elapsed_s), peers = self._progress(), self._repeats.evaluators()
+        evaluators = sum(peers.values())
+        evaluation_s = max(elapsed_s, 1e-3) * evaluators / max(evaluations, 1)
+        return budget.Pace(evaluations, len(peers), evaluators, evaluation_s)
+
+    async def _begin_the_last(self, contest: Contest) -> Contest:
+        plan = budget.at_the_end(contest, self._pace(), self._register.run_state.stop_asked)
+        if plan is None or self._is_overdue:
+            return contest.ended()
+        await self._polls.refresh()
+        return await self._begin(contest, plan) if self._index.ranking else contest.ended()
+
+    async def _begin(self, contest: Contest, plan: Plan) -> Contest:
+        leaders = [label.id for label in reversed(self._index.ranking[-MOST_ARMS:])]
+        return replace(contest.begun(leaders, plan, self._ctx.sign), evaluations=self._progress()[0])
+
+    async def _take_over(self, contest: Contest) -> Contest:
+        """The wait grows, so that two peers which both take themselves for the hub let each other work."""
+        await asyncio.sleep(contest.takeovers * LOOK_EVERY_S)
+        is_hopeless = contest.takeovers >= MOST_TAKEOVERS
+        return contest.ended() if is_hopeless else replace(contest, takeovers=contest.takeovers + 1)
+
+    async def _play(self, contest: Contest) -> Contest:
+        chosen = contest.arms[0].id
+        structure = await self._keep(chosen, contest) if contest.is_measuring else b""
+        if structure is None:
+            return contest.ended()
+        if contest.is_measuring:
+            self._ctx.log("chosen", id=chosen.hex())
+        drawn = await self._repeats.make(contest, self._pace().evaluation_s)
+        if drawn is None:
+            return replace(contest.ended(), winner=None, inherits=True)
+        if not contest.is_measuring:
+            return contest.after_choosing(drawn)
+        following = contest.after_measuring(drawn[chosen], structure, self._ctx.sign)
+        if (winner := following.winner) and winner is not contest.winner:
+            self._ctx.log("measured", id=chosen.hex(), mean=winner.mean, repeats=winner.repeats)
+        return following
+
+    async def _keep(self, id: bytes, contest: Contest) -> bytes | None:
+        """Pins it, so that no lucky draw displaces it, and its owner archives it (P1). Gives its structure.
+
+        None if it cannot be kept. The finish archives every leader anyway.
+        """
+        if contest.winner and contest.winner.id == id:
+            return contest.winner.structure
+        for attempt in range(TRIES):
+            await asyncio.sleep(attempt * LOOK_EVERY_S)
+            with suppress(NotFound, Unsure):
+                structure, peers = (await self._lookup.find(id)).summary.structure, list(self._writer.nearest(id))
+                if label := self._index.get(id):
+                    holders = (await self._writer.raise_retention([label], peers, Retention.PINNED)).get(id, [])
+                    if 2 * len(holders) > len(peers) or contest.closes != NO_END:
+                        return structure
+        return None

@@ -1,0 +1,85 @@
+"""The winner of a noisy run comes from fresh repeats, is not forgotten, stays readable, and costs little.
+
+Only a simulation logs the repeats themselves.
+"""
+
+import math
+import statistics
+from collections.abc import Iterator
+from math import inf
+
+from evoring.proving.check.facts import SETTLE_S, Facts
+from evoring.proving.check.verdict import Breach, Verdict, verdict
+from evoring.proving.history import Call, Evaluation, Event, Listing, Repeated, ShownWinner
+
+MOST_SHARE = 0.03  # of the evaluations, which leaves room for the tests for shifts
+SHORT_SHARE, SHORT_REPEATS = 0.1, 128
+
+
+def check_winner(facts: Facts) -> Verdict:
+    reads = [call for call in facts.answered("status") if call.winner]
+    first = {call.winner: call for call in reversed(reads) if call.winner and call.winner.repeats}
+    breaches = [*_at_the_finish(facts, reads)]
+    if facts.setup.cost == "simulated":
+        breaches += [*(b for shown, call in first.items() for b in _stale(facts, shown, call)), *_too_many(facts)]
+    repeats = sum(len(each.fitness) for each in facts.history.all(Repeated))
+    return verdict(
+        "winner",
+        "a noisy run's winner comes from fresh repeats, and is kept",
+        breaches,
+        exercised=bool(reads),
+        summary=f"{len(first):,} figures shown, from {repeats:,} repeats",
+    )
+
+
+def _stale(facts: Facts, shown: ShownWinner, call: Call) -> Iterator[Breach]:
+    """Its figures must be those of repeats that began after it was chosen. Faults may have lost some of those."""
+    if facts.setup.old_folders:
+        return
+    measured = (each for each in facts.events("measured") if each.fields["id"] == shown.id and each.time <= call.end)
+    for event in measured:
+        fresh = _repeats_for(facts, event)
+        if len(fresh) > shown.repeats and not facts.is_calm(_chosen_at(facts, event) - SETTLE_S, event.time):
+            return
+        if len(fresh) == shown.repeats > 1:
+            figures = statistics.mean(fresh), statistics.stdev(fresh) / math.sqrt(len(fresh))
+            if all(map(math.isclose, figures, (shown.mean, shown.standard_error or 0.0))):
+                return
+    message = f"showed {shown.id} at {shown.mean} from {shown.repeats} repeats, which its fresh repeats do not give"
+    yield facts.breach(call.end, call.peer, message)
+
+
+def _chosen_at(facts: Facts, measured: Event) -> float:
+    own = (each for each in facts.events("chosen") if (each.peer, each.pid) == (measured.peer, measured.pid))
+    return max((each.time for each in own if each.time <= measured.time), default=inf)
+
+
+def _repeats_for(facts: Facts, measured: Event) -> list[float]:
+    since = _chosen_at(facts, measured)
+    batches = (each for each in facts.history.all(Repeated) if since <= each.begin and each.end <= measured.time)
+    return [one for each in batches if each.id == measured.fields["id"] for one in each.fitness if one is not None]
+
+
+def _at_the_finish(facts: Facts, reads: list[Call]) -> Iterator[Breach]:
+    """All name one winner. It is a measured one if any was shown before, and the archive has it."""
+    last = [call for call in reads if call.begin >= facts.mark("audit") and call.state == "finished"]
+    earlier = [call for call in reads if call.winner and call.winner.repeats]
+    for call in last if earlier and not facts.may_have_forgotten(earlier[0].begin, facts.ended) else ():
+        assert call.winner
+        if call.winner != last[0].winner:
+            yield facts.breach(call.end, call.peer, f"names {call.winner}, and peer {last[0].peer} {last[0].winner}")
+        elif not call.winner.repeats:
+            yield facts.breach(call.end, call.peer, f"has forgotten the winner of {facts.when(earlier[-1].end)}")
+        elif not facts.disks_lost(facts.began, facts.ended):
+            for listing in (each for each in facts.history.all(Listing) if not each.unreachable):
+                if call.winner.id not in dict(listing.candidates):
+                    yield facts.breach(listing.time, listing.peer, f"does not list the winner, {call.winner.id}")
+
+
+def _too_many(facts: Facts) -> Iterator[Breach]:
+    """A fault may have a round played again, and a target calls for contests of its own."""
+    batches, made = facts.history.all(Repeated), len(facts.history.all(Evaluation))
+    if batches and facts.is_calm(batches[0].begin, facts.ended) and facts.setup.stop.target_fitness is None:
+        repeats = sum(len(each.fitness) for each in batches)
+        if repeats > max(MOST_SHARE * made, min(SHORT_SHARE * made, SHORT_REPEATS)):
+            yield Breach(batches[-1].end, (), f"the ring made {repeats:,} repeats for {made:,} evaluations")
