@@ -212,6 +212,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 
 ## Wrong answers
 
+- [Lists were called exact without a result that its evaluator had yet to hand over](result-still-with-its-evaluator.md)
 - [Entries that were back still counted as lost while their owner's disk failed](failing-owner-keeps-an-entry-lost.md)
 - [An evaluation is scored with an output that several loads wrote at once](overlapping-loads-spoil-an-output.md)
 - [A fork that is stopped in mid-import calls all ranks exact](stopped-fork-calls-ranks-exact.md)
