@@ -36,6 +36,7 @@ from evoring.launch.supervisor import STOP_SIGNALS, Plan, Supervisor
 from evoring.model.candidate import structure_id
 from evoring.model.causes import cause_of
 from evoring.model.errors import Conflict, EvoringError, InvalidInput, NoRoom, NotFound, Unsure
+from evoring.model.export import Reevaluated
 from evoring.model.files import write_private, write_run
 from evoring.model.search import Reference, Run
 from evoring.model.views import Status
@@ -266,6 +267,7 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
     result = outcome.stored(folder) if request.reevaluations != 0 else None
     if result is None or (request.reevaluations is None and result.has_a_winner):
         _require_unchanged(read)
+        _note_failed_repeats(result.reevaluated if result else [])
         return
     budget = request.reevaluations or max(result.evaluations // EVALUATIONS_PER_REPEAT, LEAST_REPEATS)
     if (saved := outcome.saved_ranking(folder, result.evaluations)) is None or saved.budget != budget:
@@ -274,9 +276,13 @@ def _reevaluate(folder: RingFolder, run: Run, request: Request) -> None:
         run = run.with_baseline(baseline_of(run, folder.all_data()))
         ranking = reevaluate(run, result.top, budget, request.workers, _ignore)
         _require_unchanged(read)
-        if failures := ranking[0].failures:
-            _note(f"the best failed or was infeasible in {failures:,} of its repeats, which are not in its mean")
+        _note_failed_repeats(ranking)
         outcome.save_ranking(folder, outcome.Ranking(result.evaluations, budget, ranking))
+
+
+def _note_failed_repeats(ranking: list[Reevaluated]) -> None:
+    if ranking and (failures := ranking[0].failures):
+        _note(f"the best failed or was infeasible in {failures:,} of its repeats, which are not in its mean")
 
 
 def _require_unchanged(read: dict[str, str]) -> None:
