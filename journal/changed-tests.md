@@ -221,7 +221,7 @@ The changes that are not below follow a new signature, or are as strict.
 
 | Test | Finding |
 |---|---|
-| `ring/test_snapshots.py`, what another has left | **A case was dropped because it now gives wrong scores.** A file that one evaluation leaves changes later ones: all three exported scores were 100 too high, with no error. The guarantees exclude such a fitness, but private folders had made it right. It is back as `known_issues/test_leftover_file.py` |
+| `ring/test_snapshots.py`, what another has left | **A case was dropped because it now gives wrong scores.** A file that one evaluation leaves changes later ones: all three exported scores were 100 too high, with no error. The guarantees exclude such a fitness, but private folders had made it right. It is now [a condition](what-cannot-be-seen.md) |
 | `ring/test_noisy_outputs.py`, a rare output | **It can hardly fail.** Its fitness no longer reads the file, so nothing could mislead it |
 | `peer/test_fork_budget.py` | **Looser.** The budget rose from 400 to 600 when the import's reservation grew. A fork with a budget in between now waits for an import that hangs. **Since restored:** 400 holds for folders that hang, and for samples that hang if the old peers keep four lineages, as they did. With 16, the import reserves 536 of 600, where it reserved 248 of 400 |
 | `peer/test_lost_zones.py`, a worn zone | **Slightly looser.** It counts from the detection, so a retirement may come at 31.1 s, where 29 s was the limit. **Since restored:** both limits hold. Five seeds give 27.2 to 28.7 s |
@@ -433,3 +433,13 @@ The expected failure about a fork whose logs were all renamed, cut and resampled
 
 `test_one_lost_entry_is_counted_though_later_ones_outnumber_it` demanded `lost_entries` of 1 while an unrelated member was down. [That cannot be known](catalogue.md#unfound-is-not-lost). It now demands 1 unfound and none lost at that moment, starts the member again, and demands the reverse 15 s later.
 `test_nothing_is_called_lost_while_the_member_with_the_last_copy_is_down` now keeps its entry off the islands, from which an unfound entry is archived again. It asserts what it did before.
+
+## Noisy functions that start programs, and the conditions
+
+A noisy `minimize` that starts a program now needs `inputs=`. The fixtures `unseen_files`, `edits_during_a_call`, `data_wrong_for_a_moment` and `files_come_and_go`, and the calls in `test_own_files_come_and_go.py` and `test_data_changes_in_a_noisy_call.py`, pass `inputs=[]`. That declares nothing, so they test what they did.
+
+| Of `known_issues` | Became |
+|---|---|
+| The report on wrong data, in `test_undeclared_data.py` | `host/test_reports_on_changed_data.py`, with a control |
+| The scratch file outside the project, in `test_shared_files.py` | A test of `host/test_like_separate_programs.py`, also isolated. It ends its pause when the other evaluation has written, where it waited 20 s |
+| The rest of those, and `test_unseen_files.py`, `test_unseen_edits.py`, `test_folders.py` and `test_leftover_file.py` | Tests of what holds under [the conditions](what-cannot-be-seen.md). The three of `test_unseen_files.py` that start programs are refused at their first call |

@@ -39,6 +39,6 @@ An exact run repeats scores, so a missed edit is soon caught. A problem without 
 
 ## What a copy gives up
 
-- A load that prepares a file outside its copy takes no turn.
+- A load that prepares a file outside its copy takes no turn. It is [held instead](what-cannot-be-seen.md#where-the-argument-failed), where that shows.
 - A problem that edits its own template is not held. It scores as a plain loop does.
 - A server that the user has started in the real project reads the real files. A full path in a text file of the snapshot is refused, and one that Python or a command uses holds the run. One that a program computes is not seen.

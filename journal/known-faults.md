@@ -51,8 +51,8 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Ranks are exact without the leaders that a majority's lost disks had | No fix possible: no record of them is left |
 | A noisy run accepts a wrong machine that differs in no file | Open ([test](../tests/known_issues/test_fitness.py)) |
 | A machine that goes wrong counts until its next check | No fix possible: only a second evaluation shows it |
-| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is open ([tests](../tests/known_issues/test_shared_files.py)) |
-| An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
+| Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is fixed or [a condition](what-cannot-be-seen.md) |
+| An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is fixed or [a condition](what-cannot-be-seen.md) |
 | A late command without a `revision` undoes a later one | No fix possible: it is byte for byte a new command |
 | An averaged part of a flight passes for another flight | [Fixed](bugs/converted-copy-lands-in-test.md), and so is a smoothed part |
 | `1.200` among decimal commas is read as thousands | [Fixed](bugs/ambiguous-cells-are-guessed.md): a new search refuses such a channel unless some log settles it |
@@ -66,14 +66,14 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A fork of a backup keeps stale scores | [Fixed](bugs/fork-of-a-backup-mixes-scores.md) |
 | Evaluators that share a load share a scratch name | Gone for users' problems, which [each worker now loads](real-folder.md) |
 | An object of the space keeps an evaluation's changes | [Fixed](bugs/space-object-with-hidden-state.md), [also if the function forks](bugs/a-fork-hides-a-written-array.md) |
-| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is open ([test](../tests/known_issues/test_unseen_files.py)) |
+| New data passes for an output | [Fixed](bugs/data-added-beside-outputs.md) under `minimize`, unless its programs always make unnamed files there. The rest is fixed or [a condition](what-cannot-be-seen.md) |
 | A file that keeps changing is watched no longer | [Fixed](bugs/minimize-forgets-files-that-it-gave-up.md) |
-| A checkpoint is resumed after its data has grown | [Fixed](bugs/grown-data-passes-for-a-log.md) if it grows over 5 s after the kill. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
-| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files, and for undeclared data that both evaluators read early. The rest is open ([test](../tests/known_issues/test_undeclared_data.py)) |
+| A checkpoint is resumed after its data has grown | [Fixed](bugs/grown-data-passes-for-a-log.md) if it grows over 5 s after the kill. The rest is fixed or [a condition](what-cannot-be-seen.md) |
+| Pruning uses reports that were made under wrong data | [Fixed](bugs/reports-on-an-edited-file-prune.md) for the snapshot's files, and for undeclared data that both evaluators read early. The rest is fixed or [a condition](what-cannot-be-seen.md) |
 | `rescore` compares only the first objective | [Fixed](bugs/rescore-excuses-other-objectives.md) |
 | A wild later objective counts until the next check | [Fixed](bugs/wild-later-objective-is-kept.md), but not for niches or violations |
 | Edits of code keep old scores | [Fixed](bugs/name-that-comes-or-goes.md) for code that is reached by name, and [under `defaults`](bugs/defaults-excuse-an-unchecked-edit.md) |
-| Joined machines lack the caller's settings of libraries | [Fixed](bugs/joiners-lack-library-settings.md) where a sample at the end shows it. The rest is open ([test](../tests/known_issues/test_unseen_edits.py)) |
+| Joined machines lack the caller's settings of libraries | [Fixed](bugs/joiners-lack-library-settings.md) where a sample at the end shows it. The rest is fixed or [a condition](what-cannot-be-seen.md) |
 | A search ends before its noise is found | [Fixed](bugs/search-ends-before-its-check.md), unless evaluations take over 10 minutes |
 | A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check ([test](../tests/known_issues/test_fitness.py)) |
 | After Ctrl-C, `load` shows an unchecked best, with a warning | Open: hiding it would bring back [a worse bug](bugs/ctrl-c-leaves-out-the-best.md) |
@@ -243,7 +243,7 @@ The models that made and tested the fixes named these.
 | The watch on the project let wrong scores count in four ways, and stopped sound runs in four | [Fixed](bugs/one-observation-excuses-for-good.md). Two other kinds of sound problem are now held |
 | If the problem starts programs, some added files and edited modules reach its scores unnoticed | Closed by [isolation](isolation.md), which a noisy run of such a problem has by default |
 | Native code reaches a helper by shared memory or a pipe, and its data is edited unseen | Closed by [isolation](isolation.md) if the problem starts the helper. Otherwise that data must be declared |
-| `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless a program gets that copy and the code does not hold its name ([test](../tests/known_issues/test_unseen_edits.py)) |
+| `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless a program gets that copy and the code does not hold its name. The rest is [a condition](what-cannot-be-seen.md) |
 | During slow evaluations, a program's read of a shared `*.log` passes for the user's | Closed by [isolation](isolation.md), which a noisy run of such a problem has by default |
 | A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
 | A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md), also [during its first reader](bugs/edit-behind-the-first-reader.md) and [for a database](bugs/minimize-misses-native-reads.md). It is open for a file that the call made ([test](../tests/known_issues/test_edits_during_a_call.py)) |

@@ -12,5 +12,5 @@
 
 **Cost.** Even a new comment in such a module ends the call. If a child neither reports nor has bytecode, a module that only some structures import may still go unwatched. So may one whose `PYTHONPATH` a Makefile sets, and an edit during a pool's first evaluation.
 
-**A fix that failed.** In `f5ef1f08`, one read of a source was enough under such a command. That caught a module which is imported now and then (`tests/known_issues/test_unseen_files.py`).
+**A fix that failed.** In `f5ef1f08`, one read of a source was enough under such a command. That caught a module which is imported now and then.
 But a script that was only looked at could no longer be edited before a resume, as `test_a_script_that_was_only_looked_at_may_be_edited` showed. Without bytecode, inotify gives the same events for an import and a look. It was undone.

@@ -13,4 +13,4 @@ Refusing at once would turn away every problem that downloads its data or builds
 
 **Cost.** A cache that those evaluations do not build, or a file on which no score depends, must be copied or listed in `outputs`.
 
-**What is left.** A file that `init` did not see, or that goes later (`tests/known_issues/test_undeclared_data.py`). A file is also excused if the machine reads an unknown one with the same extension, since temporary files and shared volumes have other names there.
+**What is left.** A file that `init` did not see, or that goes later ([a condition](../what-cannot-be-seen.md)). A file is also excused if the machine reads an unknown one with the same extension, since temporary files and shared volumes have other names there.

@@ -22,5 +22,5 @@ A report on wrong undeclared data still pruned, if the two evaluators had read d
 
 **Cost.** A report grows by 22 bytes for each such digest.
 
-**What is left.** Later files, and those that the reader has not read (`tests/known_issues/test_undeclared_data.py`). Hashing those would read data that the problem may not need, and the watch would take that read for the problem's.
+**What was left,** and has since [been fixed](../what-cannot-be-seen.md#where-the-argument-failed). Later files, and those that the reader has not read. Hashing those would read data that the problem may not need, and the watch would take that read for the problem's.
 Passing over every report of another set would end pruning wherever a structure picks its files.

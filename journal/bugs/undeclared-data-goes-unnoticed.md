@@ -41,6 +41,6 @@ The first fix left three cases, and said that only scanning source could settle 
 
 **A second report.** The run has only the digest of a listing. The worker takes out the unread files one by one, newest first, up to 1,000, and the listing is the same if one of these digests is the run's. Times give only the order, so wrong ones cannot make a wrong machine pass. Here inotify fits, since a read by a stranger only brings the stricter comparison back: once any process has read a file of the listing that is no input, nothing is taken out. Without that watch, the test with native reads accepts the wrong machine.
 
-**What is left** A library that finds data in a hidden folder by itself makes the same calls as one that reads its cache, so the [contract](../../docs/guarantees.md#one-fitness-function) leaves it out, with Pythons that ignore `PYTHONPATH`. A second report still costs checkpoints, since an evaluation resumes before it has shown what native code reads (`tests/known_issues/test_undeclared_data.py`).
+**What is left** A library that finds data in a hidden folder by itself makes the same calls as one that reads its cache, so the [contract](../../docs/guarantees.md#one-fitness-function) leaves it out, with Pythons that ignore `PYTHONPATH`.
 
 **Tests** `tests/host/test_wrong_data.py`, `test_other_data.py`, `test_scripts.py` and `test_outputs_beside_data.py`; `tests/optimize/test_files_come_and_go.py` and `test_own_files_come_and_go.py`.

@@ -129,6 +129,24 @@ async def test_a_full_path_into_the_project_gives_no_score(home, code):  # noqa:
         assert (await outcome(pool, code.format(home))).startswith(f"{HELD}the problem uses {home}")
 
 
+@pytest.mark.parametrize(
+    ("load", "is_held"),
+    [
+        ("Path('../shared').write_text('2')", True),
+        ("shell('printf 2 > ../shared')", True),
+        ("shell('printf 2 > ../draft; mv ../draft ../shared')", False),
+        ("shell('echo >> ../shared')", False),
+    ],
+)
+@on_uvloop
+async def test_a_file_that_each_load_rewrites_outside_its_copy_is_in_no_score(home, load, is_held):  # noqa: F811
+    put(home.parent / "shared", "2")
+    with a_pool(home, load) as pool:
+        assert await outcome(pool, "1") == 1
+        found = await outcome(pool, "open('../shared').read()")
+        assert found.startswith(f"{HELD}each load of the problem writes") if is_held else found == 2
+
+
 @on_uvloop
 async def test_an_ignored_file_is_absent_and_is_named_if_the_problem_needs_it(home):  # noqa: F811
     put(home / "notes", "2")

@@ -54,7 +54,7 @@ async def test_a_peer_keeps_its_code_while_the_update_is_away(tmp_path, monkeypa
     monkeypatch.setattr(project, "until_tick", lambda *_: looks.append(1) or 0.01)
     with closing(Workspace(updates.latest(run))) as workspace, ExitStack() as later:
         setup = SimpleNamespace(workspace=workspace, later_workspaces=later, folder=SimpleNamespace(path=tmp_path))
-        pool = SimpleNamespace(reload=lambda environment: None)
+        pool = SimpleNamespace(reload=lambda environment: None, slots=1)
         away = signed.rename(tmp_path / "away")
         following = project.follow_project(run, setup, pool, lambda event, **_: events.append(event), project.InUse())
         task = asyncio.create_task(following)

@@ -118,6 +118,7 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         If a call cannot tell whether the function is the same, it names a version by which you vouch for that.
     inputs
         Files and folders that the function depends on, however it reads them. A change to one is another function.
+        A noisy function that starts a program must have this, even if it is empty.
     outputs
         Files and folders that it writes through other programs, so that a change to one is no change of its data.
     progress
@@ -134,6 +135,7 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         the search. They are sent the function and the working folder.
     ignore, environment
         Names or patterns of what they are not sent, and variables that must have this machine's values there.
+        A resumed call compares those variables too, however the function reads them.
     port, http_port
         For peers, without `listen`; and for clients, the dashboard and machines that join. Default: free ports.
     """
@@ -168,6 +170,7 @@ def _optimize(
             fingerprint.hash(encoding.outline())  # for the paths among its choices
             logs.add_texts(Path(scratch, natives.NAMED), sorted(fingerprint.paths))
         task = Task(function, space, identity, search.problem.noisy, Path(scratch))
+        task.must_declare, task.variables = task.noisy and "inputs" not in options, variables
         request = Request(
             dir=dir,
             is_named=bool(options.get("dir")),

@@ -6,13 +6,14 @@ from random import Random
 
 from evoring.evaluate import weights
 from evoring.evaluate.trial import discard_trial, has_a_trial
+from evoring.evaluate.watch import audit
 from evoring.evaluate.workers import generators
 from evoring.model.candidate import Candidate, Infeasible, Result, Structure
 from evoring.model.search import ProblemSettings
 from evoring.optimize import task
 from evoring.optimize.methods import randomness
 from evoring.optimize.problem import FunctionProblem
-from evoring.optimize.resuming import absences
+from evoring.optimize.resuming import absences, undeclared
 from evoring.optimize.resuming.additions import Additions
 from evoring.optimize.resuming.reads import TRIES, Reads
 from evoring.optimize.shipping import packing
@@ -42,6 +43,8 @@ class CallersProblem(FunctionProblem):
 
     def use_settings(self, settings: ProblemSettings) -> None:
         super().use_settings(settings)
+        if self._task.must_declare:
+            undeclared.hold_at_a_program(self._task.scratch)
         if "version" not in self.identity and not self._task.has_joined:
             absences.announce()
             call = self._task.scratch, self._task.began_ns
@@ -53,6 +56,8 @@ class CallersProblem(FunctionProblem):
         if not self._reads:
             return super()._call(structure)
         self._reads.begin()
+        for name in self._task.variables:
+            audit.note_variable(name)
         if self._additions:
             self._additions.begin()
         try:

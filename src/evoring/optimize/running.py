@@ -21,7 +21,7 @@ from evoring.model.errors import EvoringError, InvalidInput, Unsure
 from evoring.model.files import write_private
 from evoring.optimize.progress import ProgressBar
 from evoring.optimize.reports import EXIT_SAVED, Note, Opened, Progress, Refusal, Report, Request, Trial, Tried
-from evoring.optimize.resuming import additions
+from evoring.optimize.resuming import additions, undeclared
 from evoring.optimize.shipping import forking, packing
 from evoring.optimize.shipping.doubts import LOOK_S, Doubt, Doubts
 from evoring.optimize.spaces.encoding import Encoding
@@ -167,6 +167,7 @@ class Running:
 
         def look() -> None:
             additions.refuse_any(self._task.scratch)
+            undeclared.refuse_any(self._task.scratch)
             watch()
 
         tried = None

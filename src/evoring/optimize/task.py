@@ -17,6 +17,8 @@ class Task:
     identity: dict[str, str]
     noisy: bool
     scratch: Path  # private, and gone after the call
+    must_declare: bool = False  # it is noisy and has no `inputs`, so it may start no program
+    variables: list[str] = field(default_factory=list)  # declared ones, which it may read in any way
     flush: Callable[[], None] = field(default=lambda: None)  # after each evaluation
     generators: list[Any] = field(default_factory=list)
     has_joined: bool = False  # it runs on a machine that has joined, which has no `scratch`

@@ -7,6 +7,7 @@ cost each failure a copy, and fill the disk with the scratch files that must be 
 import fcntl
 import itertools
 import os
+import stat
 from contextlib import suppress
 from pathlib import Path
 
@@ -24,6 +25,10 @@ from evoring.model.search import ProblemSettings
 _LEFT_OUT = (
     "the problem reads {}, which the snapshot leaves out, and so its isolated copy lacks. List it in `inputs` under "
     "[problem]"
+)
+_REWRITTEN = (
+    "each load of the problem writes {} anew, while other evaluators may read it. Write it in the working folder, or "
+    "only if it is missing, or write a draft and rename it"
 )
 _BYPASSED = (
     "the problem uses {}, which is in the project and not in its isolated copy. Give a relative path, or one from "
@@ -43,7 +48,9 @@ class OwnCopy(WorkingFolder):
         self._inside, self._pid = f"{self.path}/", os.getpid()
         self._stale = StaleOutputs(self.path, plan, Ledger(os.fsdecode(plan.ledger)))
         self._kind: Kind | None = None  # of the call under way
-        self._bypassed = ""
+        self._held_for = ""
+        self._before_load: dict[str, os.stat_result] = {}  # files outside that the load may write
+        self._rewritten: set[str] = set()
         self._missed: set[str] = set()
 
     def begin(self, kind: Kind, subject: bytes) -> None:
@@ -58,13 +65,18 @@ class OwnCopy(WorkingFolder):
                 self._stale.note(use, name)
                 if use is Use.READ and name not in self._plan.files and not os.access(path, os.F_OK):
                     self._missed.add(name)
+        elif path in self._rewritten and use in (Use.READ, Use.PASS, Use.MENTION):
+            self._held_for = _REWRITTEN.format(_printable(path))
         elif use not in (Use.QUOTE, Use.MAKE):
             for home in self._homes:
                 if path == home or (path.startswith(f"{home}/") and path[len(home) + 1 :] in self._plan.files):
-                    self._bypassed = path
+                    self._held_for = _BYPASSED.format(_printable(path))
 
     def note_preparation(self, use: Use, path: str) -> None:
-        """A load takes no turn. Outside its copy it shares files as any program would."""
+        """A load takes no turn, so it must not rewrite a file that evaluations share."""
+        if use in (Use.WRITE, Use.PASS, Use.MENTION) and not path.startswith(self._inside):
+            with suppress(OSError, ValueError):
+                self._before_load.setdefault(path, os.stat(path))
 
     def look(self) -> None:
         """Nobody edits a copy."""
@@ -74,8 +86,10 @@ class OwnCopy(WorkingFolder):
             return None
         kind, self._kind, missed, self._missed = self._kind, None, self._missed, set()
         stale = self._stale.end_call(kind is Kind.EVALUATION)
-        if self._bypassed:
-            return Verdict(True, HELD + _BYPASSED.format(_printable(self._bypassed)))
+        if kind is Kind.LOAD:
+            self._rewritten = {path for path, before in self._before_load.items() if _is_rewritten(path, before)}
+        if self._held_for:
+            return Verdict(True, HELD + self._held_for)
         if has_failed and (lacking := sorted(filter(self._is_left_out, missed))):
             return Verdict(True, HELD + _LEFT_OUT.format(_printable(lacking[0])))
         return Verdict(True, STALE.format(_printable(stale)), is_a_failure=True) if stale else None
@@ -86,6 +100,15 @@ class OwnCopy(WorkingFolder):
     def _is_left_out(self, name: str) -> bool:
         is_there = any(os.path.isfile(f"{home}/{name}") for home in self._homes)
         return is_there and self._plan.leaves_out(name) and not os.path.lexists(self._inside + name)
+
+
+def _is_rewritten(path: str, before: os.stat_result) -> bool:
+    """In place. A log grows, and a draft that is renamed is another file."""
+    with suppress(OSError):
+        now = os.stat(path)
+        is_alike = stat.S_ISREG(now.st_mode) and now.st_ino == before.st_ino and now.st_size == before.st_size > 0
+        return is_alike and now.st_mtime_ns != before.st_mtime_ns
+    return False
 
 
 def _printable(name: str) -> str:

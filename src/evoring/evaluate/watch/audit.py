@@ -315,6 +315,11 @@ def _was_compiled(path: str) -> bool:
     return False
 
 
+def note_variable(name: str) -> None:
+    for listener in _listeners:
+        listener(Use.VARIABLE, name)
+
+
 class _Environment(type(os.environ)):  # type: ignore[misc]
     """Python has no audit event for a variable. Reads by libraries, and copies of all variables, are not told."""
 
@@ -330,6 +335,5 @@ class _Environment(type(os.environ)):  # type: ignore[misc]
         if _iterated.get(name) is not name and not (
             is_installed(file := frame.f_code.co_filename) or "<frozen " in file
         ):
-            for listener in _listeners:
-                listener(Use.VARIABLE, name)
+            note_variable(name)
         return super().__getitem__(name)

@@ -16,7 +16,8 @@ import time
 from contextlib import nullcontext, suppress
 
 from evoring.evaluate.checks.clashes import REMEDY
-from evoring.evaluate.project.contents import digest, file_clock_ns
+from evoring.evaluate.project.contents import digest, file_clock_ns, own_cache
+from evoring.evaluate.project.plan import given_plan
 from evoring.evaluate.watch import audit
 from evoring.evaluate.watch.audit import Use
 from evoring.evaluate.watch.names import is_checkpoint, portable_name
@@ -105,18 +106,21 @@ class Scratch:
 class NoisyScratch(Scratch):
     """No repeat of a noisy function shows a clash. So its evaluations take turns for as long as they share a file."""
 
-    def __init__(self, settings: ProblemSettings) -> None:
+    def __init__(self, settings: ProblemSettings, has_a_snapshot: bool) -> None:
+        """With a snapshot, the working folder has its own lock and its own judge. Then this covers only the rest."""
         super().__init__()
         self._outputs = tuple(f"{settings.path_of(name)}/" for name in settings.outputs)
-        self._turns = Turns(self._home)
+        self._outputs += (f"{self._home}/",) * has_a_snapshot
+        self._turns = Turns(_lock_for(settings) if has_a_snapshot else self._home)
         self._needs_a_turn = self._has_told = False
-        self._programs = Programs.of(settings)
+        self._programs = None if has_a_snapshot else Programs.of(settings)
         self._passed_alone: set[str] = set()  # the files through which programs have passed data in a turn
         self._has_own_names = False  # they have been seen to rewrite a file whose name is new each time
 
     def begin(self) -> None:
         self._turns.enter(self._needs_a_turn, nullcontext)
-        self._programs.begin()
+        if self._programs:
+            self._programs.begin()
         super().begin()
 
     def end(self) -> bool:
@@ -134,7 +138,7 @@ class NoisyScratch(Scratch):
 
     def _shared_by_programs(self) -> tuple[str, ...]:
         """A clash takes two writes and a read. Only in a turn is it certain whose they were."""
-        if not (done := self._programs.done()):
+        if not (done := self._programs and self._programs.done()):
             return ()
         passed = {path for path in done.passed if not is_checkpoint(path)}
         paths = {path for path in passed if done.writes[path] > 1}
@@ -154,6 +158,15 @@ class NoisyScratch(Scratch):
         super()._note(use, path)
         if self._began_ns and use in (Use.WRITE, Use.UPDATE, Use.REPLACE) and not is_checkpoint(path):
             self._is_shared(path)
+
+
+def _lock_for(settings: ProblemSettings) -> str:
+    """A folder that all evaluators of a project find on this machine. Without a cache, only those of its run do."""
+    folder = os.path.join(own_cache(), "turns", digest(os.path.realpath(settings.path_of(".")), 8).hex())
+    with suppress(OSError):
+        os.makedirs(folder, 0o700, exist_ok=True)
+        return folder
+    return os.fsdecode(given_plan().store)
 
 
 def _add(paths: set[str], path: str) -> None:

@@ -71,7 +71,9 @@ class Worker:
         weights.job.show_life = self._trials.show_life
         self._scratch = None if settings.noisy else Scratch()  # no noisy score shows a clash
         self._noisy_scratch = (
-            NoisyScratch(settings) if settings.noisy and settings.is_a_call and not inputs.project else None
+            NoisyScratch(settings, bool(inputs.project))
+            if settings.noisy and (settings.is_a_call or inputs.project)
+            else None
         )
         self._surroundings = Surroundings()
         self._surroundings.keep_what_imports_set()
