@@ -235,7 +235,7 @@ The models that made and tested the fixes named these.
 | Other processes' writes in the project can make a problem that starts programs repeat evaluations, or take turns | Open, except for [a peer's own event log](bugs/event-log-in-the-project-costs-evaluations.md) |
 | Turns wait for another run in that folder, and for a frozen evaluator | A frozen evaluator [holds up no other](../tests/host/test_who_used_a_file.py). Waiting for another run is no bug: both use the same files |
 | A running peer notices only at its next start that its machine has a new address | Open, not tried |
-| With no free inodes, `top` and `front` were once exact without a result whose weights the disk had refused | Open, not reproduced in one try with four real peers and `top`. The full peer counted none of its refused evaluations |
+| With no free inodes, `top` and `front` were once exact without a result whose weights the disk had refused | Reproduced with four real peers, 1.5 MB weights and one disk kept out of inodes for 40 s. It is no loss. The evaluator could not write the weights of 14 results, so they were never counted or kept, and 14 structures were evaluated again. Three of them would have ranked meanwhile. None of 628 exact lists lacked a result that had been kept. Holding such a result until the disk has room would idle the evaluator, and list it later than another peer's evaluation does |
 | `niches` is incomplete in a calm ring: `evoring simulate --random 1 --first-seed 1000000000365 --peers 3-8` | No wrong answer: some elites' weights were still on their way. The seed passes since the checker was loosened to allow that |
 | In seed 1000000000429, `niches` is complete without a result that its finder gave up on a damaged disk | [Fixed](bugs/complete-list-after-a-lost-elite.md). No test covers a finder that leaves, or a read of stopped folders |
 | `python -m blackbox all-full-then-freed` once counted 1,105 of 1,106 evaluations | Not reproduced in one run |
