@@ -26,8 +26,9 @@ OVERFLOWING = (
 LOSSES = pytest.mark.parametrize("setting", [BLIND, OVERFLOWING], ids=["no inotify", "full queue"])
 
 
-@pytest.fixture
+@pytest.fixture(autouse=True)
 def cache(home, monkeypatch):
+    """It remembers a folder's turns, and pytest uses a folder's name again."""
     monkeypatch.setenv("XDG_CACHE_HOME", str(folder := home.parent / "cache"))
     return folder
 
@@ -57,6 +58,17 @@ async def test_a_scratch_file_that_comes_and_goes_while_events_are_lost_is_not_s
     with a_pool(home, LIBC if is_native else "pass") as pool:
         assert await outcome(pool, "1") == await outcome(pool, f"time.sleep(0.02), {code}") == 1
         assert list(cache.rglob(TURNS))
+
+
+@pytest.mark.parametrize("data", ["1", "open('a').read()"])
+@pytest.mark.parametrize("write", [LOG, "print(1, file=self.log, flush=True)"])
+@on_uvloop
+async def test_a_log_sets_off_no_search_for_helpers(home, write, data):
+    counts = "h = os.sys.modules['evoring.evaluate.watch.helpers']; self.searches = []; "
+    counts += "h.mapped = lambda plain=h.mapped: self.searches.append(1) or plain()"
+    with a_pool(home, f"self.log = open('rows', 'a'); {counts}") as pool:
+        searches = [await outcome(pool, f"{write}, {data}, len(self.searches)") for _ in range(8)]
+    assert searches[2] == searches[-1]
 
 
 @on_uvloop

@@ -202,7 +202,7 @@ class Project(WorkingFolder):
         if call.is_a_load:
             self._logs.update(name for name in map(self._name_of, writers.logs) if name and call.is_a_log(name))
         self._helpers.are_possible |= call.is_a_load and _ended_programs() != self._programs
-        call.has_helpers = self._helpers.after_a_call(not (call.runs_programs or all(map(call.has_used, traffic))))
+        call.has_helpers = self._helpers.after_a_call(not call.runs_programs and self._has_met_others(call, traffic))
         found = self._pins.judge(call, traffic, self._kind is Kind.EVALUATION)
         if self._kind is Kind.EVALUATION and (stale := self._stale.read_by(call, traffic)) and found.edited <= stale:
             if not self._wants_a_turn:  # the reader may have been another evaluator
@@ -240,14 +240,23 @@ class Project(WorkingFolder):
     def _has_others(self) -> bool:
         return self.runs_programs or self._helpers.after_a_call(has_met_others=True)
 
+    def _has_met_others(self, call: Call, traffic: dict[str, Traffic]) -> bool:
+        """Whether another process may have used a file for it. An unread log that is known, or stays open, is none."""
+        for name, file in traffic.items():
+            is_a_known_log = call.is_a_log(name) and (name in self._products or name in call.logs)
+            if not call.has_used(name) and (
+                file.is_read or (not is_a_known_log and (file.is_opened or file.is_written))
+            ):
+                return True
+        return False
+
     def _has_touched_nothing(self, call: Call, traffic: dict[str, Traffic]) -> bool:
         """The full judgement takes note of each log, when this worker first appends to it and when it is made anew."""
         if call.is_a_load or call.shows_a_touch(self._tree.is_watched) or not call.uses.keys() <= self._products:
             return False
         if any(traffic[name].is_made for name in call.uses if name in traffic):
             return False
-        files = (*traffic.items(), *call.between.items())
-        has_met_others = bool(call.listed) or any(file.is_read or not call.is_a_log(name) for name, file in files)
+        has_met_others = bool(call.listed) or any(self._has_met_others(call, each) for each in (traffic, call.between))
         call.has_helpers = self._helpers.after_a_call(has_met_others)
         if not has_met_others:
             return True
