@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from evoring import Result
 from evoring.model.search import ArchiveSettings, StopRules
 from evoring.peer.winner import hub
-from evoring.proving.faults import Continue, Partition, PowerLoss, Stop
+from evoring.proving.faults import Continue, Kill, Partition, PowerLoss, Stop
 from evoring.proving.history import Call, Evaluation, Listing
 from tests.peer.fixtures.winner import Gaussian, last_status, noisy, repeats
 from tests.peer.watched import events, evolving, watch
@@ -138,3 +138,20 @@ def test_an_operators_stop_cuts_a_slow_last_contest_short():
     done_s = events(whole := run_with(), "done")[0].time
     assert events(whole, "finished")[0].time > done_s + 40
     assert events(run_with(Stop(at_s=done_s - whole.zero_s + 5)), "finished")[0].time < done_s + 20
+
+
+def test_a_long_last_contest_is_no_stall():
+    told = set()
+
+    def look(stage, machines):
+        for node in evolving(machines).values():
+            told.update(each.kind for each in node.watchdog.obstacles())
+
+    run = watch(noisy(StopRules(evaluations=600), 1, 2.0, duration_s=1500.0), look, every_s=5, problem=Gaussian())
+    assert events(run, "finished")[0].time > events(run, "done")[0].time + 80 and not told
+
+
+def test_a_hub_that_comes_back_empty_at_the_end_keeps_the_winner():
+    for fault in (Kill(at_s=20, for_s=8, victims=(peer,), disk="empty") for peer in range(3)):
+        scenario = noisy(StopRules(duration_s=30), cost_s=0.05, faults=(fault, Stop(at_s=21)), duration_s=45.0)
+        assert last_status(watch(scenario, problem=Gaussian())).winner.repeats

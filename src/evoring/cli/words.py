@@ -171,6 +171,8 @@ def failures(status: Status) -> str:
 def _end(status: Status) -> str:
     if status.state == "finished":
         return ""
+    if status.stop_reason and not status.not_done and status.winner and not status.winner.is_exact:
+        return "once the last repeats have found the winner; `evoring stop` cuts them short"
     if status.stop_reason:
         return f"once these peers are done: {_ids(status.not_done)}" if status.not_done else "any moment now"
     if status.remaining_s is None or status.state == "waiting":

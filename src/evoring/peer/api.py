@@ -225,11 +225,15 @@ class PeerApi:
         return views.Best(best.id.hex(), self._fitness(best.score), msgspec.json.decode(best.structure))
 
     async def winner(self) -> views.Winner:
-        """It may fall, so this peer's own copy of the register will do, once a majority has answered."""
-        return self._winner(await self.best())
+        if winner := self._winner(await self.best()):
+            return winner
+        raise Unsure("this peer is still catching up after its start; ask another")
 
-    def _winner(self, best: views.Best) -> views.Winner:
+    def _winner(self, best: views.Best) -> views.Winner | None:
+        """It may fall, so this peer's own copy of the register will do, unless that is from an old or empty disk."""
         node = self._peer.node
+        if node.ctx.run.problem.noisy and not node.register.caught_up:
+            return None
         contest = node.register.run_state.contest
         return winner_of(contest.winner if contest else None, best, node.ctx.run.problem)
 
@@ -386,9 +390,9 @@ class PeerApi:
         return self.with_best(found, best if isinstance(best, views.Best) else None)
 
     def with_best(self, found: views.Status, best: views.Best | None) -> views.Status:
-        if best is None:
+        if best is None or not (winner := self._winner(best)):
             return found
-        return msgspec.structs.replace(found, best=views.Ranked(best.id, best.fitness), winner=self._winner(best))
+        return msgspec.structs.replace(found, best=views.Ranked(best.id, best.fitness), winner=winner)
 
     async def _refresh_the_counts(self) -> None:
         node = self.node

@@ -68,7 +68,8 @@ class Watchdog:
         made = self._state.evaluations, [each.step for each in ctx.in_flight()]
         is_overdue = self._still_s("result", made, not is_busy) > QUIET_S + TIMEOUTS * ctx.run.problem.timeout_s
         done = made, self._migration.deliveries
-        if self._still_s("activity", done, is_busy and not is_overdue) > QUIET_S:
+        is_repeating = (contest := self._register.run_state.contest) and contest.arms
+        if self._still_s("activity", done, is_repeating or (is_busy and not is_overdue)) > QUIET_S:
             self.lacks |= Flag.NO_ACTIVITY
         if self._still_s("work", done, not is_overdue and (is_busy or self._may_rest)) > QUIET_S:
             self.lacks |= Flag.NO_WORK

@@ -10,6 +10,7 @@ import asyncio
 import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -32,6 +33,8 @@ from evoring.peer.winner.repeats import TRIES, Repeats
 LOOK_EVERY_S = 1.0
 MOST_TAKEOVERS = 8
 STOPPED_S = 12.0  # after which the last contest is given up, if an operator has asked for the stop
+
+Step = Callable[[], Coroutine[Any, Any, Contest]]  # gives the next value
 
 
 class Contests:
@@ -74,27 +77,26 @@ class Contests:
     @property
     def _is_the_hub(self) -> bool:
         ctx, register = self._ctx, self._register
-        is_able = register.caught_up and ctx.members.margin >= 0
         is_importing = register.owes_imports and self._ending == NO_END
-        return is_able and not (register.finished or is_importing) and usual_hub(ctx, Hub.TOP) == ctx.me
+        return ctx.members.margin >= 0 and not (register.finished or is_importing) and usual_hub(ctx, Hub.TOP) == ctx.me
 
     async def run(self) -> None:
-        self._register.listeners.append(self._note_the_ending)
+        """Each step begins with a read, so a hub that was away, or has lost its disk, goes on from the ring's value.
+
+        A hub that is cut off thus gets only one step ahead, which the next hub's first write outdoes.
+        """
+        register, session = self._register, self._ctx.session
+        register.listeners.append(self._note_the_ending)
         self._note_the_ending()
         while True:
-            step = self._next_step(self._contest) if self._is_the_hub else None
+            step = self._next_step() and await register.read_with_writeback(caught_up=True) and self._next_step()
             if step and (following := await self._unless_overtaken(step)):
-                await self._write(following)
+                number = following.step + (1 if following.nonce == session else 2)
+                register.merge(RunState(contest=replace(following, step=number, nonce=session)))
+                if not following.arms:
+                    await register.read_with_writeback(thorough=True)
             else:
                 await self._wake.wait(self._ctx.tick_in(LOOK_EVERY_S))
-
-    async def _write(self, contest: Contest) -> None:
-        """A hub that is cut off gets only one step ahead of the majority, which the next hub's first write outdoes."""
-        session = self._ctx.session
-        step = contest.step + (1 if contest.nonce == session else 2)
-        self._register.merge(RunState(contest=replace(contest, step=step, nonce=session)))
-        while not await self._register.read_with_writeback():
-            await asyncio.sleep(LOOK_EVERY_S)
 
     def _note_the_ending(self) -> None:
         if self._register.awaited:
@@ -103,30 +105,29 @@ class Contests:
             self._ending_since = now()
             self._wake.set()
 
-    async def _unless_overtaken(self, step: Coroutine[Any, Any, Contest]) -> Contest | None:
+    async def _unless_overtaken(self, step: Step) -> Contest | None:
         def standing() -> object:
             return self._contest, self._ending, self._is_overdue, self._register.finished
 
-        before, task = standing(), self._ctx.spawn(step)
+        before, task = standing(), self._ctx.spawn(step())
         while not task.done() and standing() == before:
             await asyncio.wait([task], timeout=LOOK_EVERY_S)
         task.cancel()
         return task.result() if standing() == before else None
 
-    def _next_step(self, contest: Contest) -> Coroutine[Any, Any, Contest] | None:
-        if (ending := self._ending) != NO_END:
-            if contest.closed >= ending:
-                return None
-            if contest.closes != ending or self._is_overdue:
-                return self._begin_the_last(replace(contest, closes=ending))
+    def _next_step(self) -> Step | None:
+        contest, ending, run_state = self._contest, self._ending, self._register.run_state
+        if not self._is_the_hub or contest.closed >= ending > NO_END:
+            return None
+        if ending != NO_END and (contest.closes != ending or self._is_overdue):
+            return partial(self._begin_the_last, replace(contest, closes=ending))
         if contest.arms:
-            return self._play(contest) if contest.nonce == self._ctx.session else self._take_over(contest)
-        target, best = self._ctx.run.stop.target_fitness, self._register.run_state.best_rank[0]
-        may_have_it = target is not None and best >= target * self._ctx.sign
+            return partial(self._play if contest.nonce == self._ctx.session else self._take_over, contest)
+        target = self._ctx.run.stop.target_fitness
+        may_have_it = target is not None and run_state.best_rank[0] >= target * self._ctx.sign
         plan = budget.during_the_run(contest, self._progress()[0], may_have_it)
-        if plan and self._index.ranking and not self._register.run_state.stop_reason:
-            return self._begin(replace(contest, closes=NO_END), plan)
-        return None
+        is_due = plan and self._index.ranking and not run_state.stop_reason
+        return partial(self._begin, replace(contest, closes=NO_END), plan) if plan and is_due else None
 
     def _pace(self) -> budget.Pace:
         (evaluations, elapsed_s), peers = self._progress(), self._repeats.evaluators()
@@ -142,7 +143,8 @@ class Contests:
         return await self._begin(contest, plan) if self._index.ranking else contest.ended()
 
     async def _begin(self, contest: Contest, plan: Plan) -> Contest:
-        leaders = [label.id for label in reversed(self._index.ranking[-MOST_ARMS:])]
+        if not (leaders := [label.id for label in reversed(self._index.ranking[-MOST_ARMS:])]):
+            return contest.ended()
         return replace(contest.begun(leaders, plan, self._ctx.sign), evaluations=self._progress()[0])
 
     async def _take_over(self, contest: Contest) -> Contest:
