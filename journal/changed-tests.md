@@ -443,3 +443,14 @@ A noisy `minimize` that starts a program now needs `inputs=`. The fixtures `unse
 | The report on wrong data, in `test_undeclared_data.py` | `host/test_reports_on_changed_data.py`, with a control |
 | The scratch file outside the project, in `test_shared_files.py` | A test of `host/test_like_separate_programs.py`, also isolated. It ends its pause when the other evaluation has written, where it waited 20 s |
 | The rest of those, and `test_unseen_files.py`, `test_unseen_edits.py`, `test_folders.py` and `test_leftover_file.py` | Tests of what holds under [the conditions](what-cannot-be-seen.md). The three of `test_unseen_files.py` that start programs are refused at their first call |
+
+## The watch
+
+| Test | Change | Why |
+|---|---|---|
+| `test_a_named_file_that_another_program_rewrites_costs_the_checkpoints_once` | Its program now reads the file before it rewrites it, and its name says so | It demanded the loss that [is fixed](bugs/unread-files-cost-checkpoints.md). It still shows that such a loss happens only once |
+| `test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight` | It is marked `deadline`. Its limits, workload and seed are the same | It [times out on a busy core](untouched-calls.md#three-failures-that-had-not-been-traced) |
+| Those of `test_scratch.py` | They run in a process of their own | Their audit hook failed a later test |
+| Those with `errors_after_a_kill` | The repeat must also get the result's parents | The spool now has them |
+
+These changes have had no second reader.

@@ -25,7 +25,8 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Torn weights passed for whole if their volume was mounted late](torn-draft-on-a-late-volume.md)
 - [A drained peer said that it had handed over weights that were away](drain-passes-over-absent-weights.md)
 - [A fork emptied the weights of every result if `rescore` gave only a score](rescore-drops-the-weights.md)
-- [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md) (partly open)
+- [A kill lost a result whose data was being hashed](kill-loses-a-result-whose-data-is-being-hashed.md)
+- [Files that nothing had read cost checkpoints](unread-files-cost-checkpoints.md) (partly open)
 - [Each new evaluator wiped the table that the constructor begins](constructor-wipes-its-table.md) (partly open)
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [Machines that waited to join took no large weights, and passed nothing on](waiting-machines-keep-too-little.md) (partly open)

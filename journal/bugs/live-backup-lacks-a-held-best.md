@@ -13,4 +13,4 @@ A wild result with new inputs is spooled like any other with new inputs, and the
 
 **Cost.** The export of a backup that was taken during such a check has no exact rank.
 
-**Left open.** A result with new inputs that shared a file is still not spooled. The next process would take it without the repeat, and a run's first results are those that show a clash. `6a82c010` did so, and saved the result (`tests/known_issues/test_unrepeated_results.py`). It also kept a spoilt score (`tests/ring/test_held_results.py`), so it was undone. A repeat after the restart would need the result's parents, which the spool lacks.
+**Left open then,** and [fixed since](kill-loses-a-result-whose-data-is-being-hashed.md). A result with new inputs that shared a file was not spooled. The next process would take it without the repeat, and a run's first results are those that show a clash. `6a82c010` did so, and saved the result. It also kept a spoilt score (`tests/ring/test_held_results.py`), so it was undone. A repeat after the restart would need the result's parents, which the spool lacked.

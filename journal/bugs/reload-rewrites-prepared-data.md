@@ -12,6 +12,6 @@ An evaluation that meets that read is made again, so one `cat` threw away 4 of 4
 Taking the turn at the moment of the write was not built: a load that holds the user's own lock would wait for another that waits for that lock. Nor does every load that starts a program take one, since each failure would then idle a machine for the sake of a `git rev-parse`.
 So it remains for a file that only native code or a program knows by name, for a database, and between machines that share the file.
 
-**Test.** `test_a_new_evaluator_prepares_no_file_while_others_read_it` and `test_a_first_read_of_a_file_that_is_half_prepared_is_in_no_score` in `tests/host/test_ordinary_work.py`. `test_folders.py` and `test_cut_short.py` in `tests/known_issues` show what remains.
+**Test.** `test_a_new_evaluator_prepares_no_file_while_others_read_it` and `test_a_first_read_of_a_file_that_is_half_prepared_is_in_no_score` in `tests/host/test_ordinary_work.py`. `test_a_look_at_what_the_load_has_saved_costs_no_evaluation` is in `tests/host/test_untouched_project.py`.
 
-**Cost.** The first such load in a folder is made twice. They run one at a time, and each waits for the machine's running evaluations, while new ones wait for it. A look at the file by the user counts as a read.
+**Cost.** The first such load in a folder is made twice. They run one at a time, and each waits for the machine's running evaluations, while new ones wait for it. A look at the file by the user counts as a read only if the problem has programs or helpers, or native code without fanotify. Otherwise the audit hook and fanotify show that the reader was another. To keep every evaluation that no load has overlapped would not do, since earlier loads may have spoilt the file.

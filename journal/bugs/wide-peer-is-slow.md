@@ -25,6 +25,6 @@ The last two rows were timed alternately, for 8 and 15 s after a warm-up. The fi
 
 **Test.** [test_busy_folder.py](../../tests/host/test_busy_folder.py) counts events, and compares a watch that skips repeats with one that does not.
 
-**Cost.** The fix has none, but the peer is still 4% slower than on 0.4.0 with 64 evaluators, and 12% with 192. The kernel still hands each event to every evaluator; one watch for each machine would be a new design. After a call that has met others' events, an evaluator also searches for helper processes, which took about 1 ms an evaluation on a busy machine.
+**Cost.** The fix has none, but the peer is still 4% slower than on 0.4.0 with 64 evaluators, and 12% with 192. The kernel still hands each event to every evaluator; one watch for each machine would be a new design. After a call that has met others' events, an evaluator also searches for helper processes, which took about 1 ms an evaluation on a busy machine. A log [no longer sets that off](../untouched-calls.md).
 
 With 192 evaluators it reaches 80% of its rate 6 to 7 s after its launch. In one trace, 2 s of the start were the deliberate wait for the first copy of its first results.

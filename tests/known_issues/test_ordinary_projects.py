@@ -4,7 +4,9 @@ import pytest
 
 from evoring.evaluate.watch.ledger import TURNS
 from tests.host.fixtures.one_observation import with_a_user
-from tests.host.fixtures.other_data import put
+from tests.host.fixtures.other_data import a_machine, a_noisy_run, put
+from tests.host.fixtures.outputs_beside_data import CASES
+from tests.host.fixtures.who_used_a_file import WAIT, during
 from tests.host.fixtures.working_folder import a_pool, home, is_held_for, outcome
 from tests.host.support import on_uvloop
 from tests.known_issues.verdict import demand, known
@@ -85,3 +87,22 @@ async def test_evaluations_run_side_by_side_while_the_user_keeps_using_a_file(ho
         assert not list(cache.rglob(TURNS))
         assert await with_a_user(pool, home, code, command) == 1
         demand(not list(cache.rglob(TURNS)), "they take turns")
+
+
+@known("a read by the user may be that of the evaluation's program")
+@on_uvloop
+async def test_a_look_at_what_the_load_has_saved_costs_no_evaluation_with_a_program(home, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(home.parent / "cache"))
+    with a_pool(home, "Path('out/config.json').write_text('1')", outputs=("out/",)) as pool:
+        assert await during(pool, home, f"{WAIT}, shell('echo 1')", "cat out/config.json") == 1
+    demand((home / "out/calls").read_text() == "x", "it was made again")
+
+
+@known("once any process has read a report, it may be a case that native code reads")
+@on_uvloop
+async def test_a_second_report_that_the_user_reads_stops_no_noisy_run_with_native_code(tmp_path):
+    put(tmp_path / "cases" / "case_1.txt", "1"), put(tmp_path / "cases" / "report_1.txt", "5")
+    with a_machine(await a_noisy_run(tmp_path, CASES, "import numpy"), tmp_path) as evaluate:
+        assert await evaluate() == 1
+        put(tmp_path / "cases" / "report_2.txt", (tmp_path / "cases" / "report_1.txt").read_text())
+        demand((found := await evaluate()) == 1, found)
