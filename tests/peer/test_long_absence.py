@@ -4,9 +4,11 @@ import asyncio
 
 import pytest
 
+from evoring.evaluate.checks import records
 from evoring.model.candidate import Result, structure_id
 from evoring.model.record import seal
 from evoring.peer import inventory
+from evoring.peer.ports import Repeating
 from evoring.peer.replication.stock import Stock
 from evoring.peer.search.aside import Aside
 from evoring.proving.faults import Drain, Kill, Retire, Stop, UnreadableDisk
@@ -108,7 +110,9 @@ def test_what_a_peer_had_set_aside_is_back_though_it_has_gone_meanwhile(after_tw
     assert kept == usual and kept & aside
 
 
-def test_a_leader_that_had_no_copy_yet_is_back_with_its_file():
+def test_a_leader_that_had_no_copy_yet_is_back_with_its_file(monkeypatch):
+    monkeypatch.setattr(records, "repeating", lambda _: Repeating.NEVER)  # its score is made up
+
     async def script(stage, machines):
         nodes = await rest(machines, 3)
         bundle = (await made(machines[0], 0.0, 0)).bundle

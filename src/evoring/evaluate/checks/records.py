@@ -5,6 +5,7 @@ which shows that it, or its whole machine, has gone wrong.
 """
 
 import asyncio
+from collections.abc import Callable
 
 from evoring.evaluate.checks.admission import AFFORDABLE_S
 from evoring.evaluate.checks.check import Check
@@ -16,6 +17,10 @@ from evoring.peer.ports import Repeating
 
 RECENT = 1000  # ids that a pool remembers of each worker, to know the finder
 PATIENCE_S = 5.0
+LOOKS = 50  # in the time of one evaluation
+TAKE_IN_S = 1.0  # at most, for the peer to take a result in
+
+Best = Callable[[], tuple[Record, Parents]]  # the best record that waits, with its parents
 
 
 def repeating(check: Check | None) -> Repeating:
@@ -27,13 +32,16 @@ def repeating(check: Check | None) -> Repeating:
     return Repeating.NEVER if check.state.samples.are_resumable else Repeating.AT_THE_FINISH
 
 
-async def repeat_record(check: Check, finder: Subject, other: Subject, record: Record, parents: Parents) -> Record:
+async def repeat_record(check: Check, finder: Subject, other: Subject, best: Best) -> Record:
     """Gives the record, or the result on which its repeats agree instead. If the machine is refused, it never returns.
 
     A repeat that keeps failing shows no difference, and neither does one that lacks the record's parents.
     """
     reference = asyncio.ensure_future(check.reproduce_the_reference(finder))
     try:
+        record, parents = best()
+        if other is finder and await _has_ended_a_job(check, reference):
+            record, parents = best()
         scale = check.reproduction.scale if len(parents) == len(record.open().parents) else ANY_SCORE
         found: list[Repeat] | None = []
         for _ in range(TRIES):
@@ -49,3 +57,12 @@ async def repeat_record(check: Check, finder: Subject, other: Subject, record: R
     finally:
         if not check.refusal:
             reference.cancel()
+
+
+async def _has_ended_a_job(check: Check, reference: asyncio.Future[None]) -> bool:
+    """Waits for the job that a peer's only worker has before the reference, since that may give a better record."""
+    latest, seconds = check.reproduction.latest, check.state.samples.seconds
+    while check.reproduction.latest is latest and not reference.done() and check.has_passed.is_set():
+        await asyncio.wait([reference], timeout=max(seconds / LOOKS, 0.001))
+    await asyncio.wait([reference], timeout=min(seconds / 4, TAKE_IN_S))
+    return not reference.done()

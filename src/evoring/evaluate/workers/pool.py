@@ -35,7 +35,6 @@ from evoring.peer.orders import (
     Failed,
     Job,
     Output,
-    Parents,
     Spooled,
 )
 from evoring.peer.ports import DiskError, Repeating, batch_s
@@ -202,10 +201,11 @@ class WorkerPool:
     def repeating(self) -> Repeating:
         return records.repeating(self._check)
 
-    async def repeat(self, record: Record, parents: Parents) -> Record:
+    async def repeat(self, best: records.Best) -> Record:
         """The worker whose job has run longest is likely to be free first."""
         assert self._check
         await self._until_one_is_ready()
+        record, _ = best()
         slots = sorted(self._slots, key=lambda slot: (slot.is_ready, slot.running_s), reverse=True)
         finder = next((slot for slot in slots if record.id in slot.outcomes.recent), slots[0])
         other = next((slot for slot in slots if slot.is_ready and slot is not finder), finder)
@@ -213,7 +213,8 @@ class WorkerPool:
         found = record
         try:
             worker = other.requests.with_own_drafts(drafts)
-            found = await records.repeat_record(self._check, finder.requests, worker, record, parents)
+            reproducer = worker if finder is other else finder.requests
+            found = await records.repeat_record(self._check, reproducer, worker, best)
         finally:
             drafts.release(chosen=found)
         return found

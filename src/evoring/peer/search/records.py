@@ -214,9 +214,13 @@ class Records:
             await self._repeat()
 
     async def _repeat(self) -> None:
-        if best := self._best_due():
-            record, began = best.record, now()
-            found = await self._evaluator.repeat(record, best.parents)
+        def choose() -> tuple[Record, Parents]:
+            chosen.append(self._best_due() or chosen[-1])
+            return chosen[-1][:2]
+
+        if chosen := list(filter(None, [self._best_due()])):
+            began, found = now(), await self._evaluator.repeat(choose)
+            best, record = chosen[-1], chosen[-1].record
             with self._ctx.bundles.holding([found.bundle]):
                 if found is not record and found.bundle:
                     with contextlib.suppress(DiskError):  # it is then a result whose weights are lost

@@ -74,7 +74,9 @@ class Records:
         for each in facts.history.all(Evaluation) if passes else ():
             until = max((passed[at].reaches(score) for at, score in self._objectives(each)), default=-inf)
             if until > (due := self._due(each)) + SPARE_S:
-                yield due, min(until, facts.checked_by(each.peer, due))
+                yield due, (limit := min(until, facts.checked_by(each.peer, due)))
+                if until < inf and not facts.serving(each.peer, each.end, until):  # a restart or an heir has begun anew
+                    yield max(due, until - (limit - due)), until
 
     def _scores(self, fitness: float, traits: Traits | None) -> list[float]:
         values = traits.objectives if traits and traits.objectives else (fitness,)

@@ -43,7 +43,6 @@ from evoring.peer.orders import (
     Failed,
     Job,
     Output,
-    Parents,
     Spooled,
 )
 from evoring.peer.ports import Repeating, batch_s
@@ -231,12 +230,13 @@ class Evaluator:
     def repeating(self) -> Repeating:
         return records.repeating(self.check)
 
-    async def repeat(self, record: Record, parents: Parents) -> Record:
+    async def repeat(self, best: records.Best) -> Record:
         assert self.check
+        record, _ = best()
         workers = sorted(self._workers, key=lambda worker: worker.busy_since)
         finder = next((worker for worker in workers if record.id in worker.recent), workers[0])
         other = next((worker for worker in workers if worker is not finder), finder)
-        return await records.repeat_record(self.check, finder, other, record, parents)
+        return await records.repeat_record(self.check, finder, other, best)
 
     def held_failures(self) -> int:
         return 0

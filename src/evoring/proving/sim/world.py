@@ -200,7 +200,8 @@ class _World:
         stage.loop.create_task(self._sample_usage())
         attending = stage.loop.create_task(self._attend())
         await self._follow(expand(scenario))
-        await self._clients.wait_until_finished(self._live(), scenario.finish_within_s)
+        repeat_s = 2 * scenario.workload.cost_s  # the last evaluation may give a record
+        await self._clients.wait_until_finished(self._live(), scenario.finish_within_s + repeat_s)
         attending.cancel()
         await within(scenario.finish_within_s, self._await_late_results())
         await self._await_the_newcomers_bundles()
