@@ -6,7 +6,8 @@ import sys
 import time
 from pathlib import Path
 
-import evoring
+from evoring.launch.folder import RingFolder
+from evoring.optimize import outcome
 from tests.ring.harness import until
 
 GUARDED = """
@@ -33,5 +34,5 @@ def test_ctrl_c_saves_the_results_that_are_being_repeated():
         until(lambda: len(list(Path().glob("ended/*"))) >= 3, "three results")
         time.sleep(1)
         caller.send_signal(signal.SIGINT)
-    saved = evoring.load("search").evaluations
-    assert saved >= 3 and len(evoring.load("search").history()) == saved
+    saved = outcome.stored(RingFolder(Path("search")))  # `load` has no best until a record has had its repeat
+    assert saved.evaluations >= 3 and len(saved.history()) == saved.evaluations

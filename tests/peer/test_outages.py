@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
+from evoring.evaluate.checks import records
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
-from evoring.peer.ports import DiskError
+from evoring.peer.ports import DiskError, Repeating
 from evoring.peer.storage import blobs, schema
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
@@ -38,7 +39,8 @@ class FileServerGoesAway:
         return Result(structure / 2**48)
 
 
-def test_a_ring_outlasts_a_spell_in_which_every_evaluation_fails():
+def test_a_ring_outlasts_a_spell_in_which_every_evaluation_fails(monkeypatch):
+    monkeypatch.setattr(records, "repeating", lambda _: Repeating.NEVER)  # the problem would count their calls
     calm = load("calm")
     scenario = replace(
         calm,

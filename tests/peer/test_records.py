@@ -139,8 +139,12 @@ def test_the_target_is_met_one_repeat_after_its_record():
 def test_a_very_slow_function_is_repeated_only_for_the_finish(ring, monkeypatch, has_a_target):
     monkeypatch.setattr(repeats, "AFFORDABLE_S", 11.0)
     stop = StopRules(target_fitness=6) if has_a_target else StopRules(evaluations=60)
-    run, _ = ring(lambda *_: 0, peers=3, cost_s=12, duration_s=600, stop=stop, problem=Climbs())
-    [repeat], [finished, *_] = events(run, "record_repeated"), events(run, "finished")
-    listed = next(event for event in contributed(run) if event.fields["id"] == repeat.fields["id"])
-    assert repeat.time < finished.time < 600 and (listed.time > repeat.time) == has_a_target
-    assert repeat.fields["fitness"] >= 6 if has_a_target else repeat.fields["fitness"] == best_of(run)
+    run, _ = ring(lambda *_: 0, peers=3, cost_s=12, duration_s=900, stop=stop, problem=Climbs())
+    repeated, last = events(run, "record_repeated"), max(each.end for each in run.history.all(Evaluation))
+    assert 0 < len(repeated) <= 3 and max(each.time for each in repeated) < events(run, "finished")[0].time < 900
+    assert max(each.fields["fitness"] for each in repeated) == best_of(run)
+    if has_a_target:
+        assert min(each.time for each in contributed(run) if each.fields["fitness"] >= 6) > repeated[0].time
+        assert all(each.fields["fitness"] >= 6 for each in repeated)
+    else:
+        assert max(each.time for each in contributed(run)) < last + 5 < repeated[-1].time

@@ -87,14 +87,18 @@ class Running:
 
         def here(structure: Structure) -> float | None:
             """With a worker's threads, since their number changes the rounding."""
+            server.files.catch_up()
             with forking.limited_threads(self._request.search.problem.threads):
-                return self._plain_call(Encoding(self._task.space).value(structure))
+                return self._plain_call(Encoding(self._task.space).value(structure), **{CHECKING: "1"})
 
         def in_a_fork(structure: Structure) -> list[float]:
+            server.files.flush()
             return self._try(Doubt("fails", structure), server.environment, server.lifeline).fitnesses
 
         assert self.opened
-        compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
+        if server.detached:  # the function would write to them here
+            return self._bar.note(f"no score is checked in this program, as {server.detached[0]} is open")
+        return compare(RingFolder(Path(self.opened.dir)), here, in_a_fork, self._bar.note)
 
     def _raise_doubt(self) -> None:
         """An exception is safe to try here at once. A crash or a deadlock is not."""
@@ -135,13 +139,13 @@ class Running:
     def _call(self, doubt: Doubt) -> float | None:
         return self._plain_call(Encoding(self._task.space).value(doubt.structure))
 
-    def _plain_call(self, value: object) -> float | None:
+    def _plain_call(self, value: object, **variables: str) -> float | None:
         with forking.NO_FORK:
             from evoring.optimize.problem import result_of
 
         surroundings = Surroundings()
         try:
-            os.environ[CHECKING] = "1"
+            os.environ.update(variables)
             fitness = fitness_of(result_of(self._task.function(value)))
         except Exception:
             return None

@@ -50,6 +50,14 @@ class OpenFiles:
         plain = {1, 2, *self._files} - self.archives.keys()
         self._writers = [each for each in buffered if written_descriptor(each) in plain]
         self.flush()  # or every fork would write it again
+        written = {written_descriptor(each) for each in self._writers}.intersection(self._files)
+        self._extended = [each for each in written if each is not None and _is_at_the_end(each)]
+
+    def catch_up(self) -> None:
+        """In the caller, whose next write would overwrite what its forks have appended."""
+        for descriptor in self._extended:
+            with suppress(OSError):
+                os.lseek(descriptor, 0, os.SEEK_END)
 
     def note_descriptors(self) -> None:
         self._files = [descriptor for descriptor, status in descriptors().items() if stat.S_ISREG(status.st_mode)]
@@ -81,6 +89,12 @@ class OpenFiles:
                     os.lseek(own, place, os.SEEK_SET)
                     os.dup2(own, descriptor, os.get_inheritable(descriptor))
                     os.close(own)
+
+
+def _is_at_the_end(descriptor: int) -> bool:
+    with suppress(OSError):  # another thread may have closed it
+        return os.lseek(descriptor, 0, os.SEEK_CUR) == os.fstat(descriptor).st_size
+    return False
 
 
 class FileLocks:

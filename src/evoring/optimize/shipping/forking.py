@@ -46,6 +46,7 @@ class CallersServer(NamedTuple):
     lifeline: int  # the server ends when the caller and its launcher have closed this
     is_whole: bool  # the caller had no thread or connection for it to lack
     detached: list[str]  # the names of the caller's open files to which evaluators cannot write
+    files: OpenFiles
 
     def check(self) -> None:
         with suppress(ChildProcessError):  # the caller may reap its children itself
@@ -83,7 +84,9 @@ def server(given: Task, threads: int) -> Iterator[CallersServer]:
             has_threads = len(os.listdir("/proc/self/task")) > 1  # OpenBLAS's have ended at the fork
             is_whole = not (has_threads or has_connections)
             with _lasting_name(path) as name:
-                yield CallersServer(pid, {FORK_SERVER: name}, ours.fileno(), is_whole, list(files.archives.values()))
+                yield CallersServer(
+                    pid, {FORK_SERVER: name}, ours.fileno(), is_whole, list(files.archives.values()), files
+                )
         finally:
             _end(pid, ours)
 
