@@ -454,3 +454,16 @@ A noisy `minimize` that starts a program now needs `inputs=`. The fixtures `unse
 | Those with `errors_after_a_kill` | The repeat must also get the result's parents | The spool now has them |
 
 These changes have had no second reader.
+
+## The test for shifts
+
+A noisy function now gets [draws for a baseline](shifts.md), and its first result may be made again.
+
+| Test | Change | Why |
+|---|---|---|
+| `peer/test_evaluator_check.py`, `test_a_declared_noisy_fitness_is_never_repeated` | Replaced by `peer/test_shifts.py` | It demanded that machines whose scores differ and grow without end go on. Sound machines must now go on, with draws of about 1% |
+| `ring/test_snapshots.py`, on a variable | That part is replaced by two tests in `ring/test_shifts.py` | The warning has become a refusal |
+| `optimize/test_objectives.py`, on a busier machine | The noisy case is refused, and goes on with `measured` | A noisy objective is no longer taken for a time |
+| `host/fixtures/snapshot.py`; `ring/test_noisy_outputs.py`, on a first log | Their runs have no baseline | They test the watch, with scores that they shift on purpose, or with an evaluation that never ends |
+| In `optimize`: the fixtures `files_come_and_go`, `data_wrong_for_a_moment` and `noisy_scratch_file`; `test_files_of_programs.py`, `test_code_of_programs.py` and `test_shifts_during_a_call.py` | Their counters skip draws | Their edits would fall into the baseline, and prove less |
+| `optimize/test_own_files_come_and_go.py`, `test_measured_violations.py` | What happened in the first evaluation happens in the second; there are 250 cases to use up | The first is made again, and draws use cases up |

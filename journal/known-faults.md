@@ -36,8 +36,8 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| A change to a noisy later objective mixes results | Open ([test](../tests/known_issues/test_later_objectives.py)) |
-| Machines are not compared on such an objective | Open. [A fix failed](bugs/rechecks-compare-only-the-first-objective.md), as it refused a slower machine ([test](../tests/known_issues/test_unseen_differences.py)) |
+| A change to a noisy later objective mixes results | [Fixed](shifts.md) |
+| Machines are not compared on such an objective | [Fixed](shifts.md) |
 | Ranks without weights are called exact | [Fixed](bugs/exact-ranks-without-weights.md) |
 | A program that skips links misses data | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
 | `find` sees the sizes and times of links | [Fixed](bugs/programs-see-other-files-than-by-hand.md) |
@@ -49,7 +49,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Founders on disk snapshots show an older best | No fix possible: nothing in reach shows a later time |
 | Four disk snapshots during one recovery lower the best | Open, with no fix tried. [The model](../tests/agreement/test_agreement.py) still finds that chain, and the guarantees state it |
 | Ranks are exact without the leaders that a majority's lost disks had | No fix possible: no record of them is left |
-| A noisy run accepts a wrong machine that differs in no file | Open ([test](../tests/known_issues/test_fitness.py)) |
+| A noisy run accepts a wrong machine that differs in no file | [Fixed](shifts.md) |
 | A machine that goes wrong counts until its next check | No fix possible: only a second evaluation shows it |
 | Evaluations share a scratch file | [Fixed](bugs/noisy-function-shares-a-scratch-file.md) on one machine, for files in the working folder and those that `minimize` sees Python write. The rest is fixed or [a condition](what-cannot-be-seen.md) |
 | An edit of undeclared data that only a program reads goes unseen | [Fixed](bugs/minimize-misses-a-programs-data.md) within the working folder. The rest is fixed or [a condition](what-cannot-be-seen.md) |
@@ -75,7 +75,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Edits of code keep old scores | [Fixed](bugs/name-that-comes-or-goes.md) for code that is reached by name, and [under `defaults`](bugs/defaults-excuse-an-unchecked-edit.md) |
 | Joined machines lack the caller's settings of libraries | [Fixed](bugs/joiners-lack-library-settings.md) where a sample at the end shows it. The rest is fixed or [a condition](what-cannot-be-seen.md) |
 | A search ends before its noise is found | [Fixed](bugs/search-ends-before-its-check.md), unless evaluations take over 10 minutes |
-| A wrong machine sets one false record that is not wild | Open by design: such a record waits for no check ([test](../tests/known_issues/test_fitness.py)) |
+| A wrong machine sets one false record that is not wild | Fixed: a record is repeated before it is listed |
 | After Ctrl-C, `load` shows an unchecked best, with a warning | Open: hiding it would bring back [a worse bug](bugs/ctrl-c-leaves-out-the-best.md) |
 | A cut-off peer says "finished" after a `continue` | No fix possible: a cut looks like the others' exit |
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |
@@ -246,7 +246,7 @@ The models that made and tested the fixes named these.
 | `minimize` misses a variable that is read from a copy of the environment | [Fixed](bugs/minimize-misses-a-copied-variable.md), unless a program gets that copy and the code does not hold its name. The rest is [a condition](what-cannot-be-seen.md) |
 | During slow evaluations, a program's read of a shared `*.log` passes for the user's | Closed by [isolation](isolation.md), which a noisy run of such a problem has by default |
 | A `run` that ends for a long hold leaves its peers running | [Fixed](bugs/held-run-leaves-its-peers-running.md) |
-| A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md), also [during its first reader](bugs/edit-behind-the-first-reader.md) and [for a database](bugs/minimize-misses-native-reads.md). It is open for a file that the call made ([test](../tests/known_issues/test_edits_during_a_call.py)) |
+| A noisy `minimize` goes on after an edit of a program's data | [Fixed](bugs/minimize-excuses-an-edit-during-the-call.md), also [during its first reader](bugs/edit-behind-the-first-reader.md) and [for a database](bugs/minimize-misses-native-reads.md). The [test for shifts](shifts.md) covers a file that the call made ([test](../tests/optimize/test_shifts_during_a_call.py)) |
 | A fork of a finished ring waits for the folders of machines that had joined it | [Fixed](bugs/fork-ignores-the-gathered-result.md) for `run --from`. `launch --from`, and a fork's run file with `--listen`, still need those folders |
 | A part of an import counts as read if one machine names a backup and another names old folders | [Fixed](bugs/fork-mixes-a-backup-with-folders.md) |
 | The only joiner of a ring of two seemed to exit about 60 s after the finish | No bug, though it does: the first machine stops its peers about 1 s after the finish. A joiner cannot tell that from their crash, and waits 60 s to tell them of the finish |

@@ -20,7 +20,7 @@ from evoring.evaluate.checks.shifts import EVERY, SHARE, SPARE_DRAWS
 from evoring.model.search import ProblemSettings
 
 MACHINES, HOURS = 600, 21 * 24
-TESTS_AN_HOUR = 60  # so about 10,000 evaluations, and one restart a day
+TESTS_AN_HOUR = 12  # so a machine makes 1.2 million evaluations. It also restarts once a day
 STRICT = ProblemSettings(noisy=True, direction="minimize")
 MEASURED = ProblemSettings(noisy=True, direction="minimize", measured=("fitness",))
 
@@ -62,11 +62,12 @@ def campaign(case: str, size: int, seed: int, machines: int = MACHINES) -> tuple
     """The machines that were held, the draws' share of the evaluations, and the draws of the longest test."""
     rng, problem = Random(f"{case} {size} {seed}"), MEASURED if case == "time" else STRICT
     first = next(hours_of(case if case in (*NOISES, "time") else "normal", rng))
-    baseline, held, draws, longest = [(first(rng),) for _ in range(size)], 0, 0, 0
+    baseline, held, draws, longest = sorted((first(rng),) for _ in range(size)), 0, 0, 0
     for _ in range(machines):
-        credit = 0.0
+        credit = SPARE_DRAWS / 4
         for hour, noise in enumerate(hours_of(case, rng)):
             tests = [tested(baseline, problem, functools.partial(noise, rng), FIRM)] if hour % 24 == 0 else []
+            credit -= sum(len(each.draws) for each in tests)
             for _ in range(TESTS_AN_HOUR):
                 if (credit := min(credit + EVERY * SHARE, SPARE_DRAWS)) > 0:
                     tests.append(tested(baseline, problem, functools.partial(noise, rng), 0.0))

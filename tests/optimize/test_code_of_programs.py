@@ -8,13 +8,13 @@ import pytest
 
 from evoring.model.errors import InvalidInput
 from tests.optimize.fixtures.code_of_programs import EDIT, by_its_own_path
+from tests.optimize.fixtures.draws import calls
 from tests.optimize.fixtures.unseen_files import gains, pytestmark, shell  # noqa: F401
 
 
 def edit_in_the_sixth():
-    with open("calls", "a") as calls:
-        if calls.write("x") and calls.tell() == 6:
-            shell(EDIT)
+    if calls() == 6:
+        shell(EDIT)
 
 
 @pytest.fixture(params=["compiled", "not yet compiled", "never compiled"])

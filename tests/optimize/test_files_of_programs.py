@@ -11,6 +11,7 @@ import pytest
 from evoring import Float, minimize
 from evoring.host.folder import FUNCTION
 from evoring.model.errors import InvalidInput
+from tests.optimize.fixtures.draws import is_a_draw
 from tests.optimize.fixtures.unseen_files import NOISY, gains, pytestmark, shell  # noqa: F401
 
 
@@ -101,7 +102,9 @@ def test_data_that_is_added_after_a_power_cut_in_the_first_call_is_a_doubt():
 )
 def test_no_circumstance_excuses_an_edit_during_the_call(before, step, monkeypatch):
     def gain(x):
-        return int(shell("echo >> calls; n=$(wc -l < calls); " + step.replace("gain", "gai''n")))
+        return int(
+            shell(("n=0; " if is_a_draw() else "echo >> calls; n=$(wc -l < calls); ") + step.replace("gain", "gai''n"))
+        )
 
     shell("mkdir project")
     monkeypatch.chdir("project")

@@ -41,5 +41,5 @@ def test_a_repeat_with_a_violation_is_in_no_mean(tmp_path_factory):
             return Result(-100, violation=1)
         return n
 
-    search = evoring.minimize(loss, Int(0, 3), evaluations=4, points=[0, 1, 2, 3], noisy=True, **OPTIONS)
+    search = evoring.minimize(loss, Int(0, 3), evaluations=4, points=[1, 0, 2, 3], noisy=True, **OPTIONS)
     assert search.top[0].structure == 0 and (search.best.structure, search.best.fitness) == (1, 1)

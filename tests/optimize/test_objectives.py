@@ -130,6 +130,10 @@ def test_a_later_objective_that_varies_may_change_as_a_busier_machine_would_chan
     for mean in (1000, -1):
         with pytest.raises(InvalidInput, match="other objectives"):
             evoring.minimize(around(mean), Float(0, 1), evaluations=5, **options)
+    if noisy:  # its noise is no sign of a measurement
+        with pytest.raises(InvalidInput, match="objective b of one structure has shifted"):
+            evoring.minimize(around(10), Float(0, 1), evaluations=5, **options)
+        options["measured"] = ["b"]
     assert evoring.minimize(around(10), Float(0, 1), evaluations=5, **options).evaluations == 5
 
 

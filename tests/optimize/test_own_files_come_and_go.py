@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import evoring
+from tests.optimize.fixtures import draws
 from tests.optimize.fixtures.files_come_and_go import data, shell  # noqa: F401
 
 EVALUATIONS = 12
@@ -69,7 +70,7 @@ def test_it_may_use_up_files_that_are_older_than_the_call(remove):
         remove(f"case{call}")
         return value
 
-    shell("for n in $(seq 100); do mkdir case$n; echo 1 > case$n/a.txt; done")
+    shell("for n in $(seq 250); do mkdir case$n; echo 1 > case$n/a.txt; done")
     passes(read)
 
 
@@ -89,9 +90,10 @@ def test_it_may_derive_files_beside_its_data(lists_first):
 
 @pytest.mark.parametrize("options", [{}, {"reevaluations": 0}])
 def test_data_that_has_outlasted_a_program_that_was_given_it_may_not_go(options):
-    def read(call):
-        value = float(Path("data/a.txt").read_text()) if call == 1 else 1
-        shell({1: "cat data/a.txt", 10: "rm data/a.txt"}.get(call, "true"))
+    def read(_):
+        call = draws.calls("searched")
+        value = float(Path("data/a.txt").read_text()) if call == 2 else 1  # the first is made again
+        shell({2: "cat data/a.txt", 10: "rm data/a.txt"}.get(call, "true"))
         return value
 
     with pytest.raises(evoring.EvoringError, match=r"a\.txt changed during the search"):

@@ -252,8 +252,3 @@ def test_missing_data_is_no_difference(ring):
 @pytest.mark.parametrize("peers", [1, 3])
 def test_without_a_reference_a_noisy_fitness_that_is_not_declared_stops_every_peer(ring, old_run, peers):
     assert ring(lambda peer, time, _: peer + time, peers=peers)[1] == set(range(peers))
-
-
-def test_a_declared_noisy_fitness_is_never_repeated(ring):
-    run, stopped = ring(lambda peer, time, _: peer + time, noisy=True)
-    assert not stopped and not any(checks(ring, run, peer) for peer in range(5))

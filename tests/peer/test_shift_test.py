@@ -31,7 +31,7 @@ def costs(factor):
 @pytest.mark.parametrize("case", model.NOISES)
 def test_a_shift_of_three_deviations_is_held_soon_under_any_noise(case, size):
     delays, found = zip(*(model.delay(case, size, 3, seed) for seed in range(50)), strict=True)
-    assert statistics.median(delays) < 160 and sorted(delays)[40] < 250 and sum(found) >= 49
+    assert statistics.median(delays) < 200 and sorted(delays)[40] < 250 and sum(found) >= 49
 
 
 @pytest.mark.parametrize("case", [*model.NOISES, "spread 3", "offset 0.5", "drift 0.3", "time"])

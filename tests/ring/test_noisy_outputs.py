@@ -2,6 +2,8 @@
 
 import pytest
 
+from evoring.model.baseline import Baseline
+from evoring.model.files import write_run
 from tests.ring.fixtures.noisy_outputs import project
 from tests.ring.harness import ask, evoring, until
 
@@ -29,6 +31,7 @@ def test_reevaluate_without_the_folders_is_not_misled_by_a_rare_output(tmp_path,
 def test_a_log_that_the_first_evaluation_has_just_written_locks_nobody_out(tmp_path, new_ring):
     line = f'"EVORING_TRIALS" in os.environ and os.system("echo >> file; touch {tmp_path}/grown; sleep 600")'
     ring = new_ring(project(tmp_path / "home", line), 1)
+    write_run(ring.run.with_baseline(Baseline()), ring.run_file, update=True)  # as in any run that is so slow
     ring.boot(0)
     evoring("start", *ring.at, "--wait", 60)
     until((tmp_path / "grown").exists, "the log to grow")

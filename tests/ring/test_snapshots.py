@@ -1,6 +1,5 @@
 """Real rings work on their snapshot, and take up only an update that changes no score."""
 
-import os
 import subprocess
 import sys
 
@@ -8,7 +7,7 @@ import pytest
 
 from tests.ring.fixtures.fitness import EDITS, PROBLEM, edit, search_of
 from tests.ring.fixtures.snapshots import LEAVES, rescored_wrongly
-from tests.ring.harness import ask, events, evoring, refusal, until, write_search
+from tests.ring.harness import ask, evoring, refusal, until, write_search
 
 SCRATCH = """
 import subprocess
@@ -55,14 +54,13 @@ def test_an_edit_reaches_a_live_run_only_by_an_update_that_changes_no_score(tmp_
     assert ring.anyone.get(ring.anyone.best().id).origin.snapshot == updated["snapshot"] != ring.run.snapshot
 
 
-def test_a_noisy_run_warns_of_an_edit_and_of_a_variable_and_needs_a_word_for_an_update(tmp_path):
+def test_a_noisy_run_warns_of_an_edit_and_needs_a_word_for_an_update(tmp_path):
     search, ring = search_of(tmp_path, noisy=True), ("--dir", tmp_path / "ring")
     search.write_text(search.read_text() + "evaluations = 4\n")
     evoring("run", search, "--peers", 1, *ring)
     edit(tmp_path, "hill.py", PROBLEM + "# A comment\n")
-    done = evoring("continue", *ring, "--evaluations", 8, env=os.environ | {"STALE": "0"})
+    done = evoring("continue", *ring, "--evaluations", 8)
     assert "keeps its snapshot of hill.py" in done.stderr
-    assert events(tmp_path / "ring" / "peer-0" / "events.jsonl", "variables_differ")[0]["names"] == "STALE"
     assert "--same-fitness" in refusal("update", *ring)
     evoring("update", *ring, "--same-fitness")
     assert "is as in the run's snapshot" in evoring("update", *ring).stdout

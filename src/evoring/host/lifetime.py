@@ -16,6 +16,8 @@ from typing import Any
 
 from evoring.evaluate.checks.check import Check
 from evoring.evaluate.checks.memory import Memory, recall
+from evoring.evaluate.checks.state import Tested
+from evoring.evaluate.project.contents import some_of
 from evoring.evaluate.project.withholding import require_sendable
 from evoring.evaluate.trials import rungs
 from evoring.evaluate.workers.culprits import Attempts, Culprits
@@ -39,6 +41,7 @@ from evoring.host.resources import cgroups_that_die_whole
 from evoring.host.setup import LINGER_S, PeerOptions, Setup
 from evoring.host.sweeper import Sweeper
 from evoring.host.upkeep import collect_garbage, compact_heap, watch_for_spinning
+from evoring.host.variables import same_variables
 from evoring.migrate.database import rescue
 from evoring.migrate.documents import advice_for_a_subclass_of_pitch
 from evoring.model.errors import InvalidInput, Unsure
@@ -76,6 +79,7 @@ class Lifetime:
         self._adapt = adapt
         self._in_use = InUse(setup.workspace.snapshot, (run.folder, *run.copied_from))
         self._started_s, self._http_address = int(time.time()), ""  # the ledger has whole seconds too
+        self._variables, self._other_variables = same_variables(run, setup.folder.path, options.is_local)
         self._scrapes = Scrapes()
         self._told_to_exit = asyncio.Event()
         self._is_hurried = False  # by Ctrl-C
@@ -142,7 +146,7 @@ class Lifetime:
                 has_read_undeclared=partial(beside.has_read_undeclared, self._run, folder.path),
                 files_of_the_call=partial(beside.files_of_the_call, self._run, folder.path),
             )
-            ports = _with_evaluators(self._adapt(ports), check, pool, culprits)
+            ports = _with_evaluators(check.shifts.attached_to(self._adapt(ports)), check, pool, culprits)
             gc.freeze()  # before there is a node, since what is frozen is never collected
             held.enter_context(collect_garbage())
             peer = Peer(
@@ -174,9 +178,14 @@ class Lifetime:
         folder = self._setup.folder
         memory = Memory(folder.path)
         held.callback(memory.close)
+        if self._variables.digests:
+            memory.keep(self._variables)
+        if self._other_variables:
+            self._log("variables_differ", names=some_of(self._other_variables))
         is_applicant = folder.peer is None or (folder.is_fresh and folder.peer >= self._run.peers)
         kept = await asyncio.to_thread(memory.read)
-        check = Check(self._run, network, self._options.join, self._log, kept, memory.keep, is_applicant, bundles)
+        join, tested = self._options.join, await asyncio.to_thread(recall, folder.path, Tested)
+        check = Check(self._run, network, join, self._log, kept, memory.keep, is_applicant, bundles, tested)
         held.callback(check.save)
         culprits = Culprits(await asyncio.to_thread(recall, folder.path, Attempts), memory.keep, memory.written)
         check.network.hear = culprits.hear

@@ -2,14 +2,12 @@
 
 import asyncio
 import itertools
-import os
 import threading
 import time
 from contextlib import suppress
 from functools import partial
 
 from evoring.evaluate.project import updates
-from evoring.evaluate.project.contents import some_of, variable_digest
 from evoring.evaluate.project.workspace import Workspace
 from evoring.evaluate.workers.pool import WorkerPool
 from evoring.host.setup import Setup
@@ -61,9 +59,6 @@ async def follow_project(run: Run, setup: Setup, pool: WorkerPool, log: EventLog
                     if look % LOOKS_PER_WARNING == 1:
                         tell("not_updated", message=str(error))
 
-    read = {name[1:]: each for name, each in run.reference.files.items() if name.startswith("$") and run.problem.noisy}
-    if names := [name for name in read if variable_digest(name, os.environ.get(name)) != read[name]]:
-        log("variables_differ", names=some_of(names))
     if run.snapshot:
         threading.Thread(target=follow, name="project", daemon=True).start()
     try:

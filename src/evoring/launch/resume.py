@@ -17,7 +17,7 @@ from evoring.model.search import ProblemSettings, Run, Search, StopRules, config
 EDITABLE = (
     *("problem.directory", "problem.noisy", "problem.tolerance", "islands.founders", "history.disk_mb"),
     *("problem.gpus", "problem.prune", "problem.trials_dir", "problem.checkpoint_mb"),
-    *("problem.outputs", "problem.ignore", "problem.isolated"),
+    *("problem.outputs", "problem.ignore", "problem.measured", "problem.isolated"),
 )
 STILL_RUNNING = "peers that are still running follow the edited file only once they are started again"
 _MAY_DIFFER = (*Search.__struct_fields__, "format", "reference", "copied_from", "folder")

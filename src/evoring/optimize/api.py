@@ -59,6 +59,7 @@ class Options(TypedDict, total=False):
     checkpoint_mb: float
     noisy: bool
     tolerance: float
+    measured: list[str] | None
     reevaluations: Annotated[int, msgspec.Meta(ge=0)] | None
     version: str | None
     inputs: list[str]
@@ -110,6 +111,8 @@ def minimize(function: Function, space: Space, **options: Unpack[Options]) -> "S
         The most that one evaluation may keep in `evoring.trial().dir`. Default: 20,000.
     noisy, tolerance
         A function that scores one structure differently, by more than that share (1e-4), is refused unless `noisy`.
+    measured
+        The objectives that vary with the machine, as times do, or `["fitness"]`. A shift in any other ends the call.
     reevaluations
         If `noisy`, `best` comes from repeats of the leaders, 4% beside `evaluations`, or up to 10% if those are few.
         With a number here, so many more are made after the search, and they decide `best`.

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 from evoring.model import views, vitals
+from evoring.model.baseline import RESCORE, in_words
 from evoring.model.vitals import NOTHING_NEW
 from evoring.peer import zone_status
 from evoring.peer.archive.budget import budget_of
@@ -287,13 +288,19 @@ def _obstacles(node: Node, signs: Signs, best_refused: bool) -> Iterator[views.O
         yield views.Obstacle("lost_leaders", message, [], remedy)
     yield from _what_is_out_of_date(node)
     yield from node.watchdog.obstacles()
-    if node.register.run_state.imports.has_mixed_scores:
-        yield MIXED_SCORES
+    yield from _mixed_scores(node)
     if node.register.owes_imports:
         yield node.import_obstacle() if node.import_obstacle else IMPORTING
     if not node.register.finished:
         yield from _obstacles_to_finishing(node, down, unnamed)
         yield from zone_status.obstacles(node.ctx)
+
+
+def _mixed_scores(node: Node) -> Iterator[views.Obstacle]:
+    if node.register.run_state.imports.has_mixed_scores:
+        yield MIXED_SCORES
+    if flagged := node.ctx.flagged():
+        yield views.Obstacle("mixed_scores", in_words(flagged), sorted({each.peer for each in flagged}), RESCORE)
 
 
 def _turns(node: Node) -> Iterator[views.Obstacle]:

@@ -85,7 +85,7 @@ class Admission:
         self._state.accept(inputs)
         if not is_outcome:
             await self.shifts.admit(worker, are_new)
-        self._state.has_passed.set()
+            self._state.has_passed.set()
 
     def note_files(self, seen: Digests) -> None:
         if self.notes_files:

@@ -6,7 +6,7 @@ baseline. Otherwise they are spread over the ring's first few hundred evaluation
 """
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,12 +15,17 @@ from evoring.evaluate.checks import noise
 from evoring.evaluate.checks.noise import FEWEST, Noise
 from evoring.evaluate.checks.reproduction import Subject
 from evoring.evaluate.checks.state import CheckState
+from evoring.evaluate.problem import ANY_SCORE
+from evoring.evaluate.watch.fingerprints import Fingerprints, is_torn
 from evoring.model.baseline import Baseline
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, Run
+from evoring.peer.orders import Failed
 
 SHARE = 0.1  # of the ring's evaluations, until there is a baseline
 LONGEST_S = 60.0  # for which first results wait
+WARMING_UP_S = 1.0  # a first evaluation that takes less is timed again
+TIMED = 2  # draws, for that
 MISSES = 8  # failed draws in a row, after which there is no more to learn for now
 DEATH = 3  # a draw that ends its worker counts as so many
 
@@ -29,6 +34,8 @@ class Drawing:
     """Which workers are making a draw. It counts those that fail in a row."""
 
     def __init__(self) -> None:
+        self.vouches_for: Callable[[Subject, Fingerprints], Awaitable[bool]]  # the check's
+        self._vouched: Fingerprints = ()
         self.workers: dict[Subject, None] = {}
         self.misses = 0
         self._changed = asyncio.Event()
@@ -44,6 +51,16 @@ class Drawing:
         finally:
             del self.workers[worker]
             self.wake()
+
+    async def draw(self, worker: Subject, subject: Record) -> Record | None:
+        """None if it fails, or its inputs change. A file that is not the run's is refused as for any result."""
+        found = await worker.repeat((subject,), ANY_SCORE)
+        if isinstance(found, Failed) or is_torn(found.inputs):
+            return None
+        if found.inputs != self._vouched and not await self.vouches_for(worker, found.inputs):
+            return None
+        self._vouched = found.inputs
+        return found.record
 
     def wake(self) -> None:
         self._changed.set()
@@ -62,32 +79,33 @@ class Maker:
         self.is_complete = False
         self.holds_results = run.problem.noisy and not draft.draws
         self._run, self._state, self._drawing, self._done = run, state, drawing, done
-        self._wanted = FEWEST
-        self._noise = Noise.FRESH if draft.draws or not run.problem.noisy else Noise.UNKNOWN
+        self._now = asyncio.get_running_loop().time
+        self._noise = Noise.UNKNOWN if run.problem.noisy else Noise.FRESH
         self._is_probing = False
         self._credit = 0.0
+        self._slots = 1
 
     async def precede(self, worker: Subject, first: Baseline, inherits: bool, slots: int) -> bool:
         """For a first result, given as a baseline without draws. Whether it must be made again."""
-        if not self.draft.structure:
-            per_s = slots / max(first.seconds, 1e-6)
-            self._wanted = noise.affordable_draws(self._run.stop, per_s, SHARE, LONGEST_S)
-            if not self._wanted or first.seconds >= SLOW_REFERENCE_S:
-                self.holds_results, self._wanted = False, FEWEST
-                return False
+        self._slots = slots
+        if not self.draft.structure and first.seconds >= WARMING_UP_S and not self._affordable(first.seconds):
+            self.holds_results = False
         while self.holds_results:
             if self._drawing.misses >= MISSES:
                 self._begin_anew()
+            elif len(self.draft.draws) >= self._wanted and self._wanted < FEWEST:
+                self.holds_results = False
+                self._drawing.wake()
             elif self._has_work_for(worker):
                 await self._drawing.by(worker, self._step(worker, first, inherits))
             else:
                 await self._drawing.change()
         return self.is_complete
 
-    def is_due(self, evaluations: int) -> bool:
-        """After so many more of the ring's."""
-        self._credit = min(self._credit + evaluations * SHARE, 2.0)
-        return self._credit >= 1 and not (self._drawing.workers or self.holds_results)
+    def due(self, evaluations: int) -> int:
+        """How many draws are, after so many more of the ring's."""
+        self._credit = 0.0 if self.holds_results else min(self._credit + evaluations * SHARE, FEWEST)
+        return int(self._credit)
 
     async def grow(self, worker: Subject, latest: Baseline, inherits: bool) -> None:
         if self._drawing.misses >= MISSES:
@@ -96,18 +114,33 @@ class Maker:
             self._credit -= 1
             await self._drawing.by(worker, self._step(worker, latest, inherits))
 
+    def _affordable(self, seconds: float) -> int:
+        per_s = self._slots / max(seconds, 1e-6)
+        return noise.affordable_draws(self._run.stop, per_s, SHARE, LONGEST_S) * (seconds < SLOW_REFERENCE_S)
+
+    @property
+    def _wanted(self) -> int:
+        """A first evaluation is often the slowest, so a few draws may yet show that all can be afforded."""
+        if not self.holds_results:
+            return FEWEST
+        return (self.draft.structure and self._affordable(self.draft.seconds)) or TIMED
+
     def _begin_anew(self) -> None:
-        self.draft, self.holds_results, self._wanted, self._drawing.misses = Baseline(), False, FEWEST, 0
+        self.draft, self.holds_results, self._drawing.misses = Baseline(), False, 0
         self._drawing.wake()
 
     def _has_work_for(self, worker: Subject) -> bool:
-        under_way = len(self._drawing.workers) - self._is_probing
-        lacks = len(self.draft.draws) + under_way < self._wanted or not (self._is_probing or self._knows_the_noise)
-        return lacks and worker not in self._drawing.workers
+        return (self._lacks_draws or self._may_probe) and worker not in self._drawing.workers
 
     @property
-    def _knows_the_noise(self) -> bool:
-        return self._noise != Noise.UNKNOWN
+    def _lacks_draws(self) -> bool:
+        return len(self.draft.draws) + len(self._drawing.workers) - self._is_probing < self._wanted
+
+    @property
+    def _may_probe(self) -> bool:
+        """That replaces a worker, which must first have shown its watch what the function reads."""
+        is_time = len(self.draft.draws) >= (FEWEST // 2 if self.holds_results else TIMED)
+        return is_time and self._noise == Noise.UNKNOWN and not self._is_probing
 
     async def _step(self, worker: Subject, result: Baseline, inherits: bool) -> bool:
         """The structure of a result that had parents may not do without them."""
@@ -116,20 +149,22 @@ class Maker:
                 return False
             result = replace(result, structure=new.open().structure.decode())
         self.draft = self.draft if self.draft.structure else result
-        subject = noise.subject_of(structure := self.draft.structure)
-        if not (self._knows_the_noise or self._is_probing):
-            has_succeeded = await self._probe(worker, subject)
-        else:
-            found = await noise.draw(worker, subject)
-            has_succeeded = found is not None
-            if found and structure == self.draft.structure:
-                self.draft = replace(self.draft, draws=(*self.draft.draws, found))
+        subject = noise.subject_of(self.draft.structure)
+        has_succeeded = await (self._probe if self._may_probe else self._draw)(worker, subject)
         if self._noise == Noise.CACHED:
             self.draft = replace(self.draft, draws=())
-        if self._noise == Noise.CACHED or (self._knows_the_noise and len(self.draft.draws) >= self._wanted):
+        has_enough = self._noise == Noise.FRESH and len(self.draft.draws) >= max(self._wanted, FEWEST)
+        if has_enough or self._noise == Noise.CACHED:
             self.is_complete, self.holds_results = True, False
         self._done()
         return has_succeeded
+
+    async def _draw(self, worker: Subject, subject: Record) -> bool:
+        began, structure = self._now(), self.draft.structure
+        if (found := await self._drawing.draw(worker, subject)) and structure == self.draft.structure:
+            seconds = min(self.draft.seconds, self._now() - began)
+            self.draft = replace(self.draft, seconds=seconds, draws=(*self.draft.draws, noise.scores_of(found)))
+        return found is not None
 
     async def _probe(self, worker: Subject, subject: Record) -> bool:
         self._is_probing = True
@@ -140,7 +175,7 @@ class Maker:
         if found == Noise.SAME_STREAM:
             await self._state.refuse(noise.SAME_STREAM, noise.SEED_ADVICE)
         self._noise = found
-        return self._knows_the_noise
+        return found != Noise.UNKNOWN
 
 
 def without_draws(structure: bytes, began: float, seconds: float) -> Baseline:

@@ -61,7 +61,7 @@ class Check:
         self.reproduction = Reproduction(run, state)
         self._admission = Admission(run, network, seeds, state, self.reproduction, tested or Tested())
         self.shifts = self._admission.shifts
-        self.shifts.examine = self.vouches_for
+        self.shifts.drawing.vouches_for = self.vouches_for
         self.has_passed, self.network = state.has_passed, self._admission.network
         self.trusts, self.refused, self.complain, self.save = state.trusts, state.refused, state.complain, state.save
         self.admit, self.note_files = self._admission.admit, self._admission.note_files

@@ -15,7 +15,7 @@ from evoring.model.search import StopRules
 from evoring.peer.orders import Failed
 
 FEWEST, ENOUGH, MOST = 24, 32, 64  # draws in a baseline
-QUICK_S = 1.5  # that any run can spare
+QUICK_S = 2.5  # that any run can spare
 STEADY = 8  # equal draws, after which a process is taken to give no others
 COINCIDENCE = 1e-9  # the chance at which two equal sequences of draws are taken for one stream
 SAME_STREAM = "every new evaluator draws the same sequence of noise"

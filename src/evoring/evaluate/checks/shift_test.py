@@ -11,10 +11,11 @@ one. Ranks are bounded, so no outlier counts for more than any other draw. See j
 
 import math
 import statistics
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from evoring.evaluate.problem import is_close
+from evoring.evaluate.problem import NEAR_ZERO
 from evoring.model.search import ProblemSettings
 
 HOLD = 30.0  # so many draws, if each lies beyond the whole baseline
@@ -35,7 +36,7 @@ class ShiftTest:
         self.shift: Shift | None = None
         self.draws: list[Draw] = []
         self._problem, self._head_start = problem, head_start
-        self._columns = list(zip(*baseline, strict=True))
+        self._columns = [sorted(each) for each in zip(*baseline, strict=True)]
         self._allowance = 0.75 + 0.8 / math.sqrt(len(baseline))  # a small baseline may be a lucky one
         self._sums = dict.fromkeys(self._sides(), 0.0)
 
@@ -57,16 +58,17 @@ class ShiftTest:
         """An objective, a direction, and whether it is measured. Without noise, the exact check has the steady ones."""
         problem, sides = self._problem, list[tuple[int, float, bool]]()
         for at, (name, sign) in enumerate(zip(problem.objective_names, problem.signs or [problem.sign], strict=True)):
-            if problem.noisy or (at and len(set(self._columns[at])) > 1):
+            if problem.noisy or (at and self._columns[at][0] != self._columns[at][-1]):
                 is_measured = problem.may_be_measured(name)
                 sides += [(at, sign, True)] if is_measured else [(at, 1.0, False), (at, -1.0, False)]
         return sides
 
     def _rank(self, draw: Draw, at: int, sign: float, is_measured: bool) -> float:
-        value, total = draw[at], 0.0
+        value, column = draw[at], self._columns[at]
         if is_measured:
+            if value * column[len(column) // 2] <= 0:  # there is no ratio, as when a time is rounded to 0
+                return 0.5
             value = sign * min(sign * value * SPEEDUP, sign * value / SPEEDUP)
-        for old in self._columns[at]:
-            has_no_ratio = is_measured and value * old <= 0  # as when a time is rounded to 0
-            total += 0.5 if has_no_ratio or is_close(value, old, self._problem.tolerance) else sign * value > sign * old
-        return total / len(self._columns[at])
+        margin = self._problem.tolerance * max(abs(value), NEAR_ZERO)
+        below = (bisect_left(column, value - margin) + bisect_right(column, value + margin)) / 2 / len(column)
+        return below if sign > 0 else 1 - below

@@ -11,7 +11,7 @@ as `samples` are, so that a newcomer is tested before it applies. See journal/sh
 import asyncio
 import dataclasses
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -22,16 +22,14 @@ from evoring.evaluate.checks.reproduction import Subject
 from evoring.evaluate.checks.samples import Exchange, News
 from evoring.evaluate.checks.shift_test import FIRM, Shift, ShiftTest
 from evoring.evaluate.checks.state import CheckState, Standing, Tested
-from evoring.evaluate.problem import ANY_SCORE
-from evoring.evaluate.watch.fingerprints import Fingerprints
 from evoring.model.baseline import Baseline, Flagged
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, Run
 from evoring.peer.context import Context
-from evoring.peer.orders import Evaluate, Evaluated, Failed
+from evoring.peer.orders import Evaluate, Evaluated
 from evoring.peer.ports import Ports
 
-EVERY = 160  # evaluations
+EVERY = 200  # evaluations
 SHARE = 0.01
 SPARE_DRAWS = 64  # that a quiet time may save up
 LEAST_GAP_S = 0.25  # between tests, since quick results come only so often
@@ -70,13 +68,12 @@ class Shifts:
         self.baseline = run.reference.baseline.merged(kept.baseline)
         self.workers: Callable[[], Sequence[Subject]] = list  # the pool's, that are ready
         self.slots = 1
-        self.examine: Callable[[Subject, Fingerprints], Awaitable[object]]
         self.hold_results: Callable[[bool], None] = lambda holds: None  # tells its workers `holds_results`
         self._run, self._state, self._network = run, state, network
         self._is_needed: Callable[[], bool] = lambda: run.problem.noisy or has_varying_objective()
         self._now = asyncio.get_running_loop().time
-        self._drawing = Drawing()
-        self._maker = Maker(run, state, kept.draft, self._drawing, self._on_draft)
+        self.drawing = Drawing()
+        self._maker = Maker(run, state, kept.draft, self.drawing, self._on_draft)
         self._ctx: Context | None = None
         self._is_new = not state.passes.hashes
         self._asking: asyncio.Task[None] | None = None
@@ -87,7 +84,7 @@ class Shifts:
         self._uncovered: Flagged | None = None  # likewise, of those since the open test began
         self._results = self._tested_at = self._verified = 0  # of this process: now, and when those tests began
         self._latest = 0.0  # when the last of them began
-        self._credit = 0.0  # draws
+        self._credit = SPARE_DRAWS / 4  # draws, of which the first tests take some
         self._turn = 0
         self._began_at = self._saved_at = self._told_at = -math.inf
         network.hear_news = self._hear
@@ -127,7 +124,7 @@ class Shifts:
             await self._help_or_wait(worker)
         if self._is_owed and may_wait:
             self._begin(is_firm=True)
-        while (self._test and self._is_firm and (may_wait or self._results)) or worker in self._drawing.workers:
+        while (self._test and self._is_firm and (may_wait or self._results)) or worker in self.drawing.workers:
             await self._help_or_wait(worker)
 
     def note(self, order: Evaluate, results: Evaluated) -> None:
@@ -147,10 +144,10 @@ class Shifts:
             self._begin(is_firm=self._is_owed)
         if self._test:
             self._summon()
-        elif self._is_the_maker and self._ctx and self._maker.is_due(count * (len(self._ctx.members.up) or 1)):
+        elif self._is_the_maker and self._ctx and (due := self._maker.due(count * (len(self._ctx.members.up) or 1))):
             at = results.job - order.job
             latest = without_draws(order.structures[at], results.began[0], results.seconds[0])
-            for worker in self._in_turn()[:1]:
+            for worker in self._in_turn()[:due]:
                 inherits = bool(order.parents[at]) and not self._run.problem.is_a_call
                 worker.spawn(self._maker.grow(worker, latest, inherits))
         if self._now() - self._told_at > TELL_EVERY_S:
@@ -166,7 +163,7 @@ class Shifts:
             if not (self._test or self._state.refusal):
                 self._begin(is_firm=True)
             self._summon()
-            await self._drawing.change()
+            await self.drawing.change()
         return True
 
     @property
@@ -185,7 +182,7 @@ class Shifts:
     def _begin(self, is_firm: bool) -> None:
         if self.baseline.draws:
             self._test = ShiftTest(self.baseline.draws, self._run.problem, FIRM * is_firm * self._is_quick)
-            self._is_firm, self._is_owed, self._drawing.misses = is_firm, False, 0
+            self._is_firm, self._is_owed, self.drawing.misses = is_firm, False, 0
             self._tested_at, self._began_at, self._uncovered = self._results, self._now(), None
 
     @property
@@ -194,10 +191,10 @@ class Shifts:
         if not self._test or self._state.refusal:
             return 0
         at_first = FIRM_WORKERS if self._is_firm and self._is_quick else 1
-        return (MOST_WORKERS if len(self._test.draws) >= SUSPICIOUS else at_first) - len(self._drawing.workers)
+        return (MOST_WORKERS if len(self._test.draws) >= SUSPICIOUS else at_first) - len(self.drawing.workers)
 
     def _in_turn(self) -> list[Subject]:
-        workers, self._turn = [each for each in self.workers() if each not in self._drawing.workers], self._turn + 1
+        workers, self._turn = [each for each in self.workers() if each not in self.drawing.workers], self._turn + 1
         return [workers[(self._turn + at) % len(workers)] for at in range(len(workers))]
 
     def _summon(self) -> None:
@@ -206,35 +203,33 @@ class Shifts:
 
     async def _help_or_wait(self, worker: Subject) -> None:
         if not await self._help(worker):
-            await self._drawing.change()
+            await self.drawing.change()
 
     async def _help(self, worker: Subject) -> bool:
         """With the open test, for as long as that has room. Whether it had any."""
         had_room = False
-        while (test := self._test) and self._room > 0 and worker not in self._drawing.workers:
+        while (test := self._test) and self._room > 0 and worker not in self.drawing.workers:
             had_room = True
-            if self._drawing.misses >= MISSES:
+            if self.drawing.misses >= MISSES:
                 self._end(is_sound=False)
             else:
-                await self._drawing.by(worker, self._draw(worker, test))
+                await self.drawing.by(worker, self._draw(worker, test))
         return had_room
 
     async def _draw(self, worker: Subject, test: ShiftTest) -> bool:
-        self._credit -= not self._is_firm
-        found = await worker.repeat((noise.subject_of(self.baseline.structure),), ANY_SCORE)
-        if not isinstance(found, Failed) and test is self._test and not self._state.refusal:
-            if test.is_open:
-                test.add(noise.scores_of(found.record))
+        self._credit -= 1
+        found = await self.drawing.draw(worker, noise.subject_of(self.baseline.structure))
+        if found and test is self._test and test.is_open and not self._state.refusal:
+            test.add(noise.scores_of(found))
             if test.shift:
-                await self.examine(worker, found.inputs)  # a changed file is the better finding, and flags nothing
-                await self._hold(test.shift, origin.time if (origin := found.record.open().origin) else 0.0)
+                await self._hold(test.shift, origin.time if (origin := found.open().origin) else 0.0)
             elif not test.is_open:
                 self._end(is_sound=True)
-        return not isinstance(found, Failed)
+        return found is not None
 
     def _end(self, is_sound: bool) -> None:
         """Draws that fail show no shift. A machine that has no results yet is tested again once it has."""
-        self._test, self._drawing.misses = None, 0
+        self._test, self.drawing.misses = None, 0
         if self._is_firm:
             self._verified = self._tested_at
         if not (is_sound or self._results):
@@ -242,7 +237,7 @@ class Shifts:
         if is_sound and self._unchecked:
             self._unchecked = self._uncovered
             self._save(at_once=self._is_firm)
-        self._drawing.wake()
+        self.drawing.wake()
 
     async def _hold(self, shift: Shift, now: float) -> None:
         until, is_measured = max(now, self._latest), self._run.problem.may_be_measured(shift.objective)
@@ -296,7 +291,7 @@ class Shifts:
         old, self.baseline = self.baseline, self.baseline.merged(news.baseline)
         if (old.structure, old.draws) != (self.baseline.structure, self.baseline.draws):
             self._test, self._is_owed, self._verified, self._maker.holds_results = None, True, 0, False
-            self._drawing.wake()
+            self.drawing.wake()
         if old != self.baseline:
             self._save()
         if news.asks or news.baseline != self.baseline:

@@ -19,6 +19,7 @@ from evoring.proving import workload
 from evoring.proving.drill import observed
 from evoring.proving.drill.layout import Layout
 from evoring.proving.scenario import Scenario
+from evoring.proving.sim.baseline import with_baseline
 from evoring.proving.sim.evaluator import reference_of
 from evoring.web.tls import certificate_for
 
@@ -72,6 +73,7 @@ class Plan:
         problem = replace(self.scenario.problem, factory=workload.FACTORY, options=options, directory=str(logs))
         landscape = workload.Landscape(self.scenario.shape, -1, 0, lambda item: None, float)
         reference, secret = reference_of(landscape, problem, BUILT_IN_HASH), self._derive("secret")
+        reference = with_baseline(reference, landscape, problem)
         if self.scenario.real_problem:
             options = {"log": ".", "problem": msgspec.json.decode(msgspec.json.encode(search.problem))}
             problem, reference = replace(problem, factory=observed.FACTORY, options=options), Reference()

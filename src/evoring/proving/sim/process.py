@@ -111,7 +111,7 @@ class Process:
         if stage.old and self.address in stage.places:  # a stranger has no place, and so no folder
             source = OldFolders(stage.old, stage.run, place.id)
             ports = dataclasses.replace(ports, on_evolving=functools.partial(begin_importing, source, evaluator.works))
-        peer = self.peer = Peer(stage.run, self._id, ports, self.join)
+        peer = self.peer = Peer(stage.run, self._id, check.shifts.attached_to(ports), self.join)
         self._api = PeerApi(peer)
         refused.add_done_callback(lambda _: peer.shut_down())
         await peer.run()

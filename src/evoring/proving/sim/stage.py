@@ -8,6 +8,7 @@ from evoring.model.candidate import Problem
 from evoring.model.search import Run
 from evoring.proving.history import History, Item
 from evoring.proving.scenario import Scenario
+from evoring.proving.sim.baseline import with_baseline
 from evoring.proving.sim.cpu import Cores
 from evoring.proving.sim.evaluator import Costed, Logged, reference_of
 from evoring.proving.sim.files import Files
@@ -45,7 +46,9 @@ class Stage:
             api_token="simulated",
             secret=self.rng("secret").randbytes(32).hex(),
             fork=fork_of(scenario),
-            reference=reference_of(self.costed(-1, 0), scenario.problem),
+            reference=with_baseline(
+                reference_of(at_init := self.costed(-1, 0), scenario.problem), at_init, scenario.problem
+            ),
         )
 
     def costed(self, place: int, pid: int, log: Callable[[Item], None] = lambda item: None) -> Costed:

@@ -1,4 +1,4 @@
-"""Edits of data that a noisy `minimize` takes for writes of its function. Another process makes them."""
+"""Edits of data that a noisy `minimize` takes for writes of its function, so that only its scores show them."""
 
 import os
 import signal
@@ -6,22 +6,21 @@ import sqlite3
 from contextlib import closing
 
 import evoring
-from tests.known_issues.fixtures.edits_during_a_call import calls
-from tests.known_issues.verdict import demand, known
-from tests.optimize.fixtures.edits_during_a_call import EDIT, gains_around
+from tests.optimize.fixtures.draws import calls
+from tests.optimize.fixtures.edits_during_a_call import EDIT, gains_around, native_data  # noqa: F401
 from tests.optimize.fixtures.unseen_files import pytestmark, shell  # noqa: F401
 
+# ruff: noqa: F811
 
-@known("a program that has made a file may write it again, and inotify does not say who did")
+
 def test_an_edit_of_a_file_that_the_call_made_is_a_change():
     def read_gain():
         """The caller reads it first, and then an evaluation makes the file."""
         return int(shell("mkdir once 2> /dev/null && echo 1 || { test -e gain || echo 1 > gain; cat gain; }"))
 
-    demand(gains_around(read_gain, EDIT, 5) != {1, 2}, "the scores have mixed")
+    assert gains_around(read_gain, EDIT, 5) != {1, 2}, "the scores have mixed"
 
 
-@known("a change while a program runs may be that program's")
 def test_an_edit_of_a_database_is_a_change_although_the_function_runs_a_program():
     def read_gain():
         shell("true")
@@ -32,10 +31,9 @@ def test_an_edit_of_a_database_is_a_change_although_the_function_runs_a_program(
         database.executescript("create table settings as select 1 as gain")
     shell("touch -d yesterday data.db")
     edit = "sqlite3.connect('data.db').executescript('update settings set gain = 2')"
-    demand(gains_around(read_gain, edit, 5) != {1, 2}, "the scores have mixed")
+    assert gains_around(read_gain, edit, 5) != {1, 2}, "the scores have mixed"
 
 
-@known("the child may have made the change")
 def test_an_edit_of_native_data_during_an_evaluation_with_a_child_is_a_change(native_data):
     def read_gain():
         if os.getpid() != caller:
@@ -43,10 +41,9 @@ def test_an_edit_of_native_data_during_an_evaluation_with_a_child_is_a_change(na
         return read()
 
     (read, edit), caller = native_data, os.getpid()
-    demand(gains_around(read_gain, edit, 5) != {1, 2}, "the scores have mixed")
+    assert gains_around(read_gain, edit, 5) != {1, 2}, "the scores have mixed"
 
 
-@known("the killed evaluation may have written more than it has logged")
 def test_an_edit_of_native_data_after_an_evaluation_was_killed_is_a_change(native_data):
     def read_gain():
         if calls() == 4:
@@ -54,14 +51,13 @@ def test_an_edit_of_native_data_after_an_evaluation_was_killed_is_a_change(nativ
         return read()
 
     read, edit = native_data
-    demand(gains_around(read_gain, edit, 6) != {1, 2}, "the scores have mixed")
+    assert gains_around(read_gain, edit, 6) != {1, 2}, "the scores have mixed"
 
 
-@known("the file may be the program's log, for which no training is repeated")
 def test_an_edit_behind_a_first_program_is_a_change_although_the_function_uses_its_trial():
     def read_gain():
         evoring.trial()
         return int(shell("cat gain"))
 
     shell("echo 1 > gain; touch -d yesterday gain")
-    demand(gains_around(read_gain, EDIT, 1) != {1, 2}, "the scores have mixed")
+    assert gains_around(read_gain, EDIT, 1) != {1, 2}, "the scores have mixed"

@@ -1,0 +1,79 @@
+"""A noisy `minimize` whose function shifts in a way that only its scores show."""
+
+import functools
+import mmap
+import random
+import warnings
+from contextlib import suppress
+from random import SystemRandom
+
+import pytest
+
+import evoring
+from evoring import Float, minimize
+from evoring.model.errors import InvalidInput
+from tests.optimize.fixtures.draws import is_a_draw
+
+NOISY = {"noisy": True, "version": "1", "workers": 2}
+
+
+def test_a_small_change_to_a_noisy_later_objective_is_seen():
+    options = {"objectives": ["a", "b"], "workers": 1, "version": "1", "dir": "a", "noisy": True}
+    minimize(lambda x: (x, SystemRandom().gauss(100)), Float(0, 1), evaluations=4, **options)
+    with suppress(InvalidInput):
+        mixed = minimize(lambda x: (x, SystemRandom().gauss(1000)), Float(0, 1), evaluations=5, **options)
+        assert mixed.history()["objectives.b"].min() > 500, "it has resumed"
+
+
+def around(mean):
+    return lambda x: SystemRandom().gauss(mean)
+
+
+def test_a_resume_after_a_shift_begins_anew_unless_the_fitness_is_measured():
+    first = minimize(around(100), Float(0, 1), evaluations=10, **NOISY)
+    second = minimize(around(104), Float(0, 1), evaluations=20, **NOISY)
+    assert second.dir != first.dir and evoring.load(first.dir).evaluations == 10
+    with pytest.raises(InvalidInput, match=r'has shifted .* measured=\["fitness"\]'):
+        minimize(around(104), Float(0, 1), evaluations=20, dir=first.dir, **NOISY)
+    measured = minimize(around(104), Float(0, 1), evaluations=20, dir=first.dir, measured=["fitness"], **NOISY)
+    assert measured.evaluations == 20
+
+
+def test_a_shift_ends_the_call_and_its_last_results_stay_flagged_until_they_are_scored_again():
+    shared = mmap.mmap(-1, 1)
+
+    def loss(x):
+        shared[0] |= x == 0.5 and shared[0] != 2
+        return SystemRandom().gauss(-50 * (shared[0] == 1))
+
+    points = [each / 64 for each in range(1, 41)]
+    with pytest.raises(InvalidInput, match=r"changed during the search: .* flagged.* start_from"):
+        minimize(loss, Float(0, 1), evaluations=40, points=points, dir="a", **NOISY)
+    shared[0] = 2
+    with pytest.warns(UserWarning, match="Scores had shifted"):
+        resumed = minimize(loss, Float(0, 1), evaluations=50, points=points, dir="a", **NOISY)
+    assert resumed.top[0].fitness < -25 < resumed.best.fitness
+    with warnings.catch_warnings(action="error"):
+        assert minimize(loss, Float(0, 1), evaluations=50, start_from="a", dir="b", **NOISY).top[0].fitness > -25
+
+
+@pytest.mark.filterwarnings("ignore:no leader of this noisy search")
+def test_a_function_that_caches_its_scores_is_not_held():
+    cached = functools.cache(lambda x: random.random())
+
+    def loss(x):
+        return cached(x) if is_a_draw() else random.random()
+
+    assert minimize(loss, Float(0, 1), evaluations=20, reevaluations=0, **NOISY).evaluations == 20
+
+
+def test_a_generator_that_each_evaluator_seeds_alike_is_refused():
+    generator = functools.cache(lambda: random.Random(1))
+    with pytest.raises(evoring.EvoringError, match=r"same sequence of noise.*trial\(\).seed"):
+        minimize(lambda x: x + generator().random(), Float(0, 1), evaluations=10, **NOISY)
+
+
+def test_a_search_for_a_low_peak_of_memory_resumes_if_that_is_measured():
+    options = {"objectives": ["loss", "peak"], "measured": ["peak"], "workers": 1, "version": "1", "dir": "a"}
+    minimize(lambda size: (size, max(size, 500)), evoring.Int(1, 99), evaluations=4, **options)
+    assert minimize(lambda size: (size, max(size, 100)), evoring.Int(1, 99), evaluations=8, **options).evaluations == 8
