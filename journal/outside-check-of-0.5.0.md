@@ -24,7 +24,7 @@ Of the 120 lighter scenarios, 86 passed and 34 failed, with 3 to 8 runnable proc
 |---|---|
 | Mostly, `top` called too few ranks exact, or reads were refused | The refusals say that the peer is overloaded |
 | Repair, the report of a loss, some acknowledgements and a finish under churn were late | Not traced |
-| In `wide-peers-interrupted`, a kill lost one finished result | Not traced. The check allows 0.1 s from the function's return, which a starved evaluator can exceed |
+| In `wide-peers-interrupted`, a kill lost one finished result | The check allows 0.1 s from the function's return, which a starved evaluator [can exceed](untouched-calls.md#three-failures-that-had-not-been-traced) |
 | In `fork-through-a-power-cut`, no rank is exact after the finish | One old folder is never read, and a stopped fork with an unread folder now calls no rank exact. So this failed at any load. The scenario [was wrong](changed-tests.md#a-fork-that-never-gave-up-its-lost-folder), and has been replaced |
 
 ## Records of clients

@@ -67,8 +67,8 @@ Alone in a loop, the watch's beginning and end of an empty call went from 54 to 
 
 ## Three failures that had not been traced
 
-**A kill lost a finished result** in `wide-peers-interrupted`, which allows 0.1 s from the function's return to the spool. It has another cause. With 16 evaluators, a log outside the project and no turns, that time was at most 0.014 s in 192 evaluations. Beside four spinning processes a core, 8, 13 and 9 of 192 took longer than 0.1 s, and up to 0.29 s.
-An evaluator runs at a lower priority, and can lose its core just after the function returns. We suspected the hand-over to the spool's thread. Writing directly left 7 and 14 of 192 over the limit, so that was not kept. Such a result is in flight, and is evaluated again.
+**A kill lost a finished result** in `wide-peers-interrupted`, which allows 0.1 s from the function's return to the spool. It most likely has another cause. With 16 evaluators, a log outside the project and no turns, that time was at most 0.014 s in 192 evaluations. Beside four spinning processes a core, 8, 13 and 9 of 192 took longer than 0.1 s, and up to 0.29 s.
+An evaluator runs at a lower priority, and can lose its core just after the function returns. We suspected the hand-over to the spool's thread. Writing directly left 7 and 14 of 192 over the limit, so that was not kept. Such a result is in flight, and is evaluated again. The scenario itself passed once more, at a load of 2.6 a core.
 
 **`test_kills_at_any_moment_cost_at_most_the_evaluation_in_flight` timed out.** It needs 9 s of CPU in a worker of low priority, within 60 s. Four copies on one busy core timed out in 8 of 8 runs. The four whose logs were read had each done about 4,800 of 20,000 evaluations, so none had stuck early. Alone it passes in 10 s. It now runs with the tests that need an idle machine.
 
