@@ -13,7 +13,7 @@ from evoring.proving.history import Evaluation
 from evoring.proving.sim import simulate
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.configure import follow, sleep
-from tests.peer.watched import calm, events, evolving, watch
+from tests.peer.watched import calm, events, evolving, watch, without_repeats
 
 SMALL = IslandSettings(count=1, population=6)
 QUICK = Shape(cost_s=0.2)
@@ -140,7 +140,9 @@ def test_a_ring_remembers_what_it_has_evaluated_though_most_of_it_is_drained_at_
     assert len(problem.made) == 200 and not known.intersection(problem.made)
 
 
-def test_what_a_leaver_has_evaluated_is_on_the_disks_soon_after_it_has_left():
+def test_what_a_leaver_has_evaluated_is_on_the_disks_soon_after_it_has_left(monkeypatch):
+    without_repeats(monkeypatch)  # with them, ids of the peers that stay become known just before it looks
+
     async def script(stage, machines):
         await until_finished(stage, machines[0])
         await machines[0].request("drain", (3,))

@@ -4,11 +4,9 @@ import asyncio
 
 import pytest
 
-from evoring.evaluate.checks import records
 from evoring.model.candidate import Result, structure_id
 from evoring.model.record import seal
 from evoring.peer import inventory
-from evoring.peer.ports import Repeating
 from evoring.peer.replication.stock import Stock
 from evoring.peer.search.aside import Aside
 from evoring.proving.faults import Drain, Kill, Retire, Stop, UnreadableDisk
@@ -19,7 +17,7 @@ from tests.peer.fixtures.bundles import heavy, obstacles, rest
 from tests.peer.fixtures.configure import follow
 from tests.peer.fixtures.passing_errors import members
 from tests.peer.fixtures.two_results import made
-from tests.peer.watched import events, evolving
+from tests.peer.watched import events, evolving, without_repeats
 
 AWAY = UnreadableDisk(at_s=20, for_s=60, victims="everyone", share=0, bundles="absent")
 RESTARTS = pytest.mark.parametrize("restart", [(), (Kill(at_s=50, for_s=1, victims="everyone"),)])
@@ -111,7 +109,7 @@ def test_what_a_peer_had_set_aside_is_back_though_it_has_gone_meanwhile(after_tw
 
 
 def test_a_leader_that_had_no_copy_yet_is_back_with_its_file(monkeypatch):
-    monkeypatch.setattr(records, "repeating", lambda _: Repeating.NEVER)  # its score is made up
+    without_repeats(monkeypatch)  # its score is made up
 
     async def script(stage, machines):
         nodes = await rest(machines, 3)

@@ -6,10 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from evoring import Result
-from evoring.evaluate.checks import records
 from evoring.model.candidate import structure_id
 from evoring.model.record import seal
-from evoring.peer.ports import DiskError, Repeating
+from evoring.peer.ports import DiskError
 from evoring.peer.storage import blobs, schema
 from evoring.peer.storage.errors import translate
 from evoring.peer.storage.salvage import salvage
@@ -19,6 +18,7 @@ from evoring.proving.scenario import Load, load
 from evoring.proving.sim import simulate
 from evoring.proving.sim.disk import Medium
 from tests.host.support import on_uvloop
+from tests.peer.watched import without_repeats
 
 
 class FileServerGoesAway:
@@ -40,7 +40,7 @@ class FileServerGoesAway:
 
 
 def test_a_ring_outlasts_a_spell_in_which_every_evaluation_fails(monkeypatch):
-    monkeypatch.setattr(records, "repeating", lambda _: Repeating.NEVER)  # the problem would count their calls
+    without_repeats(monkeypatch)  # the problem would count their calls
     calm = load("calm")
     scenario = replace(
         calm,

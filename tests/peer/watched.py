@@ -7,9 +7,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from evoring.evaluate.checks import records
 from evoring.model.elites import Elites
 from evoring.model.search import Search
-from evoring.peer.ports import Bundles
+from evoring.peer.ports import Bundles, Repeating
 from evoring.proving.history import Event
 from evoring.proving.scenario import load
 from evoring.proving.sim import simulate, world
@@ -50,6 +51,11 @@ def watch(scenario, look=None, every_s=1.0, problem=None, must_pass=True):
     assert not run.errors, run.errors[0]
     assert run.passed or not must_pass, run.failure
     return run
+
+
+def without_repeats(monkeypatch):
+    """For a test whose scores are made up, or that counts the function's calls."""
+    monkeypatch.setattr(records, "repeating", lambda _: Repeating.NEVER)
 
 
 def evolving(machines):

@@ -148,8 +148,6 @@ class Claims:
             incarnation, safe_below, has_left = reports[grant[0]]
             if grant[1] == incarnation and grant[2] < safe_below:
                 settled += grants.pop(grant)
-                if has_left:  # no other disk has these
-                    self._save_soon.set()
             elif grant[1] < incarnation or has_left:
                 grants.pop(grant)
             if len(settled) >= SETTLE_BYTES:
