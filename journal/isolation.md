@@ -37,8 +37,21 @@ An exact run repeats scores, so a missed edit is soon caught. A problem without 
 
 **One check of the watch stays.** A solver that fails leaves the last evaluation's output, which then gives a wrong score. In a copy every event is the evaluator's own, so that check needs no guess about the user.
 
+**A noisy problem is loaded twice in its copy by `init`.** In the project, a load that fails on its own leftovers stops the second evaluator at once. With copies every first load succeeds, so that would show only after a failed evaluation, perhaps days later. An old reproduction found this, whose load creates a table in a database.
+
+## Measured
+
+Wall seconds of `evoring run` with one peer, three alternating runs of each, on four cores of a busy machine with ext4.
+
+| Run | In the project | Isolated |
+|---|---|---|
+| 200 evaluations that sleep 0.1 s and share a scratch file, 8 evaluators | 38.2, 37.2, 36.3 | 6.5, 5.9, 6.0 |
+| 200 trivial evaluations, a project of 245 MB, 3 evaluators | 5.0, 5.1, 6.0 | 6.3, 6.6, 6.6 |
+
+Copies on a network's file system, and hundreds of evaluators on one disk, were not measured.
+
 ## What a copy gives up
 
 - A load that prepares a file outside its copy takes no turn. It is [held instead](what-cannot-be-seen.md#where-the-argument-failed), where that shows.
-- A problem that edits its own template is not held. It scores as a plain loop does.
+- A problem that edits its own template is not held. It scores as a plain loop does. That reproduction's evaluations also delete rows for good, and only 0.4.0's tidying gave them a whole database each time.
 - A server that the user has started in the real project reads the real files. A full path in a text file of the snapshot is refused, and one that Python or a command uses holds the run. One that a program computes is not seen.

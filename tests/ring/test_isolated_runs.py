@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from evoring.client import Client
 from evoring.evaluate.isolation.leftovers import LEFT, PREFIX
 from evoring.model.files import load_run
 from tests.host.fixtures.checkpoint_folders import ordinary  # noqa: F401
@@ -75,13 +76,14 @@ def test_a_noisy_run_that_starts_programs_is_isolated_through_edits_kills_and_a_
     invitation.parent.mkdir()
     evoring("invite", "--dir", ring, "--out", invitation)
     invitation.write_text(invitation.read_text().replace(str(search.parent), "/not/on/this/machine"))
-    joiner = launch("join", invitation, *HERE, "--exit-when-finished", dir=tmp_path / "far/ring")
+    joiner = launch("join", invitation, *HERE, dir=tmp_path / "far/ring")
     until(lambda: any(len(each.read_text().split()) > 5 for each in invitation.parent.rglob("log")), "its evaluations")
     evoring("stop", "--dir", ring)
-    second.wait(), joiner.wait()
+    second.wait(), joiner.kill(), joiner.kill_peers()
     entries = ask("export", "--dir", ring, "--out", tmp_path / "out", "--top", 20)["candidates"]
     assert all(each["fitness"] == each["rescored"] == each["structure"]["x"] for each in entries) and entries
-    assert not copies(tmp_path) and has_kept_every_row(tmp_path) and list(invitation.parent.glob(f"{LEFT}/*/log"))
+    until(lambda: not copies(tmp_path), "the joiner's copies to go")
+    assert has_kept_every_row(tmp_path) and list(invitation.parent.glob(f"{LEFT}/*/log"))
 
 
 def test_a_killed_try_leaves_no_copy(tmp_path, project, held):
@@ -149,3 +151,30 @@ def test_a_run_that_takes_turns_can_be_resumed_isolated(tmp_path, project):
     evoring("continue", "--dir", ring, "--evaluations", 30)
     assert scores_its_own("--dir", ring) and (tmp_path / "lab/project/log").read_text() == before
     assert not copies(tmp_path) and has_kept_every_row(tmp_path)
+
+
+def test_a_problem_that_could_not_be_loaded_again_in_its_copy_is_refused(tmp_path, project):
+    search = project("noisy = true\nisolated = true")
+    with (search.parent / "solved.py").open("a") as module:
+        module.write("os.mkdir('work')\n")
+    assert "its second load in one copy" in refusal("init", search, "--out", tmp_path / "run.toml")
+
+
+def test_an_update_moves_to_new_copies_and_a_restored_backup_stays_isolated(tmp_path, project, launch):
+    search, ring = project("isolated = true", "duration_s = 600"), tmp_path / "ring"
+    (search.parent / "same").symlink_to("gain")
+    running = launch("run", search, "--peers", 1, "--evaluators", 2, dir=ring)
+    running.await_evaluations(0, 5)
+    old, module = set(copies(tmp_path)), search.parent / "solved.py"
+    module.write_text(module.read_text().replace("10**9", "10**9, 2 * 10**9"))
+    evoring("update", "--dir", ring)
+    until(lambda: not old & set(copies(tmp_path)), "the old copies to go")
+    until(lambda: running.ask(0, Client.best).fitness >= 10**9, "a child of the new code")
+    evoring("backup", "--dir", ring, "--out", tmp_path / "backup")
+    evoring("stop", "--dir", ring), running.wait()
+    evoring("restore", tmp_path / "backup", "--dir", restored := tmp_path / "restored")
+    again = launch("run", "--evaluators", 2, dir=restored)
+    again.await_evaluations(0, again.await_evaluations(0, 1) + 5)
+    assert {each.is_symlink() for each in tmp_path.glob(f"**/{PREFIX}*-0/same")} == {True}
+    evoring("stop", "--dir", restored), again.wait()
+    assert scores_its_own("--dir", restored) and not copies(tmp_path) and has_kept_every_row(tmp_path)

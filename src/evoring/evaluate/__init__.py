@@ -3,6 +3,7 @@
 - `workers`: the processes, on both sides of their `protocol`. `workers.pool` is the Evaluator port.
 - `project`: the snapshot of the user's files, and the folder in which evaluators work.
 - `watch`: what a call of the problem has read and written, and whether it still counts.
+- `isolation`: a real copy of the snapshot for each evaluator, in place of the watch on the project.
 - `checks`: repeats of results, which keep another fitness function out of the run.
 - `trials`: checkpoints and pruning, behind `trial`, which is `evoring.trial()`.
 

@@ -39,6 +39,8 @@ def with_reference(run: Run, tell: Callable[[str], None] = lambda text: None, ma
         workspace.environment[starts.REPORT] = report = f"{data}/starts" * may_isolate
         before = workspace.listing()
         tried = asyncio.run(_with_reference(run, workspace, data))
+        if run.problem.isolated and run.problem.noisy:  # an exact one has been loaded twice
+            asyncio.run(_load_again(run.problem, workspace, data))
         lines, starts_programs = list(inputs_in_words(tried, workspace.written(before))), os.path.exists(report)
     if starts_programs:
         tried, lines = _isolated(run, tried)
@@ -59,6 +61,18 @@ def _isolated(run: Run, tried: Run) -> tuple[Run, list[str]]:
             return again, lines
         found = ["its evaluations fail there. With `isolated = true`, `evoring try` shows why"]
     raise InvalidInput(isolating.must_choose(found))
+
+
+async def _load_again(settings: ProblemSettings, workspace: Workspace, data: str) -> None:
+    """Each first load has a fresh copy. So without this, nothing would show until a failure had cost an evaluator."""
+    try:
+        async with one_evaluator(settings, workspace, data):
+            pass
+    except InvalidInput as error:
+        raise InvalidInput(
+            f"{error}. That was its second load in one copy, as after a failed evaluation. So it must not fail on the "
+            "files that an earlier load or evaluation has left"
+        ) from None
 
 
 async def _with_reference(run: Run, workspace: Workspace, data: str) -> Run:

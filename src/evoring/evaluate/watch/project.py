@@ -30,8 +30,7 @@ from evoring.evaluate.watch.preparations import Preparations
 from evoring.evaluate.watch.stale import StaleFiles
 from evoring.evaluate.watch.tree import Tree
 from evoring.evaluate.watch.turns import Claim, Turns
-from evoring.evaluate.watch.working_folder import HELD as HELD
-from evoring.evaluate.watch.working_folder import Kind, Verdict, WorkingFolder
+from evoring.evaluate.watch.working_folder import HELD, STALE, Kind, Verdict, WorkingFolder
 from evoring.evaluate.workers import writers
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings
 
@@ -42,10 +41,6 @@ _EDITED = (
     "the problem reads {}, which the run's snapshot has otherwise or lacks. Undo that change; the snapshot's files are "
     "in {}. `evoring update --same-fitness` takes up an edit that changes no score. If the problem itself writes such "
     "a file, have it work on a copy, or list the file in `ignore` under [problem] and fork the run"
-)
-_STALE = (
-    "it read {} as an earlier evaluation had left it, so its program may have failed. Remove the old file first. If it "
-    "is meant to be used again, list it in `ignore` under [problem]"
 )
 _NO_TURNS = (
     "the problem writes {} in a folder that other machines work in too, or that has no locks. Write scratch files in a "
@@ -209,7 +204,7 @@ class Project(WorkingFolder):
                 return self._ask_for_turns(stale, needs_a_new_process=True)
             if not self._stale.is_proved(call, stale, self._subject, self._pins.is_swept):
                 return Verdict(True)
-            return Verdict(True, _STALE.format(_in_words(stale)), is_a_failure=True)
+            return Verdict(True, STALE.format(_in_words(stale)), is_a_failure=True)
         if found.edited:
             return self._hold(found.edited)
         if len(self.foreign) < FOREIGN_FILES:
