@@ -1,7 +1,8 @@
 """Scores some of a search's results in the caller too, if its forks lack threads or connections that it has.
 
 A function that catches the errors which this causes shows no failure. It gives a penalty, in perhaps only a part of the
-space. So the sample begins with the worst score and the most common one.
+space. So the sample begins with the worst score and the most common one. Noise takes many calls to tell apart,
+so of a noisy search only a score that has come out more than once is tried, as a fixed penalty does.
 """
 
 import random
@@ -11,9 +12,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
 
+from msgspec.structs import replace
+
 from evoring.evaluate.checks.admission import AFFORDABLE_S
 from evoring.evaluate.checks.reproduction import LARGEST_SCALE
 from evoring.evaluate.problem import is_close
+from evoring.evaluate.project.contents import file_clock_ns
 from evoring.launch.folder import RingFolder
 from evoring.model.candidate import Structure
 from evoring.model.errors import InvalidInput
@@ -21,6 +25,7 @@ from evoring.model.files import write_private
 from evoring.model.rows import Evaluation
 from evoring.model.search import ProblemSettings
 from evoring.optimize import outcome
+from evoring.optimize.resuming.reads import as_left
 from evoring.optimize.resuming.sameness import ROWS_READ, could_draw
 from evoring.results import gathered
 
@@ -44,7 +49,7 @@ def compare(
     if rows and statistics.fmean(row.cost_s for row in rows) > AFFORDABLE_S:
         return note("evaluations take too long to check their scores in this program, which has other threads")
     began = time.monotonic()
-    for count, row in enumerate(_sample(rows, run.problem.sign)):
+    for count, row in enumerate(_sample(rows, run.problem)):
         if count >= ALWAYS and time.monotonic() - began > COMPARE_S:
             break
         if found := _difference(row, run.problem, here, in_a_fork):
@@ -53,14 +58,19 @@ def compare(
                 f"{found}. If it catches an error, let it raise that. If it reads a value that another thread "
                 "changes, give it a copy. If it only rounds differently, raise `tolerance`"
             )
+    known = outcome.saved_function(folder)  # the function's own writes are no change of its data
+    outcome.save_function(folder, replace(known, stamps=known.stamps | as_left(known.stamps, file_clock_ns())))
     return write_private(mark, b"%d" % evaluations, overwrite=True)
 
 
-def _sample(rows: list[Evaluation], sign: float) -> Iterator[Evaluation]:
-    scored = sorted((row for row in rows if row.fitness is not None), key=lambda row: (row.fitness or 0) * sign)
+def _sample(rows: list[Evaluation], problem: ProblemSettings) -> Iterator[Evaluation]:
+    scored = sorted((row for row in rows if row.fitness is not None), key=lambda row: (row.fitness or 0) * problem.sign)
     counts = Counter(row.fitness for row in scored)
     most_common = sorted(scored, key=lambda row: counts[row.fitness])[-1:]  # the best, if no two are alike
     infeasible = [row for row in rows if row.outcome == "infeasible"][:1]
+    if problem.noisy:
+        tied = [row for row in scored if counts[row.fitness] > 1]
+        return iter({row.id: row for row in (*tied[:1], *(most_common if tied else ()), *infeasible)}.values())
     others = random.Random(len(rows)).sample(scored, min(AT_RANDOM, len(scored)))
     return iter({row.id: row for row in (*scored[:1], *most_common, *infeasible, *scored[-1:], *others)}.values())
 

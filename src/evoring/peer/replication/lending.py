@@ -5,7 +5,7 @@ dies, and can be taken away for a more urgent one: a fetch goes on later from wh
 
 The earliest deadline goes first. A deadline is the start of the wait, plus a step for each rank of priority, so nothing
 starves. Few turns run at once, since a copy counts only when it is whole. A late first copy (P2) does not share the
-link with further copies, for as long as it keeps the link nearly full by itself.
+link with further copies or leaders, for as long as it keeps the link nearly full by itself.
 """
 
 import asyncio
@@ -128,7 +128,7 @@ class Lender:
         served, used_bytes, turns = list[int](), 0, 0.0
         for loan in sorted(self._loans.values(), key=_Loan.rank):
             fits = turns < MOST_TURNS and used_bytes + loan.size_bytes <= TURNS_BYTES
-            yields = goes_alone and loan.priority in (Priority.LATE_COPIES, Priority.FURTHER_COPIES)
+            yields = goes_alone and Priority.LATE_COPIES <= loan.priority <= Priority.FURTHER_COPIES
             if not yields and (fits or (len(served) < LEAST_TURNS and loan.borrower not in served)):
                 served.append(loan.borrower)
                 used_bytes += loan.size_bytes
