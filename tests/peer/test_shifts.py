@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from evoring.evaluate.checks.noise import ENOUGH
+from evoring.model.baseline import Baseline
 from evoring.proving.faults import Join, Kill, Partition
 from evoring.proving.history import Evaluation
+from evoring.proving.sim import stage
 from tests.peer.fixtures.evaluator_check import Flat, evaluations, old_run, ring  # noqa: F401
 from tests.peer.watched import events, evolving
 
@@ -95,3 +97,11 @@ def test_a_run_without_a_baseline_gains_one_that_survives_restarts_and_reaches_j
     }
     run, stopped = noisy(lambda peer, _: 5 * (peer == 4), **options)
     assert stopped == {4} and evaluations(run, 3) and not evaluations(run, 4)
+
+
+def test_a_baseline_with_nothing_to_test_holds_nothing_up(ring, monkeypatch):
+    """As after `noisy` has been turned off, or if a measured objective never varies."""
+    baseline = Baseline("0.25", 0.0, 0.1, ((0.125,),) * ENOUGH)
+    monkeypatch.setattr(stage, "with_baseline", lambda reference, *_: replace(reference, baseline=baseline))
+    run, stopped = ring(lambda *_: 0, peers=1, duration_s=5)
+    assert evaluations(run, 0) and events(run, "finished") and not stopped

@@ -19,9 +19,6 @@ class Flagged(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=Tru
     objective: str = ""  # that had shifted
     was_measured: bool = False
 
-    def covers(self, peer: int, began: float) -> bool:
-        return peer == self.peer and self.since <= began <= self.until
-
     def in_words(self) -> str:
         since, until = (time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(each)) for each in (self.since, self.until))
         return f"peer {self.peer} from {since} to {until} UTC"

@@ -20,6 +20,7 @@ from evoring.evaluate.project.workspace import Workspace
 from evoring.model.baseline import Baseline
 from evoring.model.candidate import Structure, structure_id
 from evoring.model.errors import InvalidInput
+from evoring.model.files import FILE_BYTES
 from evoring.model.record import Record
 from evoring.model.search import SLOW_REFERENCE_S, ProblemSettings, Run
 from evoring.peer.orders import Evaluated, Output
@@ -36,7 +37,8 @@ def with_baseline(run: Run) -> Run:
     if not (may_vary and 0 < run.reference.seconds < SLOW_REFERENCE_S):
         return run
     with closing(Workspace(run)) as workspace, tempfile.TemporaryDirectory() as data:
-        return run.with_baseline(asyncio.run(_baseline(run, workspace, data)))
+        baseline = asyncio.run(_baseline(run, workspace, data))
+    return run.with_baseline(baseline) if len(baseline.structure) < FILE_BYTES // 4 else run
 
 
 async def _baseline(run: Run, workspace: Workspace, data: str) -> Baseline:

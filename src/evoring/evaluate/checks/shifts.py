@@ -167,8 +167,13 @@ class Shifts:
         return True
 
     @property
+    def _has_a_test(self) -> bool:
+        """Not if nothing varies in the baseline of a run without noise."""
+        return bool(self.baseline.draws) and ShiftTest(self.baseline.draws, self._run.problem).is_open
+
+    @property
     def _can_verify(self) -> bool:
-        return bool(self.baseline.draws) and (self._is_quick or self._results >= SLOW_ROUNDS * self.slots)
+        return self._has_a_test and (self._is_quick or self._results >= SLOW_ROUNDS * self.slots)
 
     @property
     def _is_quick(self) -> bool:
@@ -180,7 +185,7 @@ class Shifts:
         return not self.baseline.structure and ctx is not None and ctx.me <= next(iter(ctx.members.up), ctx.me)
 
     def _begin(self, is_firm: bool) -> None:
-        if self.baseline.draws:
+        if self._has_a_test:
             self._test = ShiftTest(self.baseline.draws, self._run.problem, FIRM * is_firm * self._is_quick)
             self._is_firm, self._is_owed, self.drawing.misses = is_firm, False, 0
             self._tested_at, self._began_at, self._uncovered = self._results, self._now(), None
