@@ -1,5 +1,6 @@
 """Sees a request through, in the caller. Its evaluators are forks, unless those prove unable to run the function."""
 
+import copy
 import math
 import os
 import select
@@ -85,11 +86,14 @@ class Running:
             from evoring.launch.folder import RingFolder
             from evoring.optimize.shipping.comparing import compare
 
-        def here(structure: Structure) -> float | None:
+        def here(structure: Structure, is_copied: bool) -> float | None:
             """With a worker's threads, since their number changes the rounding."""
+            value = Encoding(self._task.space).value(structure)
             server.files.catch_up()
-            with forking.limited_threads(self._request.search.problem.threads):
-                return self._plain_call(Encoding(self._task.space).value(structure), **{CHECKING: "1"})
+            with suppress(Exception):  # any object may refuse to be copied
+                value = copy.deepcopy(value) if is_copied else value
+            with forking.limited_threads(self._request.search.problem.threads), _forgetting_own_modules():
+                return self._plain_call(value, **{CHECKING: "1"})
 
         def in_a_fork(structure: Structure) -> list[float]:
             server.files.flush()
@@ -197,6 +201,19 @@ class Running:
                     f"the ring's launcher ended with status {launcher.returncode}; the same call resumes"
                 )
         return tried
+
+
+@contextmanager
+def _forgetting_own_modules() -> Iterator[None]:
+    """One that the function imports as it runs would be a new part of it for the next call."""
+    before = set(sys.modules)
+    try:
+        yield
+    finally:
+        for name in sys.modules.keys() - before:
+            path = Path(getattr(sys.modules[name], "__file__", None) or "/")
+            if path.suffix == ".py" and path.is_relative_to(Path.cwd()) and "site-packages" not in path.parts:
+                del sys.modules[name]
 
 
 @contextmanager

@@ -37,11 +37,15 @@ NOISY_CALLS = 4
 
 def compare(
     folder: RingFolder,
-    here: Callable[[Structure], float | None],
+    here: Callable[[Structure, bool], float | None],
     in_a_fork: Callable[[Structure], Sequence[float]],
     note: Callable[[str], None],
 ) -> None:
-    """`here` gives None for a failure, and `in_a_fork` only the scores of several tries. Raises InvalidInput."""
+    """Raises InvalidInput.
+
+    `here` gives None for a failure, and is told whether to copy the space's objects, which the function may change.
+    `in_a_fork` gives the scores of several tries.
+    """
     run, mark, evaluations = folder.load_run(), folder.path / COMPARED, outcome.counts(folder)[0]
     if mark.exists() and mark.read_text() == str(evaluations):
         return None
@@ -78,7 +82,7 @@ def _sample(rows: list[Evaluation], problem: ProblemSettings) -> Iterator[Evalua
 def _difference(
     row: Evaluation,
     problem: ProblemSettings,
-    here: Callable[[Structure], float | None],
+    here: Callable[[Structure, bool], float | None],
     in_a_fork: Callable[[Structure], Sequence[float]],
 ) -> str | None:
     """A new fork must differ too, since the old score may be a lucky draw, or that of a training which was resumed."""
@@ -87,12 +91,14 @@ def _difference(
         is_near = (is_close(one, each, problem.tolerance, LARGEST_SCALE) for each in others)
         return bool(others) and (any(is_near) or could_draw(one, others, problem.tolerance))
 
-    calls = (here(row.structure) for _ in range(NOISY_CALLS if problem.noisy else 1))
+    calls = (here(row.structure, True) for _ in range(NOISY_CALLS if problem.noisy else 1))
     plain = [each for each in calls if each is not None]
     if not plain or (row.fitness is not None and agree(row.fitness, plain)):
         return None
     forked = in_a_fork(row.structure)
     if any(agree(each, forked) for each in plain) or (not forked and row.fitness is not None):
+        return None
+    if (uncopied := here(row.structure, False)) is None or agree(uncopied, forked):  # it knows objects by identity
         return None
     there = f"{forked[0]:.6g}" if forked else "no score"
     return f"the function gives {plain[0]:.6g} here, but {there} in a fork, which lacks this program's other threads"
