@@ -50,6 +50,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [Many readers, and lost packets](many-readers.md) | Close unopened what has waited; retry a hub before asking another |
 | | [Token termination](token-termination.md) | Durable done reports, gathered by the token's holder |
 | | [One fitness](one-fitness.md) | Test the evaluator against a reference; a vote on results failed |
+| | [Repeated records](repeated-records.md) | Repeat every new best before it is listed, once for the whole ring |
 | | [The test for shifts](shifts.md) | Ranks against a baseline, with an allowance; a test against no shift at all holds sound machines |
 | | [The run owns its inputs](snapshot.md) | Copy the project and declare the rest, in place of guessing |
 | | [Confirmed updates](confirmed-updates.md) | Every member is asked; a flag for whatever edit is in doubt |

@@ -467,3 +467,20 @@ A noisy function now gets [draws for a baseline](shifts.md), and its first resul
 | `host/fixtures/snapshot.py`; `ring/test_noisy_outputs.py`, on a first log | Their runs have no baseline | They test the watch, with scores that they shift on purpose, or with an evaluation that never ends |
 | In `optimize`: the fixtures `files_come_and_go`, `data_wrong_for_a_moment` and `noisy_scratch_file`; `test_files_of_programs.py`, `test_code_of_programs.py` and `test_shifts_during_a_call.py` | Their counters skip draws | Their edits would fall into the baseline, and prove less |
 | `optimize/test_own_files_come_and_go.py`, `test_measured_violations.py` | What happened in the first evaluation happens in the second; there are 250 cases to use up | The first is made again, and draws use cases up |
+
+## Records that wait for a repeat
+
+These changed because [every record is repeated](repeated-records.md), and margins are gone.
+
+| Test | Change |
+|---|---|
+| Both checkers | A record is due three of its evaluations later. No least `exact_to` is due while one is later still, within a check's time limit, as for a wild one before. `test_only_a_record_is_excused_and_only_for_one_repeat` and `test_a_list_may_lack_a_record_for_one_repeat_and_no_longer` show the bound |
+| The simulator's wait for the finish; the outside check's wait for a planted child | Two evaluations longer. P5's own limit is that which held after a wild record |
+| The tests of margins, of a wide record that waits for no check, and of a wild one's lists | Deleted with what they tested. `tests/peer/test_records.py` replaces them |
+| The planted loss of held results | It now drops the saved records that wait |
+| `test_evaluator_check.py` | Its count of checks leaves out the repeats of records. A fluke must now stay out of the archive, where it had to get in |
+| `test_a_record_outlives_a_kill_while_it_is_evaluated_again` | Its second repeat ends. It used to rely on a restart listing the record unrepeated |
+| `test_load_keeps_a_record_...`, `test_a_backup_has_the_outcomes_that_are_only_in_the_spool`, `test_ctrl_c_saves_the_results_that_are_being_repeated`, the script without a main guard | An unrepeated record is kept apart from the checked ones. The last no longer logs checks as calls |
+| `test_it_lacks_one_whose_peer_is_no_member_any_more` | Deleted: such a record is saved state now, which heirs adopt |
+| Those that call `without_repeats`, and the test of a result's true age | They make up scores, count calls, or look at one moment. Their demands are the same |
+| `test_what_neither_can_run_is_refused` | The message has other words |

@@ -76,7 +76,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | Joined machines lack the caller's settings of libraries | [Fixed](bugs/joiners-lack-library-settings.md) where a sample at the end shows it. The rest is fixed or [a condition](what-cannot-be-seen.md) |
 | A search ends before its noise is found | [Fixed](bugs/search-ends-before-its-check.md), unless evaluations take over 10 minutes |
 | A wrong machine sets one false record that is not wild | Fixed: a record is repeated before it is listed |
-| After Ctrl-C, `load` shows an unchecked best, with a warning | Open: hiding it would bring back [a worse bug](bugs/ctrl-c-leaves-out-the-best.md) |
+| After Ctrl-C, `load` shows an unchecked best, with a warning | [Fixed](repeated-records.md#stopped-runs): it is named apart |
 | A cut-off peer says "finished" after a `continue` | No fix possible: a cut looks like the others' exit |
 | A repeat after 256 other commands takes effect twice | [Fixed](bugs/forgotten-command-is-repeated.md) |
 | A `stop` that got 503 has taken effect | No bug: 503 means that the outcome is unknown |

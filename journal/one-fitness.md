@@ -64,6 +64,8 @@ at most 5e-8 of their fitness (`python -m studies.rounding`). Longer training ma
 
 ## Holding a record, again
 
+[Every record is now repeated](repeated-records.md), which replaces the margins of this section and the next.
+
 | Option | Why not, or why |
 |---|---|
 | Hold nothing | The least code, and no exception to P8. But a broken device that makes a loss 0 once would own the best for good (P4), and end a run that has a target |
@@ -96,8 +98,7 @@ Of founders that differ in a file that `init` neither saw read nor found in a fo
 | A restart with the same code, data, environment and machine | Nothing |
 | A new machine, environment or data folder | The reference, once for all evaluators. If it comes out only nearly, one of the best results too. In the third case above, with the run's hash, that follows the first result |
 | The code or a data file has changed, also under a running peer | The reference, and one of the peer's three best results with its parents. A newcomer fetches those from the ring |
-| A record by 3 times the usual distance from the best, or the peer's first in 4,000 results | The reference, after the record has been handed over |
-| A *wild* record: by 30 times that distance, and by as much as the best itself | The record and the reference, before the record counts. It is in the spool meanwhile |
+| A record | The record and the reference, [before it is listed](repeated-records.md) |
 | The best has become so small that the last repeat's error would not pass | One of the best results |
 | While running | The reference, for 0.05% of the time |
 

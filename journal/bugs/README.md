@@ -100,6 +100,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [Under 20% packet loss the copies of a peer's islands fell behind without bound](island-copies-fall-behind-under-packet-loss.md)
 - [After a wave of joins, a peer's islands had no current copy](joins-leave-the-islands-without-a-current-copy.md)
 - [A killed worker, or a disk that stayed full, failed a good structure](killed-worker-or-full-disk-fails-a-structure.md)
+- [A penalty that only forks gave was kept](caught-error-in-a-fork-scores.md)
 - [An evaluation left its worker unusable, its programs running, or its caller's file ruined](an-evaluation-leaves-things-for-the-next.md)
 - [A short outage spent the budget, and a slow `breed` the duration](short-outage-spends-the-budget.md)
 - [Peers left on the word of a copy that could not be read](last-heir-confirms-a-damaged-copy.md)

@@ -8,8 +8,8 @@
 
 **Fix.** `load` takes it from the spool if a check was cut short, and warns that it was being evaluated again.
 
-**Test.** `tests/optimize/test_whole_answers.py`: `test_load_has_a_wild_record_whose_check_was_interrupted`.
+**Test.** `tests/optimize/test_whole_answers.py`: `test_load_keeps_a_record_whose_repeat_was_interrupted_apart_from_the_best`.
 
-**Cost.** `load` may show a record that the check would have corrected.
+**Cost.** `load` could show a record that the check would have corrected. It now [keeps it apart](../repeated-records.md#stopped-runs).
 
 **Tried and failed.** Considered and rejected: giving it to the check of a resumed folder too, where a fluke would have the search begin anew.

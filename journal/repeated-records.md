@@ -1,0 +1,68 @@
+# A record is repeated before it is listed
+
+## The problem
+
+The best never falls (P4), so one false record is the answer for good. 0.5.0 held only a *wild* one, which was 30 times the usual distance above the best.
+A simulated machine that began to add 0.5 to scores below 1 set a best of over 1 before its next check. Any margin has such a band, so the guess had to go.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| A narrower margin | The band remains |
+| Every record waits in its worker, as a wild one did | Nobody could breed from it, and it would be on one disk only |
+| Another peer repeats it | One evaluation would show a fluke and a wrong machine alike. But a difference does not say who is right, and [that vote failed](one-fitness.md#the-vote-and-why-it-went). The parents' weights would have to travel, too |
+| Each peer repeats its own latest record | No coordination. But at the start all 600 first results are records: 1,200 evaluations, or 1% of a run of two minutes (computed, not run) |
+| Repeats get 4% of the time | On one core, the best would lag by 50 evaluations |
+| **The finder's peer repeats it and the reference, and a hub picks the best of each 0.8 s** | Chosen |
+
+The record's repeat shows a fluke. It cannot show a machine that is wrong every time, so the worker that found it also reproduces the reference. Both run at once where a peer has two workers.
+A fluke gives way to the result on which two repeats agree. A wrong reference refuses the machine.
+
+A waiting record is on its island, and in the saved state with its parents. It is posted once any result as good has passed, at any peer. The hub has no authority: a peer that gets no answer repeats its own.
+
+**One repeat is three evaluations.** A worker has begun its next job before the peer sees a result. So a peer with one worker needs that job, the reference and the record; one with more needs at most two evaluations' time.
+Holding the worker would save one, but it would idle through the hub's round. A record counts as overdue only after those three, so lists stay exact meanwhile. If it takes longer, they say that they are not.
+
+## What it costs
+
+`python -m studies.records`, simulated, one seed, 0.8 s an evaluation, for two minutes and the finish. With `--climb`, the scores rise with time, so records never cease.
+
+| Peers × evaluators | Search | Evaluations | Repeats | Their share | A record has its copies after, median and most | Lists with exact ranks |
+|---|---|---|---|---|---|---|
+| 75 × 8 | The standard workload | 115,406 | 21 | 0.036% | 1.1 and 1.9 s | 248 of 248 |
+| 75 × 8 | Climbing | 109,610 | 93 | 0.17% | 1.9 and 2.7 s | 248 of 248 |
+| 1 × 8 | Standard | 1,510 | 7 | 0.9% | 1.1 and 1.8 s | 213 of 213 |
+| 1 × 8 | Climbing | 1,282 | 93 | 14.5% | 1.9 and 2.7 s | 213 of 213 |
+| 1 × 1 | Standard | 197 | 4 | 4.1% | 1.5 and 2.7 s | 213 of 213 |
+| 1 × 1, 2 ms | Climbing | 26,388, against 26,657 without | 141 | 1.1% | 0.4 and 0.7 s | 51 of 51 |
+
+One round in 0.8 s takes at most two cores at that cost, whatever the ring's size. So **a small machine pays most**, while its search improves with every wave. Rounds are 200 evaluations apart if that is less, so quick functions pay at most 1% of one core.
+Slower functions fit more rounds into one evaluation, and were not measured. Nor were 600 peers of one core: that run was ended before its result.
+
+## What went wrong on the way
+
+- **A peer's only worker took five evaluations.** The job that was under way gave a better record, after the first one's repeat had been queued. The record is now chosen once that job has ended.
+- **Islands fell 17 s behind on a narrow link,** against 12.5 s at most in eight seeds without repeats. I blamed the weights of the saved parents, and leaving those out changed nothing. Leaders' weights shared the link with a late first copy, which the delay had made likelier. They now yield to it, and six of those seeds give 8.5 to 12.5 s.
+- **After a restart every peer repeated its own record,** since the hub gave up at once on a repeat whose duration was unknown. The reference's time now stands in.
+
+## Slow functions
+
+An evaluation of over 10 minutes is listed at once, unless it meets `target_fitness`. When a stop rule is met, the best is repeated. It cannot be taken back then, so a difference is reported, and a wrong machine is refused.
+If such evaluations use checkpoints, nothing is repeated, since they may outlast every machine.
+
+A newcomer to a run without a reference used to be let in on its hash until there was a result. It now waits while some member is evaluating, and reproduces the first result. One result may be a fluke, so after a difference it waits for the second.
+Founders still have only their hashes.
+
+## Stopped runs
+
+A stopped folder or a backup may have a record that had no repeat. A fork or a restore scores it again. `export` lists it, warns, and calls no rank exact.
+`load` showed it as `best`, with a warning; it is now in `unchecked`. If there is no other result, `load` raises. A peer that is told to exit waits up to 1 s for a quick repeat.
+
+## What a repeat does not show
+
+- A wrong score below the best. The next reference finds its machine.
+- A machine that is wrong every time for this structure, and right for the reference.
+- A fluke whose repeat fails three times, or whose parents' weights are gone. Only the reference vouches for it.
+- A fluke in a later objective alone, which may be a measured time. A fluke in a niche or inside the front is no record.
+- A fluke that was released below a record that had passed, if that record is then lost with all its copies.
