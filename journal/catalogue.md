@@ -50,6 +50,8 @@ The fault was to make one number answer two questions. What no peer in reach has
 For the new count to mean what it says, it must include entries whose holders are only down. So a segment's first live holder compares it, not just its owner, and the token's holder asks about segments whose holders are all down. To ask about every segment whose owner is down would be simpler, but is a poll every 4 s for ever in a ring with churn.
 A smaller side counts nothing as unfound, since it would list most of the archive. An unfound entry that is still on an island is archived again, as a lost one is.
 
+Of 400 random scenarios with 4 to 16 peers, two showed unfound entries with every member in reach. In one, a retired peer counted as silent while its removal waited for `recover`. In the other, a verdict from before a mass wipe outlived the return of all peers by 17 s. Both are fixed, and are the regressions `unfound-*.toml`.
+
 **Cost.** In a ring in which some member is always down, a true loss stays unfound. So that has an alert of its own.
 
 ## Scores

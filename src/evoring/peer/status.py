@@ -119,7 +119,7 @@ def of_ring(node: Node, best: views.Ranked | None, best_refused: bool) -> views.
         in_flight=tuple(sorted(signs.in_flight, key=lambda each: -each.step)),
         counts_age_s=max(0.0, age_s) if age_s < math.inf else None,
         lost_entries=len(node.catalogue.lost),
-        unfound_entries=len(node.catalogue.unfound),
+        unfound_entries=_unfound(node),
         zones=zone_status.zones(ctx),
         lost_zone=zone_status.lost_zone(ctx),
         restarts=views.Restarts(
@@ -329,10 +329,15 @@ def _lost_entries(node: Node) -> Iterator[views.Obstacle]:
         message = f"No member has a copy of {lost:,} acknowledged {'entry' if lost == 1 else 'entries'}."
         remedy = "Start a peer on any folder that held them. If all are gone, submit them again, or restore a backup."
         yield views.Obstacle("lost_entries", message, [], remedy)
-    if unfound := len(node.catalogue.unfound):
+    if unfound := _unfound(node):
         message = f"No peer in reach has {unfound:,} acknowledged {'entry' if unfound == 1 else 'entries'}."
         remedy = "Start the peers that are down, which may have copies. Retire those that are gone for good."
-        yield views.Obstacle("unfound_entries", message, list(node.ctx.config.everyone - node.ctx.members.up), remedy)
+        yield views.Obstacle("unfound_entries", message, list(node.register.unretired - node.ctx.members.up), remedy)
+
+
+def _unfound(node: Node) -> int:
+    """A verdict from before the last member came back is out of date."""
+    return len(node.catalogue.unfound) if node.register.unretired - node.ctx.members.up else 0
 
 
 def _what_is_out_of_date(node: Node) -> Iterator[views.Obstacle]:

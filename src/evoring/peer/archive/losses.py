@@ -166,6 +166,7 @@ class LossCounter:
         asked = self._acknowledged_in(dict.fromkeys(spans), KEYS_CHECKED_AT_ONCE)
         unheld, silent = await self._unheld(asked, config)
         found = {key for keys in asked.values() for key in keys} - unheld
+        silent &= self._register.unretired  # a retired peer's disk is lost, though its removal may have to wait
         lost = {*before.lost, *(() if silent else unheld)} - found
         is_unfound = counts_the_unfound and not silent & members.up  # one that is up will soon answer
         unfound = {*before.unfound, *(unheld if is_unfound else ())} - found - lost
