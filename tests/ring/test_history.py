@@ -119,7 +119,7 @@ def test_reevaluating_ranks_the_leaders_anew_and_changes_nothing_in_the_archive(
     assert abs(winner["mean"] - true[0]) < 5 * winner["standard_error"] and true[0] < min(true) + 0.2
     assert winner["mean"] > top[0]["fitness"] + 0.3, "the archived best is a lucky draw"
 
-    assert "--reevaluations" in evoring("export", "--dir", folder, "--out", tmp_path / "plain").stderr
+    assert "fresh repeats" in evoring("export", "--dir", folder, "--out", tmp_path / "plain").stdout
     manifest = ask("export", "--dir", folder, "--out", tmp_path / "out", "--reevaluations", 40)
     assert [each["id"] for each in manifest["candidates"]] == [each["id"] for each in top[:5]]
     assert (tmp_path / "out/reevaluated/weights.bin").read_text() == repr(manifest["reevaluated"][0]["structure"]["x"])

@@ -106,7 +106,8 @@ def test_a_run_that_cannot_repeat_says_that_its_answer_is_one_draw(tmp_path, lau
     assert "one draw" in told
     winner, best = ask("winner", "--dir", folder), ask("best", "--dir", folder)
     assert (winner["id"], winner["mean"], winner["standard_error"]) == (best["id"], best["fitness"], None)
-    assert "one draw" in evoring("export", "--dir", folder, "--out", tmp_path / "out").stdout
+    exported = evoring("export", "--dir", folder, "--out", tmp_path / "out")
+    assert "one draw" in exported.stdout and "--reevaluations" in exported.stderr
 
 
 def test_the_winner_of_an_exact_run_is_its_best(tmp_path, launch):
