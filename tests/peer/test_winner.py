@@ -33,7 +33,7 @@ def test_a_long_run_has_winners_on_its_way_and_spends_under_5_percent_on_all_fur
 
     run = watch(noisy(StopRules(evaluations=20_000), cost_s=0.005, duration_s=40.0), problem=(problem := Counted()))
     assert last_status(run).evaluations == len(run.history.all(Evaluation)) == 20_000
-    assert 0.025 * 20_000 < repeats(run) <= problem.calls - 20_000 < 0.05 * 20_000
+    assert 0.025 * 20_000 < repeats(run) < problem.calls - 20_000 < 0.05 * 20_000
     done = min(each.time for each in events(run, "done"))
     assert [each.time > done for each in events(run, "measured")][-3:] == [False, False, True]
 
@@ -155,3 +155,17 @@ def test_a_hub_that_comes_back_empty_at_the_end_keeps_the_winner():
     for fault in (Kill(at_s=20, for_s=8, victims=(peer,), disk="empty") for peer in range(3)):
         scenario = noisy(StopRules(duration_s=30), cost_s=0.05, faults=(fault, Stop(at_s=21)), duration_s=45.0)
         assert last_status(watch(scenario, problem=Gaussian())).winner.repeats
+
+
+def test_a_machine_that_shifts_during_its_repeats_makes_no_winner():
+    shown = []
+
+    def look(stage, machines):
+        for peer, node in evolving(machines).items():
+            shown.append((contest := node.register.run_state.contest) and contest.winner)
+            if contest and contest.is_measuring:
+                machines[peer].installation.error = 100.0
+
+    with pytest.raises(AssertionError, match="has shifted"):
+        watch(noisy(StopRules(evaluations=700), 1, duration_s=40.0), look, every_s=0.01, problem=Gaussian())
+    assert not any(shown)
