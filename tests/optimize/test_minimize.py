@@ -1,11 +1,13 @@
 """`minimize` and `maximize` on real rings: from this process, from scripts, and from a notebook's kernel."""
 
+import math
 import os
 import random
 import signal
 import subprocess
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,6 +20,7 @@ import evoring
 from evoring import Choice, Float, Int
 from evoring.launch.folder import RingFolder
 from evoring.model.files import load_search
+from tests.optimize.fixtures.draws import is_a_draw
 from tests.ring.harness import until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -108,11 +111,14 @@ def test_a_noisy_function_is_refused_until_it_is_declared():
 def test_the_leaders_of_a_noisy_function_are_evaluated_again_once():
     def loss(p):
         with open("calls", "a") as file:
-            print(0, file=file)
+            print(p["x"] if is_a_draw() and os.getpid() != caller else "inf", file=file)
         return abs(p["x"]) + random.SystemRandom().gauss(0, 0.5)
 
+    caller = os.getpid()
     search = evoring.minimize(loss, SPACE, evaluations=400, workers=1, noisy=True, dir="run")
-    assert search.reevaluated and len(calls()) - search.evaluations in range(36, 41)
+    _, *of_leaders = sorted(Counter(x for x in calls() if x < math.inf).values(), reverse=True)  # after the baseline
+    assert search.reevaluated and sum(of_leaders) in range(36, 41) and not Path("run/reevaluated.json").exists()
+    assert search.standard_error == search.reevaluated[0].standard_error > 0
     made = len(calls())
     assert evoring.minimize(loss, SPACE, evaluations=400, workers=1, noisy=True, dir="run") == search
     assert evoring.load("run") == search and len(calls()) - made in range(12, 61, 12)  # only the folder's check
