@@ -433,6 +433,7 @@ The expected failure about a fork whose logs were all renamed, cut and resampled
 
 `test_one_lost_entry_is_counted_though_later_ones_outnumber_it` demanded `lost_entries` of 1 while an unrelated member was down. [That cannot be known](catalogue.md#unfound-is-not-lost). It now demands 1 unfound and none lost at that moment, starts the member again, and demands the reverse 15 s later.
 `test_nothing_is_called_lost_while_the_member_with_the_last_copy_is_down` now keeps its entry off the islands, from which an unfound entry is archived again. It asserts what it did before.
+`test_so_is_one_that_is_no_leader` now runs without promotions, like its neighbours. Its three wiped disks had also taken the last copies of an archived leader, which was rightly counted.
 
 ## Noisy functions that start programs, and the conditions
 
