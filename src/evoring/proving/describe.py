@@ -45,6 +45,7 @@ def setup(scenario: Scenario, cost: history.Cost, skew_s: float = 0.0) -> histor
         site_round_trip_s=machines.site_round_trip_s,
         signs=scenario.shape.signs,
         has_niches=bool(scenario.shape.niches),
+        repeats_records=not scenario.problem.noisy,
     )
 
 

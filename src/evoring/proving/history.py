@@ -92,6 +92,7 @@ class Setup(Item, frozen=True, kw_only=True):
     has_niches: bool = False
     bundle_crossing_s: float = 0.0  # how long one fills a peer's link
     islands: int = 4  # of each peer
+    repeats_records: bool = False  # as every run does that is not noisy
 
     def slots_of(self, peer: int) -> int:
         return self.slots[peer] if isinstance(self.slots, tuple) else self.slots

@@ -47,7 +47,7 @@ def test_only_trouble_at_the_finder_or_the_asked_peer_excuses_a_gap(kind, detail
 )
 def test_only_a_record_is_excused_and_only_for_one_repeat(time, shown_before, outcome):
     """Its evaluation took 1 s, so its repeat takes 3."""
-    story = found(shown_before, at=5)
+    story = found(shown_before, at=5, repeats_records=True)
     story.event(8, 0, "record_repeated", id=shown_before[0], fitness=shown_before[1], again=shown_before[1])
     story.call(14, 1, "best", [shown_before])
     story.evaluate(20, 0, *SECOND)

@@ -41,8 +41,8 @@ class Records:
             (call.end, self._scores(e.fitness, e.traits)) for call in facts.answered("front") for e in call.elites
         ]
         self._shown = self._rises(shown)
-        self._are_repeated = bool(facts.events("record_repeated"))  # those of a noisy run are not
-        self.late = list(self._late())
+        self._are_repeated = facts.setup.repeats_records
+        self.late = list(self._late()) if self._are_repeated else []
 
     def is_excused(self, result: Evaluation, as_of: float) -> bool:
         """From a list that must have the other results up to that time."""
@@ -71,12 +71,16 @@ class Records:
             if made.fitness is not None and made.fitness == event.fields["again"]
         ]
         passed = self._rises(passes)
-        for each in facts.history.all(Evaluation) if passes else ():
+        for each in facts.history.all(Evaluation):
             until = max((passed[at].reaches(score) for at, score in self._objectives(each)), default=-inf)
-            if until > (due := self._due(each)) + SPARE_S:
-                yield due, (limit := min(until, facts.checked_by(each.peer, due)))
-                if until < inf and not facts.serving(each.peer, each.end, until):  # a restart or an heir has begun anew
-                    yield max(due, until - (limit - due)), until
+            due = min(self._due(each), each.end + REPEAT * each.work_s)  # a simulated peer knows only the cost
+            if until > due + SPARE_S:
+                yield due, min(until, facts.checked_by(each.peer, due))
+            if each.end < until and not facts.serving(each.peer, each.end, min(until, facts.ended)):
+                # A restart or an heir knows only that the record is old, and begins anew.
+                limit = facts.checked_by(each.peer, each.end)
+                yield each.end, min(until, limit)
+                yield max(each.end, min(until, facts.ended) - (limit - each.end)), min(until, facts.ended)
 
     def _scores(self, fitness: float, traits: Traits | None) -> list[float]:
         values = traits.objectives if traits and traits.objectives else (fitness,)
