@@ -61,8 +61,9 @@ async def repeat_record(check: Check, finder: Subject, other: Subject, best: Bes
 
 async def _has_ended_a_job(check: Check, reference: asyncio.Future[None]) -> bool:
     """Waits for the job that a peer's only worker has before the reference, since that may give a better record."""
-    latest, seconds = check.reproduction.latest, check.state.samples.seconds
+    latest, seconds, waited_s = check.reproduction.latest, check.state.samples.seconds, 0.0
     while check.reproduction.latest is latest and not reference.done() and check.has_passed.is_set():
-        await asyncio.wait([reference], timeout=max(seconds / LOOKS, 0.001))
+        await asyncio.wait([reference], timeout=(look_s := max(seconds, waited_s, 0.05) / LOOKS))
+        waited_s += look_s
     await asyncio.wait([reference], timeout=min(seconds / 4, TAKE_IN_S))
     return not reference.done()
