@@ -145,7 +145,7 @@ pitch search through crashes and passed every check. `evoring bench` prints its 
 | | [The Python API](python-api.md), [the caller's function](the-callers-function.md), [its operators](operators.md), [CMA-ES](cma-es.md) | A launcher process; fork first, ship if that fails; a surrogate that needs no state |
 | | [Long evaluations](long-evaluations.md) | Shared words and a shared folder; a model of the rungs; a race that is still lost |
 | | [Editing a search](editing-a-search.md) | Points and earlier results enter as a fork's do |
-| | [The history](history.md), [a noisy winner](noisy-winner.md) | Plain files on two machines; successive halving, then a fresh measurement |
+| | [The history](history.md), [a noisy winner](noisy-winner.md) | Plain files on two machines; successive halving, then a fresh measurement, as one value in the register |
 | | [The history in blocks](history-in-blocks.md), [the speed of commands](speed-of-commands.md) | Columns in frames with checksums, for 100,000 rows a second; refs from an index, and packs written meanwhile |
 | | [Upgrades](upgrades.md), [true alarms](true-alarms.md) | Pin what is stored, not what is sent; a deadband in the gauge |
 | | [Format 5](format-5.md) | 0.4.0 must refuse it; format 4 is read as it is |

@@ -3,6 +3,8 @@
 With a noisy fitness the archive keeps the luckiest draws. On a sphere whose optimum is 0, with noise of 1, `minimize` reported a loss
 of -3.1 for a point whose true loss was 0.22. A fifth more evaluations did not help: they only buy more draws.
 
+The ring now finds the winner itself: see [In the ring](#in-the-ring). The sections before that are about `evoring reevaluate`, whose method it took over.
+
 ## Beside the ring
 
 Averaging repeats inside the archive would lower the best, against P4, and would need a second kind of entry, against P3. So the repeats
@@ -48,3 +50,56 @@ Each cell is the mean of 40 calls of `minimize`, with its standard error. `pytho
 | Calls in which its true loss was within two standard errors of its mean | 38 | 38 |
 
 The gain is about 30% on average. With little noise the leaders hardly differ, and the winner is worse as often as it is better.
+
+## In the ring
+
+`reevaluate` was a command that one had to know of. A run of a LunarLander policy (a network of 2,132 weights, one episode for each evaluation) reported +296 for a policy that scores about -250. `status`, the end of
+`run` and the export all named it, and one such draw met `target_fitness`. So the repeats moved into the ring, and `best`, `top` and P4 stayed as they were.
+
+### The state
+
+| Design | Why not, or why |
+|---|---|
+| Counts of 1, 4, 16 ... repeats replace a result in the archive, and order `top` | It changes what P1, P3, P4 and P8 mean, and every peer must hear of each replacement. Not built |
+| A set of named batches that only grows, bounded by a rule | Any peer can add to it. But the figure needs batches that chose nothing, so there must be a moment of choice which all agree on, and the set does not give one. Not built |
+| **One value in the register, of which the later wins** | A hub plays a round and writes the next value. Two hubs cost a round, and which one's counts depends on no score |
+
+The register already survives what the best survives, is in every backup's inventories, and is what the finish reads. So crashes, partitions and the finish needed one field and one condition, and a restore one merge.
+The value holds at most 64 arms while a contest is under way, and the winner's structure.
+
+The winner's record is pinned in the archive, as a submit is, before it is measured. A copy on every peer, as of the best, would have needed its own way into lookups, seals and imports. The price is an entry for good for each winner,
+outside the disk budget. So contests are at least 5% of the run apart, which makes under 130 of them in 10^9 evaluations.
+
+A repeat is a request of the machine's check, not a job. So it was already in no spool, count, claim or rung, and had checkpoints of its own. The history shows it as a check.
+
+### What we got wrong
+
+- **The share.** We began with 4% of the evaluations, spread over all evaluators, in contests of 20 repeats and up. But a machine's repeats stand only after [a test for a shift](shifts.md), of about five draws.
+  On paper that came to 6% at 10,000 evaluations, and to four times the repeats on 600 peers of one core. Now the share is 3%, a peer gets one batch of at least 40 in a round, and a small contest has fewer rounds.
+- **The hub.** At first it had to have caught up. One on a full disk might never, and would have held up the finish. Now each step begins with a read from a majority.
+- **Liveness.** If no process lives as long as a repeat takes, no hub lives to give up. So each new hub first counts itself in the register, and the tenth ends the contest.
+- **The watchdog** would have called a last contest of over a minute a stall, and advised a restart.
+- **The simulator's noise** was seeded by the process and the time, so repeats that began together would have been equal.
+
+### Choices that were not measured
+
+- A contest may replace the winner by a worse one, and its fresh figure then shows that. Keeping the better of the two figures would choose by them. The last winner instead enters with its old mean, and is not dropped before the last choice.
+- A target needs the mean less two standard errors, since the run looks at many means. The last contest then measures anew if the budget allows, so the final figure can be below the target.
+- Entrants are the top of the leaderboard. Under noise that differs between structures, those are the wildest, and a steady one further down is never tried.
+- The last contest may take as long as all evaluators would need for its repeats, or 10 s. A wide ring with slow evaluations therefore ends with the winner of its last contest during the run, or with one draw.
+
+### Numbers
+
+LunarLander-v3 of Gymnasium, with Gaussian mutation of the weights, by `evoring run` with one peer on four shared cores. A true mean is that of 600 further episodes for a winner, and of 100 for a best.
+
+| 20 runs of 4,000 evaluations | Reported | True |
+|---|---|---|
+| The best | +262 | -187 |
+| The winner | -129, with a standard error of 19 | -133 |
+
+All 20 winners were within three standard errors, the worst at 2.1. Those errors averaged 0.09, with a deviation of 1.02. The winner was truly better than the best in 14 runs, by 54 ± 17 on average.
+
+In two runs of 75 s on two peers it was the worse, at -127 against -95 and -73 against -45, with reports of -135 ± 12 and -48 ± 14. So the figure is honest, but the choice among lucky leaders is modest: the search itself still breeds from single draws.
+The second of those had the tests for shifts. It made 22,321 evaluations, and 4.2% more for repeats, tests and the baseline together.
+
+`tests/peer/test_winner.py` has the same claims for Gaussian noise in the simulator: 19 of 20 seeds, and under 5% of 20,000 evaluations. With noise forced on them, 24 named scenarios and 58 random ones passed the checker; 17 of those were long enough to show a winner.

@@ -28,6 +28,17 @@ def test_leaders_and_lineages_have_every_digit(page, small):
         expect(page.locator(f"#{part} tbody a").first).to_have_text(repr(best))
 
 
+def test_a_noisy_run_shows_its_winner_and_calls_the_rest_single_draws(page, small):
+    small.api.changes = {"winner": views.Winner("ab" * 16, 0, -250.0, 11.7, 119)}
+    visit(page, small)
+    expect(page.locator("#best")).to_contain_text("250")
+    expect(page.locator("#best-note")).to_contain_text("± 12, from 119 fresh repeats")
+    expect(page.locator(".draws:visible")).to_have_count(2)
+    small.api.changes = {"winner": views.Winner("ab" * 16, 0, 296.0, None, 0)}
+    refresh(page)
+    expect(page.locator("#best-note")).to_contain_text("one draw")
+
+
 def test_a_run_that_is_begun_again_replaces_the_finished_one(page, small):
     api = small.api
     api.changes = FINISHED

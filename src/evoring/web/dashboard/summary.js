@@ -96,7 +96,7 @@ function showObstacles({ status, health }, isLive) {
 function bestFigure(status, { value, time, error }) {
   const aim = status.direction === "maximize" ? "higher is better" : "lower is better";
   if (!value) return ["–", "none can be read"];
-  if (error) return ["–", `cannot be read now; it was ${significant(value.fitness)} at ${moment(time)}`];
+  if (error) return ["–", `cannot be read now; it was ${significant(isNoisy(status) ? status.winner.mean : value.fitness)} at ${moment(time)}`];
   if (!isNoisy(status)) return [candidateLink(value.id, significant(value.fitness)), aim];
   const { id, mean, standard_error: spread, repeats } = status.winner;
   const basis = repeats ? `± ${spread.toPrecision(2)}, from ${counted(repeats, "fresh repeat")}` : "one draw, which may be luck";
