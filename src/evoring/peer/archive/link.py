@@ -3,6 +3,10 @@
 Ordinary copies mostly wait for round trips and disks, and may go to a neighbour behind the same uplink.
 So the peer sends padding to some others: a second's worth at the speed that it needs. It works up to
 that from a little, and stops at the first step that is late, so that it does not fill a link that is far too slow.
+A link that has not been measured is too slow for anything.
+
+Peers behind one uplink may have to repair at the same time. So those that may share this one take the last step with
+it, each for what it has admitted, and each goes by the speed that it got.
 """
 
 import asyncio
@@ -11,11 +15,11 @@ import math
 from collections import Counter
 
 from evoring.peer.context import Context
+from evoring.peer.ports import SHORT_PAYLOAD_BYTES
 from evoring.peer.rpc.calls import Request
 from evoring.peer.waiting import now
 
 SEND_S = 25.0  # of P1's 30 s. The rest is for noticing a failure, and for the syncs
-UNMEASURED_BYTES = 1_000_000  # 0.27 Mbit/s sends this much in 30 s, and probes would crowd a narrower link
 LEAST_PROBE_BYTES = 120_000  # or it would measure round trips. If that is over a second's worth, it may take longer
 PROBE_S = 1.0
 PADDING_BYTES = 500_000  # in one message
@@ -25,6 +29,7 @@ TRUSTED_S = 300.0
 AGAIN_S = (3.0, 24.0)  # after one measurement that was too low, and after many
 FIRST_STEP_BYTES = 16_000
 ROUND_TRIP_S = 0.3
+MOST_TOGETHER = 32  # peers of a zone or rack. In a larger one, only those of a machine measure together
 
 
 class Padding(Request[bool], frozen=True):
@@ -32,25 +37,51 @@ class Padding(Request[bool], frozen=True):
     content: bytes
 
 
+class Prepare(Request[bool], frozen=True):
+    """The receiver works up to its last step. Answered with whether it is still doing so."""
+
+    traffic = "repair"
+    needed: float  # by the sender, in bytes a second
+    is_repeat: bool = False
+
+
+class Begin(Request[bool], frozen=True):
+    """The receiver takes its last step now, unless an earlier one was late."""
+
+    traffic = "repair"
+    needed: float
+
+
 class Link:
     def __init__(self, ctx: Context) -> None:
         self._ctx = ctx
+        self._turns = itertools.count(ctx.session, RECEIVERS)  # of the receivers
         self._bytes_per_s = 0.0
         self._probe_bytes = 0  # a small probe may pass in one burst, which says little of a larger one
         self._measured_at = -math.inf
-        self._rest_s = 0.0
+        self._refused, self._refused_at, self._rest_s = 0.0, -math.inf, 0.0  # the last speed that it did not reach
         self._measuring: asyncio.Task[None] | None = None
+        self._preparing: asyncio.Task[float] | None = None  # for another peer's measurement
+        self._counted_on = 0.0  # bytes a second, for the most that it has admitted lately
+        self._counted_at = -math.inf
         ctx.rpc.serve(Padding, lambda *_: True)
+        ctx.rpc.serve(Prepare, self._on_prepare)
+        ctx.rpc.serve(Begin, self._on_begin)
 
     def sends_in_time(self, size_bytes: int, rest_s: float = 0.0) -> bool | None:
         """None while that is being measured. A link that was too slow is left alone for at least `rest_s`."""
+        size_bytes = FIRST_STEP_BYTES if size_bytes <= FIRST_STEP_BYTES else max(size_bytes, LEAST_PROBE_BYTES)
         needed, age_s = size_bytes / SEND_S, now() - self._measured_at
-        if size_bytes <= UNMEASURED_BYTES or min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
+        if min(len(self._ctx.members.up), self._ctx.run.archive.copies) == 1:
             return True
         was_quick = needed <= self._bytes_per_s and age_s < TRUSTED_S
-        if was_quick and needed * PROBE_S <= 2 * self._probe_bytes:
+        was_large_enough = _probe_bytes(needed) <= 2 * self._probe_bytes
+        if was_quick and was_large_enough:
+            if needed >= self._counted_on or now() - self._counted_at > TRUSTED_S:
+                self._counted_on, self._counted_at = needed, now()
             return True
-        if not was_quick and age_s < max(self._rest_s, AGAIN_S[0], rest_s * (self._rest_s > 0)):
+        is_resting = self._rest_s and now() - self._refused_at < max(self._rest_s, rest_s)
+        if not was_quick and (is_resting or (was_large_enough and age_s < AGAIN_S[0])):
             return False
         self._measuring = self._measuring or self._ctx.spawn(self._measure(needed))
         return None
@@ -62,28 +93,93 @@ class Link:
         return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
 
     async def _measure(self, needed: float) -> None:
-        size_bytes = max(math.ceil(needed * PROBE_S), LEAST_PROBE_BYTES)
-        step_bytes, round_trips_s = FIRST_STEP_BYTES, min(max(self._ctx.health.prompt_s, ROUND_TRIP_S), PROBE_S)
-        while step_bytes < size_bytes / 2:
-            in_time_s = step_bytes / needed + round_trips_s
+        async def is_ready(peer: int) -> bool:
+            request = Prepare(needed)
+            while is_busy := await self._ctx.rpc.call(peer, request, ROUND_TRIP_S, tries=2):
+                request = Prepare(needed, is_repeat=True)
+            return is_busy is not None
+
+        if (most := await self._work_up_to(needed)) < math.inf:
+            self._bytes_per_s = min(self._bytes_per_s, most)  # what was measured for less still holds, up to that
+            return self._end(needed, is_enough=False)
+        asked = {peer: self._ctx.spawn(is_ready(peer)) for peer in self._sharing()}
+        ready = [peer for peer, answer in asked.items() if await answer]
+        await asyncio.gather(*(self._ctx.rpc.call(peer, Begin(needed), ROUND_TRIP_S, tries=2) for peer in ready))
+        return await self._take_the_last_step(needed)
+
+    async def _on_prepare(self, request: Prepare, sender: int) -> bool:
+        if not (request.is_repeat or self._measuring or (self._preparing and not self._preparing.done())):
+            self._preparing = self._ctx.spawn(self._work_up_to(self._part_in(request.needed)))
+        return bool(self._preparing and (await asyncio.wait([self._preparing], timeout=ROUND_TRIP_S / 2))[1])
+
+    def _on_begin(self, request: Begin, sender: int) -> bool:
+        if self._preparing and self._preparing.done():
+            if self._preparing.result() == math.inf and not self._measuring:
+                self._measuring = self._ctx.spawn(self._take_the_last_step(self._part_in(request.needed)))
+            self._preparing = None
+        return True
+
+    def _part_in(self, needed: float) -> float:
+        """One that holds little joins in all the same, or each in turn would soon have all the others send again."""
+        return max(self._counted_on, min(needed, LEAST_PROBE_BYTES / SEND_S))
+
+    async def _work_up_to(self, needed: float) -> float:
+        """The speed that the first late step would have needed, or infinity."""
+        step_bytes = FIRST_STEP_BYTES
+        while step_bytes < _probe_bytes(needed) / 2:
+            in_time_s = self._in_time_s(step_bytes, needed)
             if await self._speed_of(step_bytes, in_time_s) * in_time_s < step_bytes:
-                self._bytes_per_s = 0.0
-                break
+                return step_bytes / in_time_s
             step_bytes *= 2
-        else:
-            self._bytes_per_s = await self._speed_of(size_bytes, size_bytes / needed + round_trips_s)
-        is_enough = self._bytes_per_s >= needed
-        self._rest_s = 0.0 if is_enough else min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
-        self._probe_bytes, self._measured_at, self._measuring = size_bytes, now(), None
+        return math.inf
+
+    async def _take_the_last_step(self, needed: float) -> None:
+        size_bytes = _probe_bytes(needed)
+        self._bytes_per_s = await self._speed_of(size_bytes, self._in_time_s(size_bytes, needed))
+        self._probe_bytes, self._measured_at = size_bytes, now()
+        self._end(needed, self._bytes_per_s >= needed)
+
+    def _in_time_s(self, size_bytes: int, needed: float) -> float:
+        return size_bytes / needed + min(max(self._ctx.health.prompt_s, ROUND_TRIP_S), PROBE_S)
+
+    def _end(self, needed: float, is_enough: bool) -> None:
+        if not is_enough:
+            self._refused, self._refused_at = needed, now()
+            self._rest_s = min(max(3 * self._rest_s, AGAIN_S[0]), AGAIN_S[1])
+        elif needed >= self._refused or now() - self._refused_at > TRUSTED_S:
+            self._rest_s = 0.0
+        self._measuring = None
+
+    def _sharing(self) -> list[int]:
+        """The others in its zone, rack or machine, whichever is the largest that is small enough.
+
+        Nothing says which of them share an uplink. Where none does, sending at once slows nobody.
+        """
+        ctx = self._ctx
+        places = {peer: ctx.config.place_of(peer) for peer in ctx.members.up & ctx.config.staying}
+        if ctx.me not in places or len({each.host for each in places.values()}) == 1:  # no copy leaves the machine
+            return []
+        peers, mine = list(places), places[ctx.me]
+        for domain in ("zone", "rack", "host"):
+            peers = [peer for peer in peers if getattr(places[peer], domain) == getattr(mine, domain)]
+            if len(peers) <= MOST_TOGETHER:
+                break
+        return [peer for peer in peers if peer != ctx.me]
 
     def _furthest(self) -> list[int]:
-        """Padding for a peer on this machine, or in this zone, does not cross the link that copies must."""
+        """Padding for a peer on this machine, or in this zone, does not cross the link that copies must.
+
+        A lone peer elsewhere is only one of the receivers. Repair can do without it, so its link must not decide.
+        """
         members = self._ctx.members
         placed = [peer for peer in members.alive() if peer in members.positions and peer != members.me]
         mine = [members.me] * (members.me in members.positions)
         shared = {peer: members.placement.shared(peer, mine) for peer in placed}
-        least = min(shared.values(), default=0)
-        return members.others(RECEIVERS, (peer for peer in members.alive() if shared.get(peer, least) == least))
+        ranked = sorted(shared.values())
+        most = ranked[1] if len(ranked) >= RECEIVERS else min(ranked, default=0)
+        far = [peer for peer in members.alive() if peer != members.me and shared.get(peer, most) <= most]
+        first = next(self._turns)
+        return [far[(first + step) % len(far)] for step in range(min(len(far), RECEIVERS))]
 
     async def _speed_of(self, size_bytes: int, in_time_s: float) -> float:
         """It ends once enough has arrived, so that a receiver which is slow or silent does not count.
@@ -93,7 +189,7 @@ class Link:
         ctx, began, arrived_bytes, bytes_per_s = self._ctx, now(), 0, 0.0
         at_once = min(max(size_bytes // PADDING_BYTES + 1, 2 * RECEIVERS), MOST_AT_ONCE)
         receivers = list(itertools.islice(itertools.cycle(self._furthest()), at_once))
-        padding = Padding(ctx.rng.randbytes(min(size_bytes // max(len(receivers), 1) + 1, PADDING_BYTES)))
+        padding = Padding(bytes(min(size_bytes // max(len(receivers), 1) + 1, PADDING_BYTES)))
         sent, answers, needed = Counter[int](), Counter[int](), size_bytes / len(padding.content)
 
         def has_more_for(peer: int) -> bool:
@@ -116,3 +212,13 @@ class Link:
         while sending and arrived_bytes < size_bytes:
             _, sending = await asyncio.wait(sending, return_when=asyncio.FIRST_COMPLETED)
         return bytes_per_s
+
+
+def _probe_bytes(needed: float) -> int:
+    """Sending all that it holds, in the time that repair has, is proof enough.
+
+    Short payloads overtake the queue in which copies wait. So a probe is up to doubled, if its parts are then long.
+    """
+    size_bytes = round(max(needed * PROBE_S, min(needed * SEND_S, LEAST_PROBE_BYTES)))
+    long_bytes = 2 * RECEIVERS * SHORT_PAYLOAD_BYTES
+    return max(size_bytes, long_bytes) if 2 * size_bytes > long_bytes else size_bytes

@@ -1,0 +1,79 @@
+"""A link is not overrated: journal/bugs/more-is-acknowledged-than-a-link-can-repair.md."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from evoring.peer.archive.link import Padding
+from evoring.peer.rpc.calls import Rpc
+from evoring.proving.sim.network import Socket
+from tests.peer.fixtures.census import ask
+from tests.peer.fixtures.configure import follow
+from tests.peer.fixtures.narrow_uplinks import narrow
+from tests.peer.fixtures.repairable_acknowledgements import seconds_acknowledged_on_a_narrow_link
+from tests.peer.fixtures.submits import ISLANDS, QUICK, Inheriting
+from tests.peer.watched import calm
+
+
+def test_no_more_is_acknowledged_than_the_narrowest_link_sends_in_30_s():
+    assert 10 <= seconds_acknowledged_on_a_narrow_link(0.025, 45) <= 30
+
+
+def test_three_peers_do_not_each_count_on_all_of_the_uplink_that_they_share(monkeypatch):
+    async def is_admitted(api):
+        await asyncio.sleep(2)
+        while (answer := api.node.writer.link.sends_in_time(12_000_000)) is None:
+            await asyncio.sleep(0.1)
+        return answer
+
+    async def script(stage, machines):
+        await asyncio.sleep(2)
+        narrow(machines, 1)
+        return [await ask(stage, machine, is_admitted) for machine in machines]
+
+    link = {}
+    shared = property(lambda _: link["free_at"], lambda _, time: link.update(free_at=time))
+    monkeypatch.setattr(Socket, "_link_free_at", shared, raising=False)
+    answers = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=20), script, Inheriting())[1]
+    assert answers[0] and not all(answers)
+
+
+def answers_in_turn(scenario, mb_s, size_bytes):
+    async def is_admitted(api):
+        await asyncio.sleep(4)
+        while (answer := api.node.writer.link.sends_in_time(size_bytes)) is None:
+            await asyncio.sleep(0.1)
+        return answer
+
+    async def script(stage, machines):
+        await asyncio.sleep(2)
+        narrow(machines, mb_s)
+        return [await ask(stage, machine, is_admitted) for machine in machines]
+
+    return follow(scenario, script, Inheriting())[1]
+
+
+@pytest.mark.parametrize("size_bytes", [10_000_000, 40_000_000, 200_000_000])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_peers_are_admitted_as_far_as_their_uplink_carries_them_all(monkeypatch, is_shared, size_bytes):
+    """Each needs two fifths of a link."""
+    link = {}
+    for name in ("_link_free_at", "_short_free_at") * is_shared:
+        shared = property(lambda _, name=name: link[name], lambda _, time, name=name: link.update({name: time}))
+        monkeypatch.setattr(Socket, name, shared, raising=False)
+    scenario = calm(5, ISLANDS, workload=QUICK, warm_up=0, duration_s=60)
+    answers = answers_in_turn(scenario, size_bytes / 10e6, size_bytes)
+    assert answers[0] and sum(answers) in ((1, 2, 3) if is_shared else (5,)), answers
+
+
+def test_a_lone_peer_elsewhere_does_not_hold_up_the_others_by_its_slow_link(monkeypatch):
+    def slowly_to_the_last(rpc, peer, request, *rest, call=Rpc.call, **more):
+        if isinstance(request, Padding) and peer == 4:
+            return asyncio.ensure_future(asyncio.sleep(1.9, True))
+        return call(rpc, peer, request, *rest, **more)
+
+    monkeypatch.setattr(Rpc, "call", slowly_to_the_last)
+    scenario = calm(5, ISLANDS, workload=QUICK, warm_up=0, duration_s=60)
+    scenario = replace(scenario, ring=replace(scenario.ring, sites=(4, 1), zones=True))
+    assert all(answers_in_turn(scenario, 100, 40_000_000))
