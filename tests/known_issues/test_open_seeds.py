@@ -9,7 +9,6 @@ from evoring.proving.sim import simulate
 from tests.known_issues.verdict import demand_no_breach, known
 
 BREACHES = {
-    "islands-in-one-zone": {"P9": "is in zone2 only"},
     "order-that-never-lapses": {"departures": "peer [568] was not retired by an order"},
     "late-order": {"departures": "peer [678] was not retired by an order"},
     "missed-notice": {"departures": "of notice in a sound ring, and did not leave"},

@@ -3,6 +3,6 @@
 from tests.peer.fixtures.copies_during_a_drain import drained
 
 
-def test_copies_of_large_weights_stay_fresh_while_most_of_a_ring_is_drained():
-    report = drained().report  # that the drain takes too long is a known issue, with a test of its own
-    assert [each for number in range(1, 9) for each in report[f"P{number}"].breaches] == []
+def test_most_of_a_ring_with_large_weights_keeps_its_copies_fresh_and_has_left_30_s_after_the_faults():
+    run = drained()
+    assert run.passed and not run.report.not_applied, run.failure

@@ -5,3 +5,7 @@ from tests.peer.fixtures.many_slow_syncs import repaired_in_30_s
 
 def test_a_thousand_bundles_are_repaired_in_30_s_on_a_disk_that_takes_6_s_to_sync():
     assert repaired_in_30_s(1000) == 1000
+
+
+def test_four_thousand_bundles_are_repaired_in_30_s_on_a_disk_that_takes_6_s_to_sync():
+    assert repaired_in_30_s(4000) == 4000

@@ -6,6 +6,7 @@ import contextvars
 import pytest
 from msgspec.structs import replace
 
+from evoring.peer.archive.repair import Repair
 from evoring.peer.archive.writes import Writer
 from evoring.peer.consensus.register import Register
 from evoring.peer.membership.members import Wish
@@ -76,6 +77,13 @@ def test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_ba
             waits.append(now() - began)
         return replies
 
+    def outlast_the_promise(repair, *arguments, has_handed_over=Repair.has_handed_over):
+        """A quicker hand-over leaves no time to promise ahead."""
+        asked_at.append(now())
+        return has_handed_over(repair, *arguments) and now() > asked_at[0] + 10
+
+    asked_at = []
+    monkeypatch.setattr(Repair, "has_handed_over", outlast_the_promise)
     monkeypatch.setattr(Register, "read_with_writeback", note_the_caller)
     monkeypatch.setattr(Register, "quorum_round", note_a_wait)
     drain_on_slow_disks_s()

@@ -29,7 +29,8 @@ def test_the_first_results_are_all_archived_over_links_of_ten_megabits(seed):
     assert len(events(run, "archived")) > 300
     last = max(run.history.all(Evaluation), key=lambda each: each.end)
     assert last.begin < run.zero_s + 40.1
-    assert events(run, "finished")[0].time < last.end + 0.5
+    ended = max([last.end, *(each.time for each in events(run, "record_repeated"))])
+    assert events(run, "finished")[0].time < ended + 0.5
 
 
 def test_slow_disks_do_not_pass_for_a_full_link():

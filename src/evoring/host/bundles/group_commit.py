@@ -20,9 +20,8 @@ _Job = tuple[Sequence[Path], Future[bool]]
 
 
 class GroupCommit:
-    def __init__(self, folder: Path, after_a_sync: Callable[[], None]) -> None:
+    def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self._after_a_sync = after_a_sync
         self._lock = threading.Lock()
         self._waiting: list[_Job] = []
         self._is_running = False
@@ -50,8 +49,6 @@ class GroupCommit:
                     return
             try:
                 sync_file_system(self._folder)
-                if renamed:
-                    self._after_a_sync()
             except OSError as error:
                 for job in written + renamed:
                     _fail(job, error)

@@ -46,7 +46,7 @@ Settled = bool | Future[bool]  # the latter while it waits for syncs that it sha
 class Shelf:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self._group = GroupCommit(folder, self._sync_the_folders_name)
+        self._group = GroupCommit(folder)
         self._volume_mark = folder.with_suffix(VOLUME)
         self._seen: dict[str, tuple[bytes, str, int]] = {}  # by the last survey. A whole file never changes its size
         self._handle: int | None = None  # follows the folder if that is moved or unmounted
@@ -219,13 +219,10 @@ class Shelf:
                     return self._group.settle(paths)
                 taken.callback(_syncs.release)
             _settle(*paths)
-            self._sync_the_folders_name()
+            if (handle := self._handle) is None or handle != self._named:
+                sync(self.folder.parent)
+                self._named = handle if self._is_marked else None
         return True
-
-    def _sync_the_folders_name(self) -> None:
-        if (handle := self._handle) is None or handle != self._named:
-            sync(self.folder.parent)
-            self._named = handle if self._is_marked else None
 
     def _mark_as_used(self) -> None:
         if not self._is_marked:

@@ -184,7 +184,7 @@ class Download:
         self._tell_progress(count, LOOK_S)
 
     def close(self) -> None:
-        self._is_closed = True
+        self._is_closed, self._rest = True, memoryview(b"")  # thousands may be waiting for a sync
         self._room.release()
         if self._untold_bytes:
             self._tell_progress(0, 0.0)

@@ -27,6 +27,12 @@ class Whole(Request[Answer], frozen=True):
     is_urgent: bool = False  # see `precedence`
 
 
+class Withdraw(Request[bool], frozen=True):
+    """From a peer to one that is fetching its state, and is no longer meant to hold it."""
+
+    traffic = "repair"
+
+
 class GetManifest(Request[list[Manifest]], frozen=True):
     traffic = "repair"
     owner: int

@@ -5,10 +5,8 @@ from collections.abc import Callable, Collection
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Manifest, Session
 from evoring.peer.island_replication.messages import Whole
-from evoring.peer.island_replication.precedence import copies_to_leave, urgent_holders
-from evoring.peer.island_replication.replicator import COPIES
+from evoring.peer.island_replication.precedence import SAFE_COPIES, urgent_holders
 from evoring.peer.membership.holders import Rule
-from evoring.peer.membership.members import Wish
 from evoring.peer.membership.peerset import PeerSet
 from evoring.peer.replication.keeper import Keeper
 from evoring.peer.replication.offers import Offers
@@ -35,15 +33,18 @@ class PassedOn(Keeper[Copy, None]):
         return None
 
     def _enough(self, key: Copy, heirs: PeerSet) -> int:
-        members = self._ctx.members
-        has_notice = members.mine.wish in (Wish.LEAVE, Wish.RESIGN)  # a drain has the time for every holder
-        keeps_its_own = has_notice and members.is_alive(key[0]) and members.stays(key[0])
-        return min(copies_to_leave(members, COPIES) - keeps_its_own, len(heirs) - (key[0] in heirs))
+        return min(SAFE_COPIES - self._is_with_its_owner(key), len(heirs) - (key[0] in heirs))
+
+    def _is_with_its_owner(self, key: Copy) -> bool:
+        """Only the process that made a version surely has it, since any restart may be from an empty disk."""
+        members, (owner, version) = self._ctx.members, key
+        is_its_maker = members.is_alive(owner) and members.incarnation_of(owner) == version.incarnation
+        return is_its_maker and members.stays(owner) and owner not in members.failing_disks
 
     def _is_handed_over(self, key: Copy, enough: int) -> bool:
         members, others = self._ctx.members, self._others(key)
         current = [peer for peer in others if self._is_current(key, peer)]
-        owner = [key[0]] * (members.is_alive(key[0]) and members.stays(key[0]))
+        owner = [key[0]] * self._is_with_its_owner(key)
         willing = {*owner, *others} - self._unable(key)
         return len(current) >= enough and members.span_two_zones([*owner, *current], willing)
 

@@ -1,12 +1,13 @@
 """When many peers leave, the links of those that stay are full, and a copy counts only once it is whole.
 
-So every state first gets two copies on peers that stay, in two zones if there are two. Its third copy waits for those.
+So every state first gets two copies on peers that stay, in two zones if there are two, and a leaver goes once it has.
+Further copies wait for those, and are left to the peers that stay.
 """
 
 import asyncio
 from collections.abc import Iterable
 
-from evoring.peer.membership.members import Members, Wish
+from evoring.peer.membership.members import Members
 from evoring.peer.waiting import now
 
 SAFE_COPIES = 2
@@ -25,11 +26,6 @@ def urgent_holders(members: Members, having: Iterable[int], holders: list[int]) 
         if peer not in safe and (not safe or members.span_two_zones([*safe, peer], holders)):
             urgent.append(peer)
     return urgent
-
-
-def copies_to_leave(members: Members, usual: int) -> int:
-    """A peer whose notice is nearly over makes no further copy by staying a member. Those that stay make it."""
-    return SAFE_COPIES if members.mine.wish == Wish.RESIGN else usual
 
 
 class Precedence:

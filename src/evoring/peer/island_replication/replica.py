@@ -17,7 +17,7 @@ from collections.abc import Awaitable, Callable, Container
 from evoring.model.record import Record
 from evoring.peer.context import Context
 from evoring.peer.island_replication.manifest import Manifest, SavedState, Session
-from evoring.peer.island_replication.messages import ISLANDS, Delta, GetManifest, Holding, Whole
+from evoring.peer.island_replication.messages import ISLANDS, Delta, GetManifest, Holding, Whole, Withdraw
 from evoring.peer.island_replication.passing import Copy, PassedOn
 from evoring.peer.island_replication.precedence import Precedence
 from evoring.peer.island_replication.replicator import CACHED_INCARNATIONS, COPIES, Replicator
@@ -60,6 +60,7 @@ class SavedStateReplica(PassedOn):
         self._replicator = replicator
         self._changing: set[int] = set()  # owners
         self._discarding: set[int] = set()  # some of those
+        self._withdrawn: set[int] = set()  # owners, until the change under way has ended
         self._precedence = Precedence()
         self._fellow_leavers: dict[int, int] = {}  # owners, each with its incarnation if it was up when last seen
         self._tending: set[int] = set()
@@ -68,6 +69,7 @@ class SavedStateReplica(PassedOn):
         self._merged: dict[tuple[int, Session], int] = {}  # by which incarnation of the owner
         ctx.rpc.serve(Delta, self._on_delta)
         ctx.rpc.serve(Whole, self._on_whole)
+        ctx.rpc.serve(Withdraw, self._on_withdraw)
         ctx.rpc.serve(GetManifest, self._on_get_manifest)
         transfer.serve(ISLANDS, self._read, self._priority)
 
@@ -157,6 +159,7 @@ class SavedStateReplica(PassedOn):
             self._discarding.add(owner)
             await self._snapshots.discard(owner, versions)
             self._discarding.discard(owner)
+            self._withdrawn.discard(owner)
             self._changing.discard(owner)
 
     async def _tend(self, owner: int) -> None:
@@ -243,6 +246,10 @@ class SavedStateReplica(PassedOn):
             self._precedence.urgent.setdefault(whole.owner, now())
         return answer
 
+    def _on_withdraw(self, request: Withdraw, owner: int) -> bool:
+        self._withdrawn |= {owner} & self._changing
+        return True
+
     async def _turn_of(self, owner: int) -> None:
         if not self._snapshots.of(owner):  # a change to a copy never waits (P2)
             await self._precedence.turn_of(owner)
@@ -275,8 +282,13 @@ class SavedStateReplica(PassedOn):
         if owner in self._precedence.urgent:
             having = owner, *itertools.filterfalse(ctx.members.stays, head.stamp.holders)
             priority, others = Priority.FIRST_COPY, [p for p in having if p != sender and ctx.members.is_alive(p)]
-        got = await ctx.bundles.obtain_all(head.bundles, sender, priority, lambda: self._turn_of(owner), others)
-        if got >= Got.UNREACHED:
+
+        async def turn() -> bool:
+            await self._turn_of(owner)
+            return sender != owner or owner not in self._withdrawn
+
+        got = await ctx.bundles.obtain_all(head.bundles, sender, priority, turn, others)
+        if got in (Got.UNREACHED, Got.NO_ROOM):
             return Stored.CANNOT
         if got != Got.HERE and sender != owner:
             held = await ctx.rpc.call(sender, GetManifest(owner, manifest.version.session), 1.0, tries=2)
@@ -319,6 +331,7 @@ class SavedStateReplica(PassedOn):
                 await stage(0)
             saved = all([await each for each in writes]) and is_complete and await self._snapshots.save(plan, unwritten)
         self._changing.discard(owner)
+        self._withdrawn.discard(owner)
         self._precedence.urgent.pop(owner, None)
         if saved:
             self._updated[owner] = now()

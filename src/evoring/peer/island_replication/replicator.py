@@ -41,8 +41,8 @@ from evoring.peer.context import Context
 from evoring.peer.island_replication import witness
 from evoring.peer.island_replication.admission import Admission
 from evoring.peer.island_replication.manifest import SESSIONS_KEPT, Manifest, SavedState, Session
-from evoring.peer.island_replication.messages import Delta, Holding, Whole
-from evoring.peer.island_replication.precedence import copies_to_leave, urgent_holders
+from evoring.peer.island_replication.messages import Delta, Holding, Whole, Withdraw
+from evoring.peer.island_replication.precedence import SAFE_COPIES, urgent_holders
 from evoring.peer.island_replication.store import SavedStateStore
 from evoring.peer.membership.members import TIE_BREAK_BITS
 from evoring.peer.membership.peerset import PeerSet
@@ -304,8 +304,7 @@ class Replicator:
         ]
         members, holders = self._ctx.members, list(filter(self._ctx.members.stays, holders))
         willing = (peer for peer in self.holders() if peer not in self._refusing)
-        enough = min(copies_to_leave(members, COPIES), len(heirs))
-        return len(holders) >= enough and members.span_two_zones(holders, willing)
+        return len(holders) >= min(SAFE_COPIES, len(heirs)) and members.span_two_zones(holders, willing)
 
     def read_blobs(self, wanted: Wanted, room_bytes: int) -> list[Blob]:
         """Serves the version that this holder is being offered, but no members that have died long since.
@@ -525,6 +524,8 @@ class Replicator:
         if taken is None or now() - taken.time > CURRENT_S + COMMIT_WAIT_S * (every_s != BEAT_S):
             taken = self._take(holders)
         self._confirmed = {peer: self._confirmed[peer] for peer in holders if peer in self._confirmed}
+        if taken.snapshot.manifest.head.bundles:  # a stand-in of a moment might go on fetching for a minute
+            self._ctx.rpc.tell([peer for peer in self._sending if peer not in holders], Withdraw())
         turn, turns = round(self._ctx.wall_clock() / (every_s or 1)), min(max(len(holders), LEAST_COPIES), COPIES)
         due = [peer for place, peer in enumerate(holders) if not every_s or (turn - place) % turns == 0]
         due += itertools.islice(filter(self._ctx.is_remote, holders), 1)  # always the same, which so lacks the least

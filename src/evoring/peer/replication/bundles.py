@@ -48,7 +48,6 @@ QUANTUM_S = 4.0  # after which a fetch goes to the end of its lender's queue
 COURIER_S = 30.0
 SILENT_S = 15.0  # for which a peer that is believed down, and has left a fetch unanswered, is not asked again
 FETCHES = 6  # at once, not counting less urgent ones
-SYNCS = 1024  # at once, beside those. Each takes a thread, and only a slow disk ever has so many
 SMALL_BYTES = 128_000  # up to here a fetch costs more than its bytes do, so repair takes many in one batch
 RESERVE_BYTES = 16_000_000  # left to the database, which must commit before any bundle can go
 
@@ -102,6 +101,7 @@ class Fetcher:
         self._spawn = tasks.create_task
         self._numbers = itertools.count(session)
         self._wants: dict[bytes, _Want] = {}
+        self._coming: dict[_Want, None] = {}  # those that have yet to arrive. A slow disk may be syncing thousands more
         self._couriers: dict[str, float] = {}  # by address: when each last offered a state. No poll finds them
         self._silent_at: dict[int, float] = {}  # by source
         self._taking_room = asyncio.Lock()
@@ -180,13 +180,16 @@ class Fetcher:
         self.in_use.set()
         loop = asyncio.get_running_loop()
         new = _Want(bundle, priority, now(), now(), loop.create_future(), loop.create_future())
-        want = self._wants.setdefault(bundle.name, new)
+        if (want := self._wants.setdefault(bundle.name, new)) is new:
+            self._coming[want] = None
         want.priority, want.asked_at = min(want.priority, priority), now()
         likely = dict.fromkeys([*sources[:1], *filter(self._members.is_alive, sources[1:])])
         others = (peer for peer in likely if isinstance(peer, Stranger) or peer != self._members.me)
         self._add_sources(want, [peer for peer in others if peer not in want.sources])
         self._begin([want])
-        while now() < want.synced_by and not (now() - want.moved_at > RENEW_S and self.deadlines.hangs):
+        while self.deadlines.left_s(want.synced_by) > 0 and not (
+            now() - want.moved_at > RENEW_S and self.deadlines.hangs
+        ):
             if (await asyncio.wait([want.got], timeout=RENEW_S))[0]:
                 return want.got.result()
             if not is_wanted():
@@ -206,12 +209,13 @@ class Fetcher:
         bundles: Collection[Bundle],
         source: int,
         priority: Priority,
-        turn: Callable[[], Awaitable[None]] | None = None,
+        turn: Callable[[], Awaitable[bool]] | None = None,
         others: Sequence[int] = (),
     ) -> Got:
         """A few at a time, until a source or this disk fails. Given this peer as the source, it asks the ring.
 
-        Each first waits for `turn`. Small ones wait mostly for round trips, so more of them go at once.
+        Each first waits for `turn`, which says whether to go on.
+        Small ones wait mostly for round trips, so more of them go at once.
         The `others` may have them too, and share the work.
         """
         lacking, worst = iter([each for each in bundles if not self.has(each.name)]), Got.HERE
@@ -227,10 +231,12 @@ class Fetcher:
             worst = max(worst, got)
 
         async def work(first: int) -> None:
+            nonlocal worst
             begun = []
             while worst < Got.UNREACHED and (bundle := next(lacking, None)):
-                if turn:
-                    await turn()
+                if turn and not await turn():
+                    worst = max(worst, Got.UNWANTED)
+                    break
                 begun.append(task := self._spawn(obtain(bundle, first)))
                 await self.arrival(bundle, task)
             for task in begun:
@@ -260,9 +266,8 @@ class Fetcher:
         return source not in want.doubted or now() - self._silent_at.get(source, -math.inf) < SILENT_S
 
     def _begin(self, wants: Iterable[_Want]) -> None:
-        begun = [each for each in self._wants.values() if each.has_begun]
         running = defaultdict[Priority, float](float)
-        for each in (each for each in begun if len(begun) > SYNCS or not each.arrived.done()):
+        for each in (each for each in self._coming if each.has_begun):
             running[each.priority] += share_of_a_turn(each.bundle.size)
         for want in sorted(wants, key=lambda want: want.priority):
             is_first_of_its_kind = want.priority not in running
@@ -279,8 +284,9 @@ class Fetcher:
             self._note(error)
             got = Got.NO_ROOM
         del self._wants[want.bundle.name]
+        self._coming.pop(want, None)
         want.got.set_result(got)
-        self._begin(self._wants.values())
+        self._begin(self._coming)
 
     async def _try_the_sources(self, want: _Want) -> Got:
         name, got, who_has = want.bundle.name, Got.LOST if self.who_has else Got.ABSENT, self.who_has
@@ -309,7 +315,7 @@ class Fetcher:
     async def _take_room(self, want: _Want) -> None:
         """Beside what the other fetches have yet to write. Raises DiskError."""
         async with self._taking_room:
-            bundles = [each.bundle for each in self._wants.values() if each.has_room or each is want]
+            bundles = [each.bundle for each in self._coming if each.has_room or each is want]
             needed_bytes = RESERVE_BYTES + sum(each.size for each in bundles)
             if needed_bytes > await self.deadlines.wait("room", self.port.free_bytes):
                 written = await self.deadlines.wait("names", self.port.names)
@@ -362,7 +368,8 @@ class Fetcher:
             elif not fetching.done():
                 self._rpc.call(source, Return(number, arrived_bytes), ANSWER_S, tries=2)
                 resolve(want.arrived, None)
-                self._begin(self._wants.values())
+                self._coming.pop(want, None)
+                self._begin(self._coming)
                 want.moved_at = now() + want.bundle.size / SYNC_BYTES_PER_S
                 want.synced_by = self.deadlines.watch(want, fetching, want.bundle.size, is_sync=True)
                 if await fetching is True:

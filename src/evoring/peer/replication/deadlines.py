@@ -28,23 +28,33 @@ class Deadlines:
     def __init__(self, store: Store, tasks: asyncio.TaskGroup) -> None:
         self._store = store
         self._spawn = tasks.create_task
-        self._begun: dict[Hashable, tuple[asyncio.Task[Any], float]] = {}  # with the deadline
+        self._begun: dict[Hashable, tuple[asyncio.Task[Any], float]] = {}  # with the deadline on a quick disk
         self._synced_at = -math.inf
+        self._first_due: float | None = None  # of those, since thousands may each ask whether the disk hangs
 
     @property
     def hangs(self) -> bool:
         """Some work is overdue, and no sync has ended lately."""
-        return now() - self._synced_at > HANGS_S and any(due < now() for _, due in self._begun.values())
+        if now() - self._synced_at <= HANGS_S:
+            return False
+        if self._first_due is None:
+            self._first_due = min((due for _, due in self._begun.values()), default=math.inf)
+        return self.left_s(self._first_due) < 0
+
+    def left_s(self, due: float) -> float:
+        """A file takes up to three syncs, and the disk may prove slow only after the work has begun."""
+        return due + 2 * self._store.patience_s - now()
 
     def watch(self, key: Hashable, task: asyncio.Task[Any], size_bytes: int, is_sync: bool) -> float:
-        """Gives its deadline, which is later on a disk that is known to be slow: a file takes up to three syncs."""
+        """Gives its deadline, for `left_s`."""
 
         def end(_: object) -> None:
-            del self._begun[key]
+            if self._begun.pop(key)[1] == self._first_due:
+                self._first_due = None
             self._synced_at = task.get_loop().time() if is_sync else self._synced_at
 
-        due = now() + HANGS_S + 2 * self._store.patience_s + size_bytes / SYNC_BYTES_PER_S
-        self._begun[key] = task, due
+        due = now() + HANGS_S + size_bytes / SYNC_BYTES_PER_S
+        self._begun[key], self._first_due = (task, due), self._first_due and min(self._first_due, due)
         task.add_done_callback(end)
         return due
 
@@ -62,10 +72,11 @@ class Deadlines:
         if key not in self._begun:
             self.watch(key, self._spawn(attempt()), size_bytes, is_sync)
         task, due = self._begun[key]
-        for wait_s in (due - now(), LEAST_WAIT_S):  # the first may have ended only because this process was paused
-            if (await asyncio.wait([task], timeout=max(wait_s, 0.0)))[0]:
-                outcome: T | DiskError = task.result()
-                if isinstance(outcome, DiskError):
-                    raise outcome
-                return outcome
-        raise DiskHangs
+        while not task.done() and (wait_s := self.left_s(due)) > 0:
+            await asyncio.wait([task], timeout=max(wait_s, LEAST_WAIT_S))
+        if not (task.done() or (await asyncio.wait([task], timeout=LEAST_WAIT_S))[0]):  # the process may have paused
+            raise DiskHangs
+        outcome: T | DiskError = task.result()
+        if isinstance(outcome, DiskError):
+            raise outcome
+        return outcome
