@@ -485,3 +485,17 @@ These changed because [every record is repeated](repeated-records.md), and margi
 | `test_it_lacks_one_whose_peer_is_no_member_any_more` | Deleted: such a record is saved state now, which heirs adopt |
 | Those that call `without_repeats`, and the test of a result's true age | They make up scores, count calls, or look at one moment. Their demands are the same |
 | `test_what_neither_can_run_is_refused` | The message has other words |
+
+## Leavers, links and shared syncs
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_holders_after_a_drain.py` | It demanded that a drained holder waits for the third holder. [That rule is gone](leaving-with-two-copies.md). Its scenario now demands that two holders have the state at every second, and that the third has it 3 s after it is able to | The third copy is still demanded, of the owner. Five new cases demand the wait wherever fewer than two copies, or one zone, would be left |
+| `test_copies_during_a_drain.py` | It took over the known issue of the large drain, with the same scenario | It demanded P1 to P8, and now demands every verdict |
+| `test_absent_heirs.py` | Two expected failures demanded three copies on two disks, or a drain that leaves two | They now demand a copy on both disks, the warning, the third copy later, and a drain that waits and then ends. The ring of five passes as it was written |
+| The known issue of a link that narrows to a fifth | Removed, since that is outside the condition of P9 | `test_shared_link.py` has 12 seeds at the limit, and `test_under_replication.py` demands that a breach shows |
+| `test_many_slow_syncs.py` | The disk slows, and the entries appear, 10 s later | Since records are repeated, the search's last ones came after the disk had slowed, and the test timed their copies too. The 30 s, the counts and the disk are the same |
+| `test_unmeasured_links.py` | Each also has a lower bound | A ring that refuses everything no longer passes |
+| `test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back` | Its hand-over is made to last 10 s, as it used to | It now takes about 7 s, and on 3 of 8 seeds ended before the promise was synced. The drains took 24.5 s on average, and 24.8 s before. The test still demands exactly two waits |
+| `test_the_first_results_are_all_archived_over_links_of_ten_megabits` | The half second also counts from the last repeat of a record | A repeat is an evaluation for which the finish must wait, and one seed now ends with one |
+| `blackbox/stall.c` | It also stalls `syncfs` | Or shared syncs would get past a stalled disk |

@@ -8,7 +8,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 
 | Fault | Outcome |
 |---|---|
-| A link between zones narrows, and a zone is then lost | [Partly fixed](bugs/congested-link-starves-the-other-zone.md). It is open if the link narrows to a quarter of the rate of new results, or less ([test](../tests/known_issues/test_narrow_links.py)) |
+| A link between zones narrows, and a zone is then lost | [A condition of P9](measuring-links-together.md#what-no-measurement-can-do) |
 | A peer's first results take over 8 s to send | [Fixed](bugs/busy-peer-outruns-the-copies-of-its-islands.md), except for each evaluator's first result |
 | Lists of leaders fill a slow link | [Fixed](bugs/small-leaders-fill-the-uplink.md) in simulation |
 | New results have no copy during a large drain | [Fixed](bugs/drain-leaves-copies-behind.md) |
@@ -25,8 +25,8 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A kill loses a result that waits for changed data to be hashed | [Fixed](bugs/kill-loses-a-result-whose-data-is-being-hashed.md) |
 | Checkpoints go with their disk | No bug: the manual promises no copy |
 | Submits get fewer copies while all but two members leave | [Fixed](bugs/leavers-lower-the-copies-of-submits.md) |
-| Leavers leave fewer copies if a member that stays is down or full | [Open](bugs/leaver-gives-up-early-on-an-absent-heir.md), unless it is back in time ([test](../tests/known_issues/test_absent_heirs.py)) |
-| Repair takes over 30 s on a slow link | [Partly fixed](bugs/more-is-acknowledged-than-a-link-can-repair.md). It remains if the link slows later or the ring shrinks, for the leaders that a finish archives, and where the link is misjudged ([test](../tests/known_issues/test_unmeasured_links.py)) |
+| Leavers leave fewer copies if a member that stays is down or full | [A condition of P1](leaving-with-two-copies.md#three-copies-do-not-fit-on-two-disks) |
+| Repair takes over 30 s on a slow link | [Fixed](measuring-links-together.md), but for P1's first exception |
 | A segment keeps two copies while all stand-ins are slow | [Fixed](bugs/slow-disks-are-given-spare-copies.md) |
 | A damaged block in one copy of the history is not mended | [Fixed](bugs/damaged-block-is-never-mended.md) |
 | `start_from` takes one machine's share of an unfinished search, and says so | No bug: the other results stay on their machines, and the warning says how to gather them ([test](../tests/optimize/test_share_of_a_ring.py)) |
@@ -102,7 +102,7 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A service that starts before its address exists stays down | Already gone, by reading: the unit retries without limit |
 | A peer without a recorded process id cannot be stopped | [Fixed](bugs/an-unrecorded-peer-cannot-be-stopped.md) |
 | No ring is founded if every join address fails its check | No fix possible: the others know no live address |
-| A drain waits while one of three members that stay is down | Open: a deadline would leave two copies ([test](../tests/known_issues/test_absent_heirs.py)). `status` [now says so](bugs/drain-does-not-say-what-it-waits-for.md) |
+| A drain waits while one of three members that stay is down | [Meant](leaving-with-two-copies.md#three-copies-do-not-fit-on-two-disks): going would leave two copies. `status` [now says so](bugs/drain-does-not-say-what-it-waits-for.md) |
 | After a crash, a peer needs up to 16 MB before it writes | [Fixed](bugs/log-cannot-be-written-back.md), except on copy-on-write file systems |
 | One absent voter holds up reads after a power cut | No bug: it may have the only copy of the best |
 | One bare majority in 2,000 refuses reads | No bug: the guarantees state it, and [the best would fall](../tests/peer/test_committee.py) if that majority answered. For 306 of 600 peers the odds are 1 in 2,266 |
@@ -207,9 +207,9 @@ After 0.4.0, a model listed every fault that the README and this journal admitte
 | A ledger may forget an outranked life too early | Not reproduced. In four simulations a peer came back on three old disks, once while cut off. It reported each loss, and no count was too high |
 | A replica may grant a late duplicate of a refused claim | [Fixed](bugs/late-duplicate-of-a-refused-claim.md) |
 | Six failing seeds pass for no known reason | Not reproduced: all six pass on `07b10964`. The generator has changed since they failed, so that shows little |
-| Repair of over 256 bundles on slow disks may take over 30 s | [Partly fixed](bugs/bundles-wait-for-each-others-syncs.md): real peers need 32 s for a thousand, where they needed 62 s ([test](../tests/known_issues/test_counts_and_repair.py)) |
+| Repair of over 256 bundles on slow disks may take over 30 s | [They share their syncs](shared-syncs.md), and wait for five in a row |
 | On a full core, an exact list may lack a result | No fix possible: a peer cannot tell a starved evaluator that has its result from one that is still evaluating. See [what one run showed](bugs/full-core-stays-full.md#a-late-result-passed-for-a-new-one) |
-| A large drain is slow, and leaves unnamed bundles | Open ([test](../tests/known_issues/test_large_drain.py)) |
+| A large drain is slow, and leaves unnamed bundles | [Fixed](leaving-with-two-copies.md) |
 | Peers missed their notice on idle links | Not reproduced: seeds 440700698 and 441001041 pass on `07b10964`. Their likely cause is [fixed](bugs/leavers-wait-for-third-copies.md) |
 | A peer on a slow uplink idled although its copies were current | Open, not tried |
 | Allowances once added up to 1,038 of 1,000 | Not reproduced in 8 simulated joins, sampled every 2 ms. Each made exactly its budget |

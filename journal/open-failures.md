@@ -33,7 +33,7 @@ The kinds took turns. A seed's remainder after division by 4 gives its options: 
 
 ### Open
 
-The first has [a test](../tests/known_issues/test_open_seeds.py). Every link carries 100 MB/s.
+The first [is fixed since](leaving-with-two-copies.md#stand-ins-of-a-moment). Every link carries 100 MB/s.
 
 | Seed | What |
 |---|---|

@@ -14,7 +14,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A backup that overlapped the end of an import lacked most of the history](backup-at-the-end-of-an-import-lacks-history.md)
 - [A backup passed for whole without a history, if the ring fell silent meanwhile](backup-of-a-ring-that-falls-silent-lacks-history.md)
 - [A drain took a worse result for a copy of one whose weights were away](drain-takes-a-worse-result-for-a-copy.md)
-- [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md) (partly open)
+- [A peer with notice left too few copies beside a member that was down](leaver-gives-up-early-on-an-absent-heir.md)
 - [A waiting machine forgot the ring at a restart, or never found the recovered one](restarted-applicant-forgets-the-ring.md)
 - [On a narrow link, fetches of large weights began again for ever](fetches-lose-their-turns-for-ever.md)
 - [A fork lost results if one machine imported a backup and another folders](fork-mixes-a-backup-with-folders.md)
@@ -31,7 +31,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A worse result took an entry's row for good while its weights were away](worse-result-takes-a-row-for-good.md)
 - [Machines that waited to join took no large weights, and passed nothing on](waiting-machines-keep-too-little.md) (partly open)
 - [Entries were acknowledged with all their copies on one machine](acknowledged-on-one-machine.md)
-- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md) (partly open)
+- [More was acknowledged than a link could copy again in 30 s](more-is-acknowledged-than-a-link-can-repair.md)
 - [A write was acknowledged with one copy just after the ring had grown](write-is-acknowledged-as-the-ring-grows.md)
 - [Rows of the history got no copy while their disk hung](hung-disk-keeps-rows-from-their-copies.md)
 - [A candidate that waited for its weights was lost by a restart](set-aside-candidate-is-not-saved.md)
@@ -150,7 +150,7 @@ One file for each bug, worst kind first. [An earlier list](../bugs.md) has those
 - [A backup exited 0 without entries that the ring had lost](backup-hides-lost-entries.md)
 - [One bad byte cost a backup a whole file of the history](bad-byte-costs-a-whole-history-file.md)
 - [The bulletin starved the copies of the islands](bulletin-starves-the-copies.md)
-- [Bundles waited for each other's syncs, and entries were lost](bundles-wait-for-each-others-syncs.md) (partly open)
+- [Bundles waited for each other's syncs, and entries were lost](bundles-wait-for-each-others-syncs.md)
 - [A file that was still being written was archived empty](changing-file-is-archived-torn.md)
 - [Working in a copy of an input changed the original](copy-of-an-input-destroys-the-original.md)
 - [A damaged disk's weights passed for copies for a minute](damaged-weights-are-found-too-slowly.md)

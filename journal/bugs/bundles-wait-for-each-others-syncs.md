@@ -30,3 +30,5 @@ That is still just over 30 s. The simulator counts one sync for a bundle where a
 
 **Cost.** On such a disk a peer has up to 1,024 more threads, and took 240 MB more memory. A thread that cannot be started now counts as an error of the disk. Each further 1,024 bundles still take a round.
 With 4,096 at once, 4,000 bundles are repaired in time in simulation. That was not kept, since it only moves the limit, and would take about a gigabyte.
+
+**Later.** [A change of design](../shared-syncs.md) took up what this page leaves open, and its tests have left `tests/known_issues`.

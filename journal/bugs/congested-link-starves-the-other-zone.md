@@ -161,3 +161,5 @@ Evaluation now pauses only if the receiver has answered something since the payl
 A token of 100 bytes counted as a small batch, whose pull is forgotten at once. A repeat that had crossed it was then served anew, perhaps with a whole batch that nobody reported, and held the peer's one turn for 10 s. Such a pull is now remembered for a second.
 
 Since a holder's link is measured for all its entries, a probe of 200 to 600 KB happens to cross as this test's link narrows. With that, 9 of 12 seeds miss at 0.25 MB/s, where 3 do without probes. At 0.35 MB/s none does, and the worst has 14 s.
+
+**Later.** [A change of design](../measuring-links-together.md) took up what this page leaves open, and its tests have left `tests/known_issues`.

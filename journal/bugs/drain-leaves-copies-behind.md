@@ -26,3 +26,5 @@ The drain of the test ends at about the same time as before.
 
 **A later trace of the slow drain.** Each of the three that stay must fetch every state, and the one that is wiped at 20 s begins again. It took 5.5 GB in the first minute, on a link of 100 MB/s.
 [Ordering the copies](leavers-wait-for-third-copies.md) moves no byte off that link: the last peer left after 69 s in place of 65 s. Only fewer copies would be in time, and a drain has no deadline that could justify them.
+
+**Later.** [A change of design](../leaving-with-two-copies.md) took up what this page leaves open, and its tests have left `tests/known_issues`.

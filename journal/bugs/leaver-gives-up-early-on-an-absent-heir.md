@@ -15,3 +15,5 @@
 **Test.** `test_a_peer_with_long_notice_waits_for_a_member_that_reboots_and_still_leaves_in_time` in `tests/peer/test_notice_beside_a_crash.py`. What is left is in `tests/known_issues/test_absent_heirs.py`.
 
 **Cost.** Beside a member that stays down or full, a shutdown with 100 s of notice takes about 67 s instead of 33 s.
+
+**Later.** [A change of design](../leaving-with-two-copies.md) took up what this page leaves open, and its tests have left `tests/known_issues`.

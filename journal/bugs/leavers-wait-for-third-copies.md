@@ -36,3 +36,5 @@ Letting owners that stay mark their copies too failed. Newcomers' copies then co
 An owner whose third copy waits for over 10 s pauses its evaluations.
 
 **What is left.** [Weights of 100 MB](../heavy-waves.md#what-is-left) still miss the notice.
+
+**Later.** [A change of design](../leaving-with-two-copies.md) took up what this page leaves open, and its tests have left `tests/known_issues`.

@@ -31,3 +31,5 @@ A large submit waits until a dead holder is found out, and is refused after 15 s
 
 **What is left.** The first megabyte of a holder is not measured, which is too much for a link below 0.27 Mbit/s (`tests/known_issues/test_unmeasured_links.py`). A small submit still passes over a silent holder, so that a crash does not delay it.
 Peers that share an uplink each count on all of it, and two near peers can still pass a probe if no zone names their site. Dividing the speed among the peers of a machine or zone was rejected by reading: nothing says which of them share a link, so sound rings would refuse submits. A finish archives every leader, whatever the link. Holding that back would add no copy, and would keep the run from ending. A link can also slow down later, and a segment grows when the ring shrinks. A submit that is already on its way when members begin to leave is logged as archived with fewer copies, though its answer waits.
+
+**Later.** [A change of design](../measuring-links-together.md) took up what this page leaves open, and its tests have left `tests/known_issues`.

@@ -13,3 +13,5 @@
 **Test.** `test_a_wave_leaves_though_fewer_than_three_that_stay_are_up` in `tests/peer/test_notice_beside_a_crash.py`.
 
 **Cost.** Entries have fewer than three copies until the absent member returns or a machine joins. The peers went in any case.
+
+**Later.** [A change of design](../leaving-with-two-copies.md) took up what this page leaves open, and its tests have left `tests/known_issues`.

@@ -1,0 +1,52 @@
+# Measuring links together
+
+## The problem
+
+A holder acknowledges only what its link can send again in 25 s, and [measures that with padding](bugs/more-is-acknowledged-than-a-link-can-repair.md). Two gaps were left after five rounds of fixes.
+Its first megabyte was not measured, so a link of 25 KB/s acknowledged 36 s of its time. And each peer measured alone, so three that share 1 MB/s each counted on 480 KB/s.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Operators declare a bandwidth | Rejected. Safety would be an option, and a wrong figure would go unnoticed |
+| Divide the speed among the peers of a machine or zone | Rejected earlier. Nothing says which share a link, so sound rings would refuse submits |
+| A lower threshold | Rejected. It moves the gap |
+| **Measure from the first byte, and all at once** | Chosen. Peers that share nothing do not slow each other, so no label has to be right |
+
+A peer that holds under 120 KB proves its link by sending that much, or 16 KB if that covers it, in the 25 s.
+Before its last step it has the others work up to theirs, and then all send a second's worth of what they have admitted. That is a model of the worst repair, at a 25th of its size. Each goes by its own speed, so one round renews the trust of all.
+
+The others are those of its zone, or of its rack if the zone has over 32 peers, or else of its machine. A whole zone of 600 would have every peer send whenever one has a narrow link. On a single machine nobody joins in, since no uplink is crossed.
+
+## What went wrong
+
+- Parts of 80 KB are short payloads, which overtake the queue in which copies wait. The simulated shared link does not let those see each other. A probe of 384 to 768 KB is now rounded up, so that its parts are long. Three larger parts were tried first, and a silent receiver then failed the probe.
+- A small probe that passed ended the pause after a large one that had failed, and padding took over 15% of a link of 1 Mbit/s. The two are now kept apart.
+- A small probe's speed was taken to refuse a large need for 3 s, though it mostly measures round trips.
+- Probes drew on the peer's random stream, so every simulated search changed with them. They now take their receivers in turn, and send zeros, which the network encrypts.
+
+All probes of a zone also went to a lone peer elsewhere, whose slow link then held up every acknowledgement. It is now one receiver of three, in rings of four or more.
+
+## Cost
+
+A peer sends at least 16 KB every five minutes while it acknowledges anything, and 170 KB once it holds more than that. On links of 0.2 MB/s with results of 400 KB, the oldest copy went from 13.1 to 14.5 s (means of 10 simulated seeds).
+A first submit waits for the probe.
+
+## What no measurement can do
+
+**A link can slow down later.** Acknowledge an entry, slow its last holder's link so that the entry needs 31 s, and destroy the other holders. Until the link slowed, the run looked like one in which it never does, and in that one the entry must be acknowledged.
+The same holds for P9: an evaluation that is under way when the link narrows ends in any case. So the deadlines hold only down to some speed. The guarantees state it, and `status` gives the age of the oldest thing that lacks copies.
+
+That argument shows that there is a limit, and not that it is where ours is. [For P9 it is about 3%](bugs/congested-link-starves-the-other-zone.md) of the rate of new results, in the scenario below. The rest is owed to leaders and migrants that cross the link too.
+There, zones of 3 and 4 peers make 2.5 results of 100 KB a second each, and the link narrows without warning. These are the greatest ages of a result that the other zone lacks, simulated on seeds 100 to 111.
+
+| The link, as a share of the larger zone's new results | Mean | Worst | Seeds with 15 s or more |
+|---|---|---|---|
+| 50% | 6.5 s | 8 s | 0 |
+| 35% | 8.6 s | 12 s | 0 |
+| 25% | 11.4 s | 15 s | 1 |
+
+The limit is of that scenario. With other sizes, or other numbers of evaluators, it was not measured.
+
+An uplink that over 32 peers share is still counted more than once, by each of its racks or machines. A peer that joins a round and is slowed by it stops acknowledging, but what it has acknowledged stays.

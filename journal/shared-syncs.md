@@ -1,0 +1,39 @@
+# Shared syncs for bundles
+
+## The problem
+
+Each bundle that a peer fetched had a thread and syncs of its own. The limit was raised [from 6 to 256 and then to 1,024](bugs/bundles-wait-for-each-others-syncs.md), and each further 1,024 still took a round of syncs.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| 4,096 threads | Tried earlier. It only moves the limit, and takes about a gigabyte |
+| `syncfs` for every bundle | Rejected by reading. It flushes what the user's trainings have written too, so a healthy repair would wait for gigabytes that are not its own |
+| Renaming first, and one sync for content and name | Rejected by reading. A power cut could leave a torn file under a whole one's name |
+| **Own syncs for the first 256 files, and a group commit for the rest** | Chosen. A healthy disk seldom gets there |
+
+The group commit is one thread (`host/bundles/group_commit.py`). Each `syncfs` covers the content of the files that came during the one before, and the new names of those before them. A file waits for three at most, and holds no thread.
+`syncfs` reports a failed write once, to whichever caller comes next, so each file is also asked for its own error with `sync_file_range`. The protocol's limit on syncs is deleted.
+
+## On real processes
+
+The simulator counts one sync for a bundle, so deleting the limit was enough for its test. Real peers were not so easy. One of three was wiped, and took 2,500 entries of 270 KB onto a disk on which `fsync`, `fdatasync` and `syncfs` each slept 6 s.
+These are single runs on four cores. The first two rows were on a busy disk beside other work, and the rest in memory.
+
+| Design | All files have their names | All entries are confirmed | Most memory |
+|---|---|---|---|
+| The group commit alone | 79 s | 100 s | 500 MB |
+| A wait for a sync is judged by the disk's present speed | 52 s | 70 s | 440 MB |
+| The same, in memory | 40 s | 58 s | 630 MB |
+| **No work for each waiting file** | 21 s | 42 s | 160 MB |
+
+0.5.0 was not run again. It had needed 32 s for 1,000 entries, and 240 MB more memory.
+
+- A wait's deadline was fixed when it began. On a disk that had only just become slow, three syncs passed for a hang, and the files were deleted and fetched again.
+- Each waiting fetch asked twice a second whether the disk hangs, which looked at every other. Fetching fell from 200 files a second to 20. Each also kept its last frame in memory. The last row also saves the group one sync of the parent folder.
+
+## What is left
+
+The time no longer grows by rounds, but it is not within 30 s on that disk. The bytes took 14 s to come, a file waits for three syncs, and its row for the database's two, or more at a checkpoint. The guarantees therefore name five syncs for large weights.
+A FUSE file system may take `syncfs` for less than an `fsync` of each file. That was not tested.
