@@ -81,13 +81,20 @@ class Link:
                 self._counted_on, self._counted_at = needed, now()
             return True
         is_resting = self._rest_s and now() - self._refused_at < max(self._rest_s, rest_s)
-        if not was_quick and (is_resting or (was_large_enough and age_s < AGAIN_S[0])):
+        if not was_quick and (is_resting or (was_large_enough and age_s < max(AGAIN_S[0], rest_s))):
+            return False
+        if rest_s == math.inf:
             return False
         self._measuring = self._measuring or self._ctx.spawn(self._measure(needed))
         return None
 
-    async def admits_leaders(self, size_bytes: int) -> bool:
-        """On a slow disk it waits for a measurement, since a refusal would cost another round of syncs."""
+    async def admits_leaders(self, size_bytes: int, is_stopping: bool) -> bool:
+        """On a slow disk it waits for a measurement, since a refusal would cost another round of syncs.
+
+        Otherwise none is made for a run that is stopping, whose finish archives them all.
+        """
+        if is_stopping and not self._ctx.store.is_slow:
+            return bool(self.sends_in_time(size_bytes, math.inf))
         if self.sends_in_time(size_bytes, AGAIN_S[1]) is None and self._measuring and self._ctx.store.is_slow:
             await asyncio.wait([self._measuring], timeout=PROBE_S / 2)
         return bool(self.sends_in_time(size_bytes, AGAIN_S[1]))
@@ -108,8 +115,11 @@ class Link:
         return await self._take_the_last_step(needed)
 
     async def _on_prepare(self, request: Prepare, sender: int) -> bool:
-        if not (request.is_repeat or self._measuring or (self._preparing and not self._preparing.done())):
-            self._preparing = self._ctx.spawn(self._work_up_to(self._part_in(request.needed)))
+        part, is_busy = self._part_in(request.needed), self._preparing and not self._preparing.done()
+        is_trusted = now() - self._measured_at < TRUSTED_S and _probe_bytes(part) <= self._probe_bytes
+        adds_nothing = is_trusted and not self._counted_on
+        if not (request.is_repeat or self._measuring or is_busy or adds_nothing):
+            self._preparing = self._ctx.spawn(self._work_up_to(part))
         return bool(self._preparing and (await asyncio.wait([self._preparing], timeout=ROUND_TRIP_S / 2))[1])
 
     def _on_begin(self, request: Begin, sender: int) -> bool:

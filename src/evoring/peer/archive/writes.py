@@ -212,7 +212,7 @@ class Writer:
         new_bytes = sum(each.size_bytes for each in held if each.retention == Retention.LEADER)
         if held and request.retention == Retention.PINNED and self._register.awaited:
             size_bytes = archive.pinned_bytes_with(held[0].id) + new_bytes
-            if not await self.link.admits_leaders(size_bytes):
+            if not await self.link.admits_leaders(size_bytes, bool(self._register.run_state.stop_reason)):
                 return []
         promoted = await archive.promote_like(asked)
         if self._ctx.members.stays(self._ctx.me):
