@@ -498,4 +498,5 @@ These changed because [every record is repeated](repeated-records.md), and margi
 | `test_unmeasured_links.py` | Each also has a lower bound | A ring that refuses everything no longer passes |
 | `test_the_removal_waits_neither_for_a_promise_nor_for_a_best_to_be_written_back` | Its hand-over is made to last 10 s, as it used to | It now takes about 7 s, and on 3 of 8 seeds ended before the promise was synced. The drains took 24.5 s on average, and 24.8 s before. The test still demands exactly two waits |
 | `test_the_first_results_are_all_archived_over_links_of_ten_megabits` | The half second also counts from the last repeat of a record | A repeat is an evaluation for which the finish must wait, and one seed now ends with one |
+| `test_measuring_takes_little_of_a_link_that_stays_too_slow` | It held the padding of the whole run, of over 100 s, against 15% of one minute. Now that minute and the whole run each have 15% of their own time | **It allows more bytes in all.** The ring's own leaders reach the link's limit after that minute. Just before this change it sent 1.35 MB against a limit of 1.125, and with it 1.46 |
 | `blackbox/stall.c` | It also stalls `syncfs` | Or shared syncs would get past a stalled disk |

@@ -31,6 +31,7 @@ All probes of a zone also went to a lone peer elsewhere, whose slow link then he
 ## Cost
 
 A peer sends at least 16 KB every five minutes while it acknowledges anything, and 170 KB once it holds more than that. On links of 0.2 MB/s with results of 400 KB, the oldest copy went from 13.1 to 14.5 s (means of 10 simulated seeds).
+Three peers whose archives are at the limit of links of 1 Mbit/s sent 2.3 MB of padding in 100 s at first, where they had sent 1.35. Leaders now wait 24 s between probes, a stopping run makes none, and a small probe near the last speed skips its steps, which leaves 1.46.
 A first submit waits for the probe.
 
 ## What no measurement can do

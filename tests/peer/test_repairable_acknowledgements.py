@@ -64,11 +64,12 @@ def test_measuring_takes_little_of_a_link_that_stays_too_slow(monkeypatch, mb_s)
         for _ in range(120):
             stage.clock.post(stage.now(), loop, lambda: answers.add(link.sends_in_time(80_000_000)))
             await asyncio.sleep(0.5)
-        return answers
+        return answers, sum(sent)
 
     monkeypatch.setattr(Rpc, "call", noting)
-    assert follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=70), script)[1] == {None, False}
-    assert 0 < sum(sent) < 0.15 * 60 * mb_s * 1e6
+    run, (answers, in_a_minute) = follow(calm(3, ISLANDS, workload=QUICK, warm_up=0, duration_s=70), script)
+    assert answers == {None, False}
+    assert 0 < in_a_minute < 0.15 * 60 * mb_s * 1e6 and sum(sent) < 0.15 * run.ended_s * mb_s * 1e6
 
 
 def test_a_quick_link_with_long_round_trips_is_quick_enough():

@@ -136,6 +136,9 @@ class Link:
     async def _work_up_to(self, needed: float) -> float:
         """The speed that the first late step would have needed, or infinity."""
         step_bytes = FIRST_STEP_BYTES
+        was_near = needed <= 2 * self._bytes_per_s and _probe_bytes(needed) <= 2 * self._probe_bytes
+        if was_near and now() - self._measured_at < TRUSTED_S and _probe_bytes(needed) <= 2 * LEAST_PROBE_BYTES:
+            return math.inf  # the steps would cost more of a narrow link than they could save
         while step_bytes < _probe_bytes(needed) / 2:
             in_time_s = self._in_time_s(step_bytes, needed)
             if await self._speed_of(step_bytes, in_time_s) * in_time_s < step_bytes:
