@@ -21,6 +21,7 @@ FaultKind = Literal[
     "overload",
     "shrunk",  # the ring may have as few members as these slots
     "split",  # `recover` has given up members that still exist, so each side is a ring
+    "repeat",  # a planted record is repeated after a restart, which makes it late
 ]
 
 

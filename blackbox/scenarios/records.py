@@ -49,9 +49,10 @@ async def finders_of_records_die(ring: Ring) -> None:
     await ring.begin(25)
     for slot, end in ((1, ring.kill), (2, ring.terminate), (3, ring.kill)):
         await find(ring, slot, score := ring.clients.best + LEAP)
-        await end(ring.all if slot == 3 else [slot])
-        ring.launch(ring.all if slot == 3 else [slot])
-        await is_shown(ring, score, 20, f"its finder's return from {end.__name__}")
+        with ring.fault("repeat", [slot]):
+            await end(ring.all if slot == 3 else [slot])
+            ring.launch(ring.all if slot == 3 else [slot])
+            await is_shown(ring, score, 20, f"its finder's return from {end.__name__}")
     await ring.finish()
 
 
