@@ -121,7 +121,8 @@ def test_the_evaluations_of_a_peer_whose_state_is_lost_stay_counted(restarts):
     assert 2200 <= len(list(run.history.all(Evaluation))) < 2200 + 4 * 3 * 5, "each may lose its last 3 s"
 
 
-def test_a_ring_remembers_what_it_has_evaluated_though_most_of_it_is_drained_at_once():
+def test_a_ring_remembers_what_it_has_evaluated_though_most_of_it_is_drained_at_once(monkeypatch):
+    without_repeats(monkeypatch)  # the problem would count their calls
     problem = Numbers(900)
 
     async def script(stage, machines):

@@ -5,7 +5,7 @@ from evoring.peer.archive.store import ArchiveStore
 from evoring.proving.faults import BadNetwork, Kill, Leave
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.poor_links import SHAPE, SMALL, acknowledged, delay_large_messages, with_submits
-from tests.peer.watched import calm, events, evolving, watch
+from tests.peer.watched import calm, events, evolving, watch, without_repeats
 
 
 def test_acknowledged_entries_get_their_copies_in_time_at_40_percent_loss():
@@ -40,6 +40,7 @@ def test_an_empty_disk_gets_acknowledged_entries_before_better_ones_that_are_onl
 
 
 def test_large_weights_are_repaired_and_recovered_over_a_slow_link(monkeypatch):
+    without_repeats(monkeypatch)  # the founders must have their copies by the kill
     is_slow, held = [False], {}
 
     def look(stage, machines):

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from evoring.peer.search.repeats import MANY, STUCK, Repeats
 from evoring.peer.waiting import AutoResetEvent
 from evoring.proving.workload import Shape
-from tests.peer.watched import calm, watch
+from tests.peer.watched import calm, watch, without_repeats
 
 
 def test_a_peer_that_gets_stuck_while_it_draws_for_its_empty_islands_rests():
@@ -22,6 +22,7 @@ def test_a_peer_that_gets_stuck_while_it_draws_for_its_empty_islands_rests():
 
 
 def test_peers_whose_first_evaluations_cover_the_space_wait_for_a_result(monkeypatch):
+    without_repeats(monkeypatch)  # it counts the seconds until a result is shared
     note_repeat, repeats = Repeats.note_repeat, Counter()
 
     def count(self, *arguments, **named):

@@ -4,10 +4,12 @@ from evoring.model.search import IslandSettings
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.configure import follow, sleep
 from tests.peer.fixtures.submits import Inheriting
-from tests.peer.watched import calm
+from tests.peer.watched import calm, without_repeats
 
 
-def test_a_submit_goes_ahead_of_the_children_that_wait_for_a_slow_evaluator():
+def test_a_submit_goes_ahead_of_the_children_that_wait_for_a_slow_evaluator(monkeypatch):
+    without_repeats(monkeypatch)  # its result would wait for the first record
+
     async def script(stage, machines):
         await sleep(stage, 35)
         began = stage.now()

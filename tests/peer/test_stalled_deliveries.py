@@ -13,7 +13,7 @@ from evoring.proving.history import Evaluation
 from evoring.proving.workload import Shape
 from tests.peer.fixtures.stalled_deliveries import ARCHIVE, QUICK
 from tests.peer.fixtures.true_reasons import SMALL, Steps
-from tests.peer.watched import calm, events, watch
+from tests.peer.watched import calm, events, watch, without_repeats
 
 
 def test_a_run_finishes_within_30_seconds_of_a_stop_after_its_deliveries_have_stalled(monkeypatch):
@@ -31,6 +31,7 @@ def test_a_run_finishes_within_30_seconds_of_a_stop_after_its_deliveries_have_st
 
 
 def test_a_peer_that_is_cut_off_goes_on_whatever_its_backlog(monkeypatch):
+    without_repeats(monkeypatch)  # every result is a record, and it counts evaluations
     monkeypatch.setattr(migration, "LEAST_BACKLOG", 10)
     cut = Partition(at_s=0, for_s=20, victims=(0,))
     scenario = calm(3, SMALL, ARCHIVE, workload=Shape(cost_s=0.2), faults=(cut,), warm_up=1, duration_s=20)

@@ -6,6 +6,7 @@ import socket
 import socketserver
 import stat
 import threading
+import time
 from contextlib import contextmanager, suppress
 
 import pytest
@@ -70,8 +71,14 @@ def test_ids_that_are_archived_or_submitted_stay_and_the_events_and_the_status_t
     ring = new_ring(search, 3)
     ring.start()
     client = ring.anyone
-    with ring.held():
-        marked = until(lambda: [each.id for each in client.top(5).candidates if each.archived], "an archived leader")
+
+    def archived_while_held():
+        """A hold may catch a record before its repeat, and then nothing is archived."""
+        with ring.held():
+            time.sleep(6)
+            return [each.id for each in client.top(5).candidates if each.archived]
+
+    marked = until(archived_while_held, "an archived leader")
     submitted = client.submit(client.best().structure)
     until(lambda: (client.status().floor or -1e9) > submitted.fitness, "the floor to pass them")
     assert all(client.get(id).archived for id in [*marked, submitted.id])

@@ -91,7 +91,7 @@ class Records:
         self._round_s = 0.0
         self._rounds = Batcher(ctx.spawn, self._hold_a_round, lambda: self._round_s)
         self._repeating: dict[int, tuple[Scores, float]] = {}  # by peer, with when to give up on it
-        state.withhold, state.has_repeats_due = self.withhold, lambda: self.are_due
+        state.withhold, state.has_repeats_due = self.withhold, lambda: self.are_due or self._is_repeating
         ctx.rpc.serve(AskToRepeat, self._on_ask)
 
     @property

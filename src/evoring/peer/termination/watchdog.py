@@ -65,6 +65,7 @@ class Watchdog:
             self._signs = {}
             return
         is_busy = breeder.is_evaluating if breeder.is_stuck else breeder.awaits_the_evaluator
+        is_busy = is_busy or self._state.has_repeats_due()
         made = self._state.evaluations, [each.step for each in ctx.in_flight()]
         is_overdue = self._still_s("result", made, not is_busy) > QUIET_S + TIMEOUTS * ctx.run.problem.timeout_s
         done = made, self._migration.deliveries
