@@ -26,6 +26,12 @@ def own_operator_key(tmp_path_factory):
 
 
 @pytest.fixture(scope="session", autouse=True)
+def own_cache(tmp_path_factory):
+    """It remembers folders by their paths, which pytest uses again in later sessions."""
+    os.environ["XDG_CACHE_HOME"] = str(tmp_path_factory.mktemp("cache"))
+
+
+@pytest.fixture(scope="session", autouse=True)
 def left_network():
     """The machine's network namespace, if the tests could leave it."""
     with open(network.THIS_NAMESPACE) as machines:
