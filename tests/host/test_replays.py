@@ -79,3 +79,11 @@ async def test_one_exchange_serves_both_ways_and_a_sender_that_has_gone_is_forgo
         assert receiver.challenges._held == challenges.HELD_PER_SENDER
         await until(lambda: not receiver.challenges._strangers)
         assert b"old" not in receiver.got and receiver.challenges._held == 0
+
+
+@on_uvloop
+async def test_a_process_whose_datagrams_all_take_the_detour_still_hears_a_new_sender():
+    async with node() as sender, node() as receiver:
+        receiver.challenges._transmit = receiver._detour
+        sender.send(receiver.address, b"first")
+        await until(lambda: receiver.got == [b"first"])

@@ -91,11 +91,14 @@ class Challenges:
             self._forget(salt)
 
     def _challenge(self, salt: bytes, source: Target, is_a_return: bool = False) -> None:
-        """A connection, or a datagram that took a detour, comes from another port than its sender listens at."""
         payload = _CHALLENGE.pack(time.monotonic() - self._bound_at, is_a_return) + self._address.encode()
-        challenge = self._envelopes.seal(Kind.CHALLENGE, payload, salt)
+        self._send(Kind.CHALLENGE, payload, salt, source)
+
+    def _send(self, kind: Kind, payload: bytes, salt: bytes, source: Target) -> None:
+        """A connection, or a datagram that took a detour, comes from another port than its sender listens at."""
+        datagram = self._envelopes.seal(kind, payload, salt)
         for port in {source[1], port_in(salt)} - {0}:
-            self._transmit(challenge, (source[0], port, *source[2:]))
+            self._transmit(datagram, (source[0], port, *source[2:]))
 
     def _repeat(self, salt: bytes, number: int) -> None:
         if number == len(PAUSES_S):
@@ -107,7 +110,7 @@ class Challenges:
         (uptime_s, is_a_return), address = _CHALLENGE.unpack_from(challenge), challenge[_CHALLENGE.size :]
         is_first = self._first_at.setdefault(address, salt) == salt
         floor = 0 if is_first else self._envelopes.counter_at(time.monotonic() - uptime_s)
-        self._transmit(self._envelopes.seal(Kind.RESPONSE, _FLOOR.pack(floor), salt), source)
+        self._send(Kind.RESPONSE, _FLOOR.pack(floor), salt, source)
         if salt not in self._floors and salt not in self._strangers and not is_a_return:
             self._challenge(salt, source, is_a_return=True)  # so that its reply need not wait
 
