@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from evoring.evaluate.project import snapshot
+from evoring.evaluate.project import ignores, snapshot
+from evoring.evaluate.project.contents import file_digest
 from evoring.evaluate.project.privacy import Privacy
 from evoring.evaluate.project.withholding import require_sendable
 from evoring.model.errors import InvalidInput
@@ -60,3 +61,38 @@ def test_a_snapshot_that_already_holds_one_is_sent_nowhere_until_it_is_named(hom
         require_sendable(run)
     require_sendable(run, ["hill.py"])
     require_sendable(replace(run, problem=replace(run.problem, ignore=("!key.txt", "!*.json"))))
+
+
+def test_a_link_is_as_private_as_the_way_to_its_target(home, tmp_path):
+    lay_out(home, {"hill.py": 0o644, "vault/a": 0o644, "vault": 0o700, "credentials.json": 0o644})
+    lay_out(tmp_path, {"safe/a": 0o644, "safe": 0o700, ".cache/a": 0o644, ".cache": 0o700, "a": 0o644, ".": 0o700})
+    for name, target in enumerate(("vault/a", "../safe/a", "credentials.json", "../.cache/a", "../a")):
+        (home / str(name)).symlink_to(target)
+    assert held(run_of(home)) == {"3", "4"}
+
+
+def test_one_that_was_refused_is_not_sent_once_it_has_been_moved_away(home):
+    lay_out(home, {"hill.py": 0o644, "key.txt": 0o644})
+    run = snapshot.with_snapshot(run_of(home))
+    (home / "key.txt").chmod(0o600)
+    for _ in range(2):
+        with pytest.raises(InvalidInput, match=r"^key\.txt, which .* is private"):
+            require_sendable(run)
+        (home / "key.txt").unlink(missing_ok=True)
+    lay_out(home, {"key.txt": 0o644})
+    require_sendable(run)
+
+
+def test_the_run_file_has_no_quick_hash_of_a_short_one_and_none_of_credentials(home):
+    lay_out(home, {"hill.py": 0o644, "key.txt": 0o600, "credentials.json": 0o600})
+    private = snapshot.with_snapshot(run_of(home)).project.private
+    assert private.keys() == {"key.txt"} and private["key.txt"] not in file_digest(str(home / "key.txt"))
+
+
+def test_a_peer_does_not_parse_the_same_files_again_for_each_that_it_sends(home, monkeypatch):
+    run, parsed, load = snapshot.with_snapshot(run_of(home)), [], ignores.load_search
+    monkeypatch.setattr(ignores, "load_search", lambda path: parsed.append(path) or load(path))
+    put(other := home.parent / "run.toml", 'run_id = "1"')
+    for _ in range(3):
+        require_sendable(run, ["hill.py"])
+    assert parsed.count(other) == 1

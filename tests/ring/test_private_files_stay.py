@@ -3,7 +3,13 @@
 import subprocess
 import sys
 
+import pytest
+from msgspec.structs import replace
+
 from evoring.launch.addresses import reserve
+from evoring.model.errors import InvalidInput
+from evoring.model.files import load_run, with_directory
+from evoring.results.trial import run_trial
 from tests.ring.fixtures.fitness import search_of
 from tests.ring.harness import contents, evoring
 
@@ -59,3 +65,32 @@ def test_a_call_ships_it_only_while_it_is_named(tmp_path, held):
     assert has_it(tmp_path / "ring")
     assert 'ignore = ["!login.txt"]` to the call' in call()
     assert not has_it(tmp_path / "ring")
+
+
+@pytest.mark.parametrize("read", ["os.path.exists(T) and len(open(T).read())", "sum(map(len, glob.glob(T[:3] + '*')))"])
+def test_no_score_counts_without_it_on_another_machine(tmp_path, read):
+    search = search_of(project := tmp_path / "project")
+    (project / "shape.py").write_text(f"import glob, os\nT = 'login.txt'\ndef height(x):\n    return x + ({read})\n")
+    (project / "hill.py").chmod(0o644)
+    put_login(project)
+    evoring("init", search, "--out", tmp_path / "run.toml")
+    elsewhere = with_directory(load_run(tmp_path / "run.toml"), str(tmp_path / "none"))
+    if "open" in read:
+        with pytest.raises(InvalidInput, match="login.txt, which is private"):
+            run_trial(elsewhere, 1, 0, lambda attempt: None)
+    elsewhere = replace(elsewhere, reference=replace(elsewhere.reference, files={}))  # as if few structures read it
+    attempts = run_trial(elsewhere, 4, 0, lambda attempt: None).attempts
+    assert [each.fitness for each in attempts] == [None] * 4
+    assert 'ignore = ["!login.txt"]' in attempts[-1].error
+
+
+def test_nor_after_an_edit_of_it_until_that_is_undone(tmp_path):
+    search = search_of(project := tmp_path / "project")
+    (project / "shape.py").write_text("def height(x):\n    return len(open('login.txt').read()) - x\n")
+    (project / "hill.py").chmod(0o644)
+    put_login(project)
+    evoring("init", search, "--out", tmp_path / "run.toml")
+    for text, counts in (("hunter22", False), ("hunter2", True)):
+        (project / "login.txt").write_text(text)
+        (attempt,) = run_trial(load_run(tmp_path / "run.toml"), 1, 0, lambda attempt: None).attempts
+        assert (attempt.fitness is not None) == counts, attempt.error

@@ -2,6 +2,11 @@
 
 import os
 
+import pytest
+
+from evoring.evaluate.project.workspace import Workspace
+from evoring.model.files import load_run
+from evoring.results.trial import run_trial
 from tests.ring.harness import evoring
 
 PROBLEM = """\
@@ -88,3 +93,24 @@ def test_one_that_harms_nothing_goes_on_until_a_file_of_the_users_is_in_its_way(
     assert "it removed results.csv. " in evoring("continue", *RING, "--evaluations", 80, code=2).stderr
     (project / "results.csv").rename(tmp_path / "results.csv")
     assert "The best candidate" in evoring("continue", *RING, "--evaluations", 80).stdout
+
+
+@pytest.mark.parametrize(
+    "deed",
+    [
+        '[os.remove(name) for name in glob.glob("*/*.csv")]',
+        '__import__("shutil").rmtree("out", ignore_errors=True)',
+        'os.system("rm -f out/*.csv")',
+        'open("out/results.csv", "w").close()',
+    ],
+)
+def test_what_the_trial_has_not_shown_is_stopped_as_it_happens(tmp_path, release, monkeypatch, deed):
+    work = f'Path("scratch.tmp").write_text("1"); os.remove("scratch.tmp"); "RARE" in os.environ and {deed}'
+    begun(project := tmp_path / "project", release(OLD), work)
+    (project / "out").mkdir()
+    (project / "out/results.csv").write_text("irreplaceable")
+    Workspace(run := load_run(project / "runs/default/run.toml")).close()
+    monkeypatch.setenv("RARE", "1")
+    for attempt in run_trial(run, 3, 0, lambda attempt: None).attempts:
+        assert "about to remove or overwrite 'out/results.csv'" in attempt.error
+    assert (project / "out/results.csv").read_text() == "irreplaceable"

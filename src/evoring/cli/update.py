@@ -77,7 +77,7 @@ def _edited_files(present: Run, edited: Run) -> list[str]:
         raise InvalidInput(f"{edited.problem.directory} has none of the project's files; update it where they are")
     if inputs := differing(old.inputs, new.inputs) + differing(old.environment, new.environment):
         raise InvalidInput(f"the run's declared inputs have changed: {some_of(inputs)}. `evoring fork` the run")
-    return names
+    return sorted({*names, *differing(old.private, new.private)})
 
 
 def _leaders(run: Run, run_file: str | None, target: Target) -> Sequence[Candidate]:

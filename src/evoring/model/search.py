@@ -259,9 +259,10 @@ class Snapshot(Section, frozen=True, omit_defaults=True, kw_only=False):
     environment: dict[str, str] = {}
     left_out: tuple[str, ...] = ()  # these are no part of it, and workers reach them through links
     links: dict[str, str] = {}  # in an isolated run: the symbolic links among its files, each with its target's name
+    private: dict[str, str] = {}  # files that are pinned, but never copied or sent
 
     def __post_init__(self) -> None:
-        names = *self.files, *self.left_out, *self.links, *self.links.values()
+        names = *self.files, *self.left_out, *self.links, *self.links.values(), *self.private
         if outside := [name for name in names if not stays_inside(name)]:
             raise ValueError(f"{outside[0]!r} is no path inside the project")
 

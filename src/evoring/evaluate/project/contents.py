@@ -21,6 +21,7 @@ from evoring.model.record import FINGERPRINT_BYTES
 
 CACHED_FROM_BYTES = 4_000_000
 FOLDER = "/**"  # follows the name of a folder that was listed
+GUESSABLE_BYTES = 256
 SUBFOLDERS = "/*(subfolders)"  # likewise
 NAMES_SHOWN = 5
 _PIECE_BYTES = 1 << 20
@@ -104,6 +105,12 @@ def digest(value: object, size: int = FINGERPRINT_BYTES // 2) -> bytes:
 def variable_digest(name: str, value: str | None) -> str:
     """The hash is a slow one, because the value may be a password."""
     return hashlib.scrypt(ascii(value).encode(), salt=os.fsencode(name), n=4096, r=8, p=1, dklen=8).hex()
+
+
+def private_digest(path: str) -> str:
+    """Likewise for a file that is short enough to be guessed."""
+    whole = file_digest(path)
+    return variable_digest("file", whole) if os.path.getsize(path) <= GUESSABLE_BYTES else whole
 
 
 def own_cache() -> str:

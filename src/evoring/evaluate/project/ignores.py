@@ -9,6 +9,7 @@ import glob
 import os
 import re
 from collections.abc import Collection, Iterable, Iterator
+from functools import lru_cache
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -60,17 +61,21 @@ def _searches(run: Run, pinned: Collection[str]) -> Iterator[ProblemSettings]:
     """One that lies outside the project names it as its `directory`."""
     home = Path(run.problem.path_of("."))
     inside = {*(home / name for name in run.project.left_out if name.endswith(".toml")), *home.glob("*.toml")}
-    inside -= {home / name for name in pinned}
+    inside -= {home / name for name in pinned if name.endswith(".toml")}
     for path in sorted({*inside, *home.parent.glob("*.toml"), *Path().glob("*.toml")}):
         if not (os.path.isfile(path) and os.access(path, os.R_OK)) or path.stat().st_size > FILE_BYTES:
             continue
-        try:
-            problem = load_search(path).problem
-        except InvalidInput as error:
-            if path in inside and _may_withhold(path.read_bytes()):
-                raise InvalidInput(
-                    f"cannot tell what the snapshot must leave out until you mend this: {error}"
-                ) from None
-        else:
-            if path in inside or os.path.realpath(problem.directory) == os.path.realpath(home):
-                yield replace(problem, directory=str(home))
+        if isinstance(problem := _problem_in(path.absolute(), text := path.read_bytes()), str):
+            if path in inside and _may_withhold(text):
+                raise InvalidInput(f"cannot tell what the snapshot must leave out until you mend this: {problem}")
+        elif path in inside or os.path.realpath(problem.directory) == os.path.realpath(home):
+            yield replace(problem, directory=str(home))
+
+
+@lru_cache(32)
+def _problem_in(path: Path, text: bytes) -> ProblemSettings | str:
+    """Or why it is no search file. A peer asks for each file that it sends, and a run file is slow to parse."""
+    try:
+        return load_search(path).problem
+    except InvalidInput as error:
+        return str(error)

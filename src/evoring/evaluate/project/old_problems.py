@@ -25,10 +25,13 @@ _PASSED = "dry-runs"  # a mark in a ledger
 _ITSELF = "itself"  # among its names: the old run has passed, and so its updates and forks need not
 
 
-def require_harmless(run: Run, store: Path, products_of: Callable[[Run], set[str]]) -> None:
-    """`products_of` gives the files that the problem is known to have made in the project. Raises InvalidInput."""
+def require_harmless(run: Run, store: Path, products_of: Callable[[Run], set[str]]) -> bool:
+    """Gives whether it is such a problem. Raises InvalidInput.
+
+    `products_of` gives the files that the problem is known to have made in the project.
+    """
     if not (old := _old_run_of(run)):
-        return
+        return False
     folder, products = os.path.realpath(run.problem.path_of(".")), products_of(run)
     name = f"dry-runs-{digest((old, folder), 12).hex()}"
     ledgers = Ledger(os.path.join(own_cache(), "projects", name)), Ledger(str(store.with_name(name)))
@@ -39,13 +42,14 @@ def require_harmless(run: Run, store: Path, products_of: Callable[[Run], set[str
         case = digest((run.snapshot, run.problem.outputs, sorted({*_new_files(run, folder)} - products))).hex()
         passed = {each for ledger in ledgers for each in ledger.names(_PASSED)}
         if case in passed or (snapshot.is_a_draft(run) and _ITSELF in passed):
-            return
+            return True
         from evoring.evaluate.project.dry_run import dry_run  # it imports the event loop
 
         dry_run(run, store, products - run.project.files.keys())
         is_itself = old == run.run_id and not snapshot.is_a_draft(run)
         for ledger in ledgers:
             ledger.add_names(_PASSED, {case, _ITSELF} if is_itself else {case})
+    return True
 
 
 def _old_run_of(run: Run) -> str:

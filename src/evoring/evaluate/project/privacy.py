@@ -9,7 +9,7 @@ import os
 import re
 import stat
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -31,16 +31,20 @@ _OTHERS = stat.S_IRGRP | stat.S_IROTH
 
 class Privacy:
     def __init__(
-        self, settings: ProblemSettings, files: Iterable[str], added: Mapping[str, Path] | None = None
+        self,
+        settings: ProblemSettings,
+        files: Iterable[str],
+        added: Mapping[str, Path] | None = None,
+        were_private: Collection[str] = (),
     ) -> None:
         """`files` are the names in the snapshot, and the `added` ones lie elsewhere."""
-        self._settings, self._added = settings, added or {}
+        self._settings, self._added, self._were_private = settings, added or {}, were_private
         named = tuple(each.removeprefix(NAMING) for each in settings.ignore if each.startswith(NAMING))
         self._named = Withheld(replace(settings, ignore=named, inputs=(), outputs=(), trials_dir=""))
-        own = sorted((name for name in files if not name.startswith(ADDED)), key=lambda name: name.count("/"))
+        own = [name for name in files if not name.startswith(ADDED)]
         module = settings.factory.partition(":")[0].replace(".", "/")
-        code = [name for name in own if f"/{name}".endswith((f"/{module}.py", f"/{module}/__init__.py"))][:1]
-        code = code or [name for name in own if name.endswith((".py", ".ipynb"))] or own
+        code = sorted([name for name in own if name.endswith((".py", ".ipynb"))] or own, key=lambda n: n.count("/"))
+        code = [name for name in code if f"/{name}".endswith((f"/{module}.py", f"/{module}/__init__.py"))][:1] or code
         modes = Counter(_readers(settings.path_of(name)) for name in code[:_SAMPLE])
         self._readers = max(modes.keys() - {None}, key=lambda each: (modes[each], each), default=0) or 0
 
@@ -53,20 +57,32 @@ class Privacy:
         if self._named.pattern_for(self._settings.path_of(name)):
             return ""
         above = itertools.accumulate(name.split("/"), os.path.join)
-        return next((each for each in above if self._is_private(self._settings.path_of(each))), "")
+        found = (each for each in above if each in self._were_private or self._is_private(self._settings.path_of(each)))
+        return next(found, "")
 
     def in_words(self, names: list[str]) -> str:
         advice = how_to_name(names)
         return (
             f"the snapshot leaves out {some_of(names)}, as private. Evaluations on this machine can still read that, "
-            "but no other machine or backup gets it, and it is not pinned. To put it in, "
+            "but no other machine or backup gets it. To put it in, "
             + (advice.replace("under [problem]", "to the call") if self._settings.is_a_call else advice)
         )
 
     def _is_private(self, path: str) -> bool:
-        if _CREDENTIALS.fullmatch(os.path.basename(path)) and not os.path.isdir(path):
+        """A link is as private as the way to its target. Systems close a home and a cache, so those say nothing."""
+        way = [Path(path)]
+        if os.path.islink(path):
+            home, target = os.path.realpath(os.path.expanduser("~")), Path(os.path.realpath(path))
+            ends = Path(os.path.realpath(self._settings.path_of("."))), Path(home), Path(home, ".cache")
+            way += [each for each in (target, *target.parents) if not any(end.is_relative_to(each) for end in ends)]
+        if any(not (may_be_data(each.name) or os.path.isdir(each)) for each in way):
             return True
-        return (readers := _readers(path)) is not None and bool(self._readers & ~readers)
+        return any(readers is not None and self._readers & ~readers for readers in map(_readers, map(str, way)))
+
+
+def may_be_data(name: str) -> bool:
+    """Credentials are renewed, and no score depends on them."""
+    return not _CREDENTIALS.fullmatch(os.path.basename(name))
 
 
 def _readers(path: str) -> int | None:
@@ -82,3 +98,11 @@ def how_to_name(names: Iterable[str]) -> str:
     plain = (name.partition("/")[2] if name.startswith(ADDED) else name for name in names)
     patterns = [NAMING + name for name in itertools.islice(plain, 20)]
     return f"add `ignore = {msgspec.json.encode(patterns).decode()}` under [problem]"
+
+
+def lack_in_words(names: list[str]) -> str:
+    return (
+        f"the problem reads {some_of(names)}, which is private, and which this machine lacks or has edited. Undo any "
+        f"edit. To send it to other machines, {how_to_name(names)}, or leave out the `!` if no score depends on it. "
+        "Then run `evoring update --same-fitness`"
+    )

@@ -23,12 +23,13 @@ from evoring.evaluate.project.contents import (
     digest,
     file_digest,
     is_an_idle_journal,
+    private_digest,
     some_of,
     variable_digest,
     walk,
 )
 from evoring.evaluate.project.credentials import Credentials
-from evoring.evaluate.project.privacy import Privacy
+from evoring.evaluate.project.privacy import Privacy, may_be_data
 from evoring.evaluate.project.selection import ABSENT, Selection
 from evoring.evaluate.project.selection import MOST_BYTES as MOST_BYTES
 from evoring.model.errors import InvalidInput
@@ -50,7 +51,7 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None, old: Run | 
     It hashes copies, which last as long as this process, since a log in the project may grow before `store` is called.
     The `added` files join the project's under those names. `old` is the run that this one is a fork of.
     """
-    settings, files, left_out = run.problem, Digests(), list[str]()
+    settings, copied = run.problem, Snapshot()
     if not (settings.has_project or settings.inputs or settings.environment):
         return replace(run, snapshot="", project=Snapshot())
     try:
@@ -58,8 +59,8 @@ def with_snapshot(run: Run, added: Mapping[str, Path] | None = None, old: Run | 
         atexit.register(shutil.rmtree, folder := tempfile.mkdtemp(prefix=_DRAFT), ignore_errors=True)
         (draft := Path(folder, STORE, "draft")).mkdir(parents=True)
         if settings.has_project:
-            files, left_out = _copy_project(Selection(settings, added or {}), draft / "files", (run, old or run))
-        snapshot = Snapshot(files, input_digests(settings), variables, tuple(left_out))
+            copied = _copy_project(Selection(settings, added or {}), draft / "files", (run, old or run))
+        snapshot = replace(copied, inputs=input_digests(settings), environment=variables)
         draft.rename(draft.with_name(name_of(snapshot)))
     except OSError as error:
         raise InvalidInput(f"cannot take the run's snapshot: {error.strerror}: {error.filename}") from None
@@ -102,7 +103,7 @@ def edits_in_words(run: Run) -> str:
 def name_of(snapshot: Snapshot) -> str:
     """Folders count only by their files, since a run adds one such as `runs` to its own project."""
     parts = {name: each for name, each in snapshot.files.items() if each}, snapshot.inputs, snapshot.environment
-    named = (*parts, snapshot.links) if snapshot.links else parts
+    named = (*parts, *filter(None, (snapshot.links, snapshot.private)))
     return hashlib.sha256(msgspec.json.encode(named, order="sorted")).hexdigest()[:16]
 
 
@@ -129,8 +130,8 @@ def input_digests(settings: ProblemSettings) -> Digests:
     return found
 
 
-def _copy_project(chosen: Selection, target: Path, runs: Iterable[Run]) -> tuple[Digests, list[str]]:
-    """Gives the entries, and what is left out. Keys are looked for in the copies, which cannot change any more."""
+def _copy_project(chosen: Selection, target: Path, runs: Iterable[Run]) -> Snapshot:
+    """Keys are looked for in the copies, which cannot change any more."""
     files = {name: "" if path.is_dir() else _copy(path, target / name) for name, path in chosen.files.items()}
     copies = {name: target / name for name in files if files[name]}
     credentials = Credentials(runs, (*copies.values(), *chosen.run_files_left_out()))
@@ -139,12 +140,15 @@ def _copy_project(chosen: Selection, target: Path, runs: Iterable[Run]) -> tuple
     keys = {name for name, copy in copies.items() if credentials.keep_out(name, copy, name in private)}
     notable = {reason for name, reason in private.items() if name in copies and name not in keys}
     private = {name: reason for name, reason in private.items() if reason in notable}
+    data = (name for name in private if name in copies and name not in keys and may_be_data(name))
+    pinned = {name: private_digest(str(copies[name])) for name in data}
     for name in keys | private.keys():
         if files.pop(name):
             copies[name].unlink()
     if notable:
         warn(privacy.in_words(sorted(notable)))
-    return files, sorted({*chosen.left_out(), *(keys - private.keys()), *notable})
+    left_out = sorted({*chosen.left_out(), *(keys - private.keys()), *notable})
+    return Snapshot(files, left_out=tuple(left_out), private=pinned)
 
 
 def _copy(source: Path, target: Path) -> str:

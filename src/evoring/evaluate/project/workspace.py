@@ -9,6 +9,7 @@ import glob
 import itertools
 import os
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -19,6 +20,7 @@ from evoring.evaluate.isolation.copies import Copies
 from evoring.evaluate.project import old_problems, snapshot, working_copy
 from evoring.evaluate.project.contents import Digests, differing, digest, own_cache, some_of, variable_digest
 from evoring.evaluate.project.plan import ADDED, VARIABLE, Plan
+from evoring.evaluate.project.privacy import lack_in_words
 from evoring.evaluate.watch.calls import is_text
 from evoring.evaluate.watch.ledger import PRODUCTS, TURNS, UNTRIED, WHOLE, Ledger
 from evoring.evaluate.watch.tree import Listing, Tree, changed_between
@@ -86,13 +88,17 @@ class Workspace:
         files = {name: entry for name, entry in entries.items() if entry}
         folder = os.path.realpath(run.problem.path_of("."))
         is_the_project, lasting = self._is_the_project(folder, files), b""
+        guards_before_ns = 0
         if is_the_project or (place := self._place_for_a_copy(folder, data)) == folder:
-            old_problems.require_harmless(run, store, products_of)
+            guards_before_ns = old_problems.require_harmless(run, store, products_of) * time.time_ns()
         if is_the_project and data:
             lasting = os.fsencode(remember_the_project(run, store))
         if not is_the_project:
             folder = place
             working_copy.fill(Path(folder), store, entries, run.run_id, self._held)
+        read = run.project.private.keys() & run.reference.files.keys()
+        if lacking := sorted(name for name in read if not os.path.exists(f"{folder}/{name}")):
+            raise InvalidInput(lack_in_words(lacking))
         for name in run.problem.outputs:
             os.makedirs(run.problem.path_of(os.path.dirname(name)), exist_ok=True)
         place, mark = _ledger_of(run, folder), WHOLE if is_the_project else COPIES
@@ -104,7 +110,8 @@ class Workspace:
             Ledger(place).write(UNTRIED, "yes")
         left_out = (*run.project.left_out, *map(os.path.normpath, run.problem.ignore))
         paths = os.fsencode(folder), bytes(store.resolve()), os.fsencode(place)
-        return Plan(run.snapshot, run.project.inputs, *paths, files, left_out, lasting)
+        plan = Plan(run.snapshot, run.project.inputs, *paths, files, left_out, lasting)
+        return msgspec.structs.replace(plan, private=run.project.private, guards_before_ns=guards_before_ns)
 
     def _is_the_project(self, folder: str, files: Digests) -> bool:
         """Once it has been, it stays so through every edit."""

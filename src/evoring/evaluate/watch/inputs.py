@@ -33,6 +33,7 @@ from evoring.evaluate.watch.audit import Use
 from evoring.evaluate.watch.declared import Declared
 from evoring.evaluate.watch.fingerprints import VOLATILE, fingerprint, last_states, versions
 from evoring.evaluate.watch.fingerprints import Fingerprints as Fingerprints
+from evoring.evaluate.watch.guard import GuardedProject
 from evoring.evaluate.watch.names import HIDDEN, Names, above
 from evoring.evaluate.watch.project import Project
 from evoring.evaluate.watch.scripts import Scripts, changed_since_read
@@ -100,7 +101,8 @@ class Inputs:
         self._files = Names(settings, plan, copy.path if copy else "")
         self._declared = Declared(settings, plan, self._note_declared)
         os.chdir(folder := copy.path if copy else os.fsdecode(plan.project) or self._project)
-        self.project: WorkingFolder | None = copy or (Project(settings, plan) if plan.project else None)
+        watch = GuardedProject if plan.guards_before_ns else Project
+        self.project: WorkingFolder | None = copy or (watch(settings, plan) if plan.project else None)
         self._ledger = (os.path.join(os.fsdecode(plan.ledger), ""),) * bool(plan.ledger)  # each import asks it
         self._foreign: list[str] = []
         self._declared.look()

@@ -16,7 +16,7 @@ from pathlib import PurePath
 
 import msgspec
 
-from evoring.evaluate.project.contents import FOLDER, State, file_digest, prefix_digest, state_of
+from evoring.evaluate.project.contents import FOLDER, State, file_digest, prefix_digest, private_digest, state_of
 from evoring.evaluate.project.plan import Plan
 from evoring.evaluate.project.snapshot import EXECUTABLE
 from evoring.evaluate.watch import audit
@@ -307,8 +307,9 @@ class Pins:
         """A machine reads each state only once, since the other evaluators take that for a use of the file."""
         if self._sound.get(name) != state:
             if (note := self._ledger.note_on(name)).state != state:
+                digest_at = private_digest if name in self._tree.private else file_digest
                 try:
-                    is_sound = file_digest(self._tree.path_of(name)) == self._digest_of(name)
+                    is_sound = digest_at(self._tree.path_of(name)) == self._digest_of(name)
                 except OSError:
                     return False
                 note.state, note.is_sound = (
@@ -388,7 +389,7 @@ class Pins:
         if name.endswith(".py"):
             is_named = not {Use.PASS, Use.MENTION, Use.READ}.isdisjoint(call.uses.get(name, ()))
             return role != Role.OWN and (is_named or (is_found and ("/" in name or role == Role.INPUT)))
-        is_listed = "/" in name and is_found and not is_a_note(name)
+        is_listed = ("/" in name or name in self._tree.private) and is_found and not is_a_note(name)
         return role == Role.INPUT or ((name in call.uses or name in call.usual or is_listed) and role == Role.UNKNOWN)
 
     def _may_be_missed(self, name: str, call: Call, traffic: dict[str, Traffic], kinds: set[tuple[str, str]]) -> bool:

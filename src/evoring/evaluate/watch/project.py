@@ -19,6 +19,7 @@ from contextlib import contextmanager
 
 from evoring.evaluate.project.contents import file_clock_ns, held_by_family, is_an_idle_journal, some_of, state_of
 from evoring.evaluate.project.plan import Plan
+from evoring.evaluate.project.privacy import lack_in_words
 from evoring.evaluate.watch import audit, ledger
 from evoring.evaluate.watch.activity import Activity, Traffic
 from evoring.evaluate.watch.audit import Use
@@ -270,6 +271,8 @@ class Project(WorkingFolder):
         return None
 
     def _hold(self, edited: set[str]) -> Verdict:
+        if private := edited & self._tree.private:
+            return Verdict(True, HELD + lack_in_words(sorted(private)))
         return Verdict(True, HELD + _EDITED.format(_in_words(edited), _in_words({self._store})))
 
     def _note_logs(self, call: Call, traffic: dict[str, Traffic], has_failed: bool) -> None:

@@ -37,14 +37,17 @@ class Tree:
         self._prefix = os.path.join(self.root, "")
         self.on_exempt: Callable[[str], None] = lambda path: None
         self.entries: dict[str, str] = {}  # of the snapshot's files
+        self.private: set[str] = set()  # those of them that the store lacks
         self.links: dict[str, str] = {}  # those on the way to them, and where each leads
-        folders = {name: os.path.realpath(self._prefix + name) for name in set(map(os.path.dirname, plan.files))}
-        for name, entry in plan.files.items():
+        pinned = plan.files | plan.private
+        folders = {name: os.path.realpath(self._prefix + name) for name in set(map(os.path.dirname, pinned))}
+        for name, entry in pinned.items():
             if name[:-4] in plan.files and (name.endswith("-shm") or (name.endswith("-wal") and entry == _EMPTY)):
                 continue  # an older snapshot may hold these, which every reader of a SQLite database makes
             path = os.path.join(folders[os.path.dirname(name)], os.path.basename(name))
             real = self.name_of(os.path.realpath(path) if os.path.islink(path) else path)
-            self.entries[real] = plan.files.get(real, entry)
+            self.entries[real] = pinned.get(real, entry)
+            self.private.update([real] * (name in plan.private and real not in plan.files))
             if real != name:
                 links = (each for each in (name, *parents(name)) if os.path.islink(self._prefix + each))
                 self.links |= {each: os.path.realpath(self._prefix + each) for each in links}
