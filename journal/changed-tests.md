@@ -500,3 +500,8 @@ These changed because [every record is repeated](repeated-records.md), and margi
 | `test_the_first_results_are_all_archived_over_links_of_ten_megabits` | The half second also counts from the last repeat of a record | A repeat is an evaluation for which the finish must wait, and one seed now ends with one |
 | `test_measuring_takes_little_of_a_link_that_stays_too_slow` | It held the padding of the whole run, of over 100 s, against 15% of one minute. Now that minute and the whole run each have 15% of their own time | **It allows more bytes in all.** The ring's own leaders reach the link's limit after that minute. Just before this change it sent 1.35 MB against a limit of 1.125, and with it 1.46 |
 | `blackbox/stall.c` | It also stalls `syncfs` | Or shared syncs would get past a stalled disk |
+
+## The two bounded excuses, read again
+
+A second model's scripted histories still passed in three ways, which `test_bounded_excuses.py` now plants: twice the budget, if all the waiting results were made within 10 s; 5.0 for 9.0 at the second rank; and an archive that lists nothing.
+One still passes P8: a best that has had no copy for minutes in a calm ring is excused if its finder's disk is then lost.

@@ -15,6 +15,18 @@
 
 **The option that lost** was to keep such files in the snapshot, and refuse `--listen` and `backup` until each is named or ignored. That would pin private data on the first machine. But the commonest case, a login that the fitness never reads, would then stop a nightly backup.
 
-**What is left.** Data that is left out is undeclared, which `try` and `init` say if the problem reads it. Under `umask 077` a secret with an unusual name is sent. A machine that has already joined cannot know what the first one has since made private.
+**What a second model broke.**
+
+| Case | Result | Fix |
+|---|---|---|
+| One row of a table of mode 0600 is edited between two sittings | The reference still repeated, so scores mixed with exit status 0. 0.5.0 had held the run | `Snapshot.private` pins such files by hash, and the watch treats them as the snapshot's |
+| A joiner does without the table, which few structures read | It was admitted, noisy or not | The same. If `init` saw the file read, `join` refuses at once |
+| A link into a folder of mode 0700, or to `credentials.json` | It was sent | The way to the target counts, but for the home folder and `~/.cache`, which systems close |
+| The user answers a refusal by moving the file away | Its stored copy was sent, as the mode had gone | Refusals are remembered beside the snapshots |
+| A join of 4,000 files | 84 ms of the peer's processor for each, mostly to parse the run file as a possible search file | Parses are cached by content: 4 ms |
+
+A file of up to 256 bytes gets the slow hash of a variable, since it may be a password. Files with the names of credentials get none, so they can be renewed.
+
+**What is left.** Under `umask 077` a secret with an unusual name is sent. A machine that has already joined cannot know what the first one has since made private.
 
 **Tests.** `tests/host/test_private_files.py`, `tests/ring/test_private_files_stay.py` and `tests/ring/test_later_ignores.py`.

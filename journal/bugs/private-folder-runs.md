@@ -24,6 +24,9 @@
 | Refuse every such run until the user vouches | Most problems write nothing, and people vouch without looking |
 | Plant decoys such as `x.csv` | A problem that reads `*.csv` would fail on them |
 
-**Limit.** A trial shows what its evaluations do. A problem that deletes only for a rare structure passes, and is from then on a problem of today's rules.
+**Rare structures.** A trial shows only what its evaluations do. A second model's problem cleared `*.csv` for one structure in 160, passed, and deleted a file with exit status 0. So `watch/guard.py` now raises in the audit hook, just before such a problem removes, replaces or truncates a file of the user's, or starts a command whose `rm` matches one. That evaluation is held even if the problem catches the error.
+Isolating every such run was weighed again, and lost: a rare structure that removes data from a copy would change later scores unseen, while the real folder is watched.
+
+**Limit.** The guard does not see what a program or native code does by itself, or a `rm` in a Python that the problem starts. It leaves alone files that come or change after the peer has started, since a program's scratch files look the same, and those of the snapshot, of which there is a copy.
 
 **Tests.** `tests/ring/test_private_folder_runs.py`, with the real 0.4.0 and 0.5.0.

@@ -10,7 +10,7 @@
 
 - **The floor comes from a duration.** The challenge says how long the port has been bound, and the sender counts back through the times of its last 8,192 envelopes. No two clocks are compared. A delay raises the floor, which loses a datagram and never admits one. Up to eight responses may lower it again.
 - **The first process that a sender meets at an address** gets a floor of 0, since no process takes anything without a response.
-- **The challenge must find the sender.** A connection comes from another port, and so does a datagram that was sent past a full buffer. So a salt now begins with its process's port, and no header grew.
+- **The challenge must find the sender.** A connection comes from another port, and so does a datagram that was sent past a full buffer. So a salt now begins with its process's port, and no header grew. The response needs that too. At first it went only to the challenge's source, and a peer that was sending to 200 vanished machines heard a new sender after 3.06 s, where 0.5.0 took 0.01 s.
 - **Loss.** A challenge is repeated 20 times in 9 s, and with each further envelope, at most every 50 ms.
 - **A challenge is returned,** so the first reply does not wait for a second round trip.
 - **Last words.** A process that exits waits up to 50 ms for the challenges of strangers that it has just written to. A test of the packer showed that those were lost.
@@ -22,6 +22,7 @@
 **Tests.** `tests/host/test_replays.py`.
 
 **Cost.** One round trip and four datagrams, once for each pair of processes. Each envelope takes a reading of the clock to seal, and a look-up to open.
+When 64 transports in one process all first wrote to each other at once, on a busy machine, each spent 7 to 16 ms of processor time, against 3 to 4 ms in 0.5.0, and all 4,032 messages arrived. With 30% of datagrams lost, 16 of them had all their large messages within 1.8 s, against 0.1 s.
 
 The delay of a first message between two new networks in one process, on loopback, in 100 tries each on a busy machine:
 

@@ -76,7 +76,7 @@ def test_no_score_counts_without_it_on_another_machine(tmp_path, read):
     evoring("init", search, "--out", tmp_path / "run.toml")
     elsewhere = with_directory(load_run(tmp_path / "run.toml"), str(tmp_path / "none"))
     if "open" in read:
-        with pytest.raises(InvalidInput, match="login.txt, which is private"):
+        with pytest.raises(InvalidInput, match=r"login\.txt, which is private"):
             run_trial(elsewhere, 1, 0, lambda attempt: None)
     elsewhere = replace(elsewhere, reference=replace(elsewhere.reference, files={}))  # as if few structures read it
     attempts = run_trial(elsewhere, 4, 0, lambda attempt: None).attempts
