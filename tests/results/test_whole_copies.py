@@ -226,7 +226,7 @@ def test_rows_without_a_session_count_beside_those_of_a_later_ring():
 
 def test_a_finished_ring_takes_no_unread_disk_for_an_empty_one(tmp_path):
     run, folders = hill_ring(tmp_path, [ENTRIES[:1], ENTRIES]), {id: tmp_path / f"ring/peer-{id}" for id in (0, 1)}
-    ring = FinishedRing(run, folders, Best(ENTRIES[0].fitness, bytes.fromhex(ENTRIES[0].id), b"1"))
+    ring = FinishedRing(run, folders, Best(ENTRIES[0].fitness, bytes.fromhex(ENTRIES[0].id), b"1"), None)
     with failing_once(2, folders[1] / "peer.db"):  # the lookup of the best opens it and its log first
         assert ring.lineages(3).unreachable
     with failing_once(0, folders[1] / "peer.db"), pytest.raises(Unsure):
