@@ -1,6 +1,7 @@
 """False alarms and delays of the test for shifts, in a model that drives the product's own test. See journal/shifts.md.
 
 python -m studies.shifts alarms [RUNS] [PROCESSES]   # three weeks of 600 machines, under each kind of noise
+python -m studies.shifts bounds                      # the chance of a false alarm, over 2,000 baselines
 python -m studies.shifts delays                      # evaluations from a shift to the hold, and misses of a firm test
 
 The model has no ring. It takes the schedule of tests from `evaluate.checks.shifts`, with one evaluator.
@@ -15,7 +16,7 @@ from multiprocessing import Pool
 from random import Random
 
 from evoring.evaluate.checks.noise import FEWEST, MOST
-from evoring.evaluate.checks.shift_test import FIRM, ShiftTest
+from evoring.evaluate.checks.shift_test import FIRM, HOLD, ShiftTest
 from evoring.evaluate.checks.shifts import EVERY, SHARE, SPARE_DRAWS
 from evoring.model.search import ProblemSettings
 
@@ -94,8 +95,24 @@ def delay(case: str, size: int, deviations: float, seed: int) -> tuple[float, bo
     return math.inf, is_found
 
 
+def bound(size: int, offset: float, seed: int) -> float:
+    """For one Gaussian baseline: the most that the chance of a false alarm in a campaign can be (Lundberg's bound)."""
+    rng, machine = Random(seed), statistics.NormalDist(offset)
+    baseline = sorted((rng.gauss(),) for _ in range(size))
+    allowance, edges = ShiftTest(baseline, STRICT).allowance, [0.0, *(machine.cdf(each) for (each,) in baseline), 1.0]
+    steps = [((rank / size - allowance) / (1 - allowance), edges[rank + 1] - edges[rank]) for rank in range(size + 1)]
+    rates = (each / 50 for each in range(1, 200))
+    rate = max((r for r in rates if sum(chance * math.exp(r * step) for step, chance in steps) <= 1), default=0.0)
+    return min(1.0, 2 * MACHINES * HOURS * TESTS_AN_HOUR * math.exp(-rate * HOLD))
+
+
 def main(what: str, runs: str = "1", processes: str = "4") -> None:
     with Pool(int(processes)) as pool:
+        if what == "bounds":
+            for size, offset in ((size, offset) for offset in (0, 0.25, 0.5) for size in (FEWEST, MOST)):
+                chance = statistics.fmean(pool.starmap(bound, [(size, offset, seed) for seed in range(2000)]))
+                print(f"baseline {size}, offset {offset}: {chance:.1e}", flush=True)
+            return
         if what == "alarms":
             cases = [
                 (case, size, seed)

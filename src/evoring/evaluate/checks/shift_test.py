@@ -37,7 +37,7 @@ class ShiftTest:
         self.draws: list[Draw] = []
         self._problem, self._head_start = problem, head_start
         self._columns = [sorted(each) for each in zip(*baseline, strict=True)]
-        self._allowance = 0.75 + 0.8 / math.sqrt(len(baseline))  # a small baseline may be a lucky one
+        self.allowance = 0.75 + 0.8 / math.sqrt(len(baseline))  # a small baseline may be a lucky one
         self._sums = dict.fromkeys(self._sides(), 0.0)
 
     @property
@@ -47,7 +47,7 @@ class ShiftTest:
     def add(self, draw: Draw) -> None:
         self.draws.append(draw)
         for side in list(self._sums):
-            self._sums[side] += (self._rank(draw, *side) - self._allowance) / (1 - self._allowance)
+            self._sums[side] += (self._rank(draw, *side) - self.allowance) / (1 - self.allowance)
             if self._sums[side] >= HOLD:
                 at, now = side[0], [each[side[0]] for each in self.draws]
                 self.shift = Shift(self._problem.objective_names[at], *map(statistics.median, (self._columns[at], now)))
