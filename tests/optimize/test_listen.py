@@ -159,12 +159,13 @@ def test_a_function_that_cannot_be_shipped_is_refused_with_the_cause(tmp_path, h
 
 def test_scores_that_joiners_gave_without_a_setting_of_the_program_are_not_returned(tmp_path):
     """The setting matters only on a machine that has joined, as if only for the structures that it happened to get."""
-    term = '-99 * (sys.getrecursionlimit() < 5000 and helper.os.environ.get("WHO") == "another")'
+    term = '-99 * (sys.getrecursionlimit() < 5000 and helper.os.environ.get("WHO") == "another" and abs(p["x"]) < 8.9)'
     with ExitStack() as held:
         launchers, port = held.enter_context(closing(Launchers(tmp_path))), reserve("127.0.0.1", 0, held)
         opened = {
             "evaluations": 10**6,
             "target_fitness": -50,
+            "points": [{"x": 8.95}],  # the baseline's structure
             "listen": f"127.0.0.1:{port}",
             "invitation": "invitation",
         }

@@ -72,11 +72,11 @@ def test_a_noisy_run_that_the_last_release_began_goes_on_in_its_project(tmp_path
         tmp_path / "ring",
     )
     search.write_text(search.read_text() + "evaluations = 4\n")
-    edit(tmp_path, "run.sh", "echo >> calls")
+    edit(tmp_path, "run.sh", '[ "$EVORING_CHECK" ] || echo >> calls')
     evoring("run", search, "--peers", 1, "--dir", ring, env=release("c58b34c"))
     before = len((tmp_path / "calls").read_text())
     evoring("continue", "--dir", ring, "--evaluations", 8)
-    assert len((tmp_path / "calls").read_text()) == before + 4
+    assert len((tmp_path / "calls").read_text()) - before in (4, 5)  # the first may be made again
     edit(tmp_path, *EDITS["data"])
     assert "It differs in offset" in evoring("continue", "--dir", ring, "--evaluations", 12, code=2).stderr
 

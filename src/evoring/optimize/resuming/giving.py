@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from evoring.evaluate.checks.memory import baseline_of
@@ -160,11 +161,12 @@ def _why_not_kept(earlier: Earlier, run: Run, request: Request) -> str | None:
     elif not run.problem.noisy:  # a noisy best is a lucky draw
         places = [0, *places[1:]]
     samples, traits = [earlier.results[at][:2] for at in places], [earlier.traits[at] for at in places]
-    return sameness.other_scores(run, request, samples, traits) or _shift(run, request, baseline)
+    return sameness.other_scores(run, request, samples, traits) or _shift(earlier, run, request, baseline)
 
 
-def _shift(run: Run, request: Request, baseline: Baseline) -> str | None:
-    if not baseline.draws:
+def _shift(earlier: Earlier, run: Run, request: Request, baseline: Baseline) -> str | None:
+    """In another space, the baseline's structure may stand for other values."""
+    if not (baseline.draws and msgspec.json.decode(baseline.structure) in (each[0] for each in earlier.results)):
         return None
     with evaluators(run, workers := min(request.workers, AT_ONCE)) as evaluate:
         return finding(shift) if (shift := shift_in(evaluate, workers, run.problem, baseline)) else None
