@@ -9,6 +9,7 @@ import pytest
 
 import evoring
 from evoring import Float
+from tests.optimize.fixtures.draws import is_a_draw
 
 
 @pytest.mark.parametrize("noisy", [False, True])
@@ -22,7 +23,7 @@ def test_every_score_is_listed_though_the_function_replaces_a_file_that_it_reads
         if kind == "cache" or score < before.get("best", 1e9):
             Path(draft := f"{kept}.{os.getpid()}").write_text(json.dumps(before | {"best": score, repr(point): score}))
             os.replace(draft, kept)
-        with open(scores, "a") as file:
+        with open(os.devnull if is_a_draw() and noisy else scores, "a") as file:
             print(repr(score), file=file)
         time.sleep(0.03)
         return score

@@ -164,6 +164,8 @@ class Shifts:
                 self._begin(is_firm=True)
             self._summon()
             await self.drawing.change()
+        while self.drawing.workers and self._is_quick and self._maker.draft.seconds < SLOW_REFERENCE_S:
+            await self.drawing.change()  # the finish would kill a spare draw, perhaps while it holds a lock
         return True
 
     @property
